@@ -1,0 +1,97 @@
+//! Who may spend an entry, and who is paid for it when a head ends.
+
+use std::{fmt, io, str::FromStr};
+
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, DisplayFromStr, SerializeDisplay, serde_as};
+
+use crate::{PublicKey, decode, encode};
+
+const PREFIX: Hrp = Hrp::parse_unchecked("hw");
+/// The only kind of address so far.
+const KEY_KIND: u8 = 0;
+
+/// Either key can spend. When a head ends, the owner is paid.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, SerializeDisplay, DeserializeFromStr,
+)]
+pub struct Address {
+    pub owner: PublicKey,
+    pub account: Option<PublicKey>,
+}
+
+impl Address {
+    pub fn owner_only(owner: PublicKey) -> Self {
+        Self { owner, account: None }
+    }
+
+    pub fn is_spendable_by(&self, key: &PublicKey) -> bool {
+        self.owner == *key || self.account.as_ref() == Some(key)
+    }
+
+    pub fn has_small_order_key(&self) -> bool {
+        self.owner.has_small_order() || self.account.is_some_and(|key| key.has_small_order())
+    }
+}
+
+impl BorshSerialize for Address {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(KEY_KIND, &self.owner, &self.account), writer)
+    }
+}
+
+impl BorshDeserialize for Address {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match <(u8, _, _)>::deserialize_reader(reader)? {
+            (KEY_KIND, owner, account) => Ok(Self { owner, account }),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "unknown kind of address")),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        bech32::encode_lower_to_fmt::<Bech32m, _>(f, PREFIX, &encode(self)).map_err(|_| fmt::Error)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BadAddress {
+    #[error("the address fails its checksum: it was mistyped or cut short, so copy it again")]
+    Checksum,
+    #[error("not a Headwater address: those start with hw1")]
+    Foreign,
+    #[error("the address has a key that anyone could sign for")]
+    SmallOrder,
+}
+
+impl FromStr for Address {
+    type Err = BadAddress;
+
+    fn from_str(text: &str) -> Result<Self, BadAddress> {
+        let text = text.trim();
+        if !text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("hw1")) {
+            return Err(BadAddress::Foreign);
+        }
+        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| BadAddress::Checksum)?;
+        let bytes: Vec<u8> = checked.byte_iter().collect();
+        match decode::<Self>(&bytes) {
+            Ok(address) if address.has_small_order_key() => Err(BadAddress::SmallOrder),
+            Ok(address) if checked.hrp() == PREFIX => Ok(address),
+            _ => Err(BadAddress::Foreign),
+        }
+    }
+}
+
+/// An unspent output.
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Entry {
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub address: Address,
+}

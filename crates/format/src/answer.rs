@@ -1,0 +1,72 @@
+//! What a client is told about a transfer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Flaw, Invalid, TransferId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// Final.
+    Saved { snapshot: u64 },
+    /// Final, and proven.
+    Rejected(Rejection),
+    /// This submission had no effect. Another copy may still be saved.
+    Refused(Refusal),
+    /// On this member's disk. Another answer will follow.
+    Pending,
+    /// No record, or history too short to be sure.
+    Unknown,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("{0}")]
+    Malformed(Flaw),
+    #[error("the inputs do not add up to the outputs")]
+    Unbalanced,
+    #[error("an input was spent by the saved transfer {by}")]
+    Spent { by: TransferId },
+    #[error("its validity interval ended before it was saved")]
+    Expired,
+    #[error("the head settled without it")]
+    Settled,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the member has too many transfers waiting; send it again shortly")]
+    Busy,
+    #[error("the head is not saving; status says whom it waits for; send it again later")]
+    Stalled,
+    #[error("the member is catching up; send it again shortly")]
+    CatchingUp,
+    #[error("the head is ending; send it again once it has settled to learn its outcome")]
+    Closing,
+    /// Never `Malformed`, `Unbalanced` or `Expired`: those are rejections.
+    #[error("{0}")]
+    Invalid(Invalid),
+}
+
+impl Refusal {
+    /// Whether sending the same bytes again can help.
+    pub fn can_retry(self) -> bool {
+        !matches!(self, Self::Invalid(Invalid::BadWitness | Invalid::TooLarge))
+    }
+}
+
+impl Answer {
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Saved { .. } | Self::Rejected(_))
+    }
+
+    /// The answer for a transfer that failed its stateless checks, or that a saved snapshot
+    /// skipped. The caller has made sure that no copy of it was saved.
+    pub fn for_invalid(reason: Invalid) -> Self {
+        match reason {
+            Invalid::Malformed(flaw) => Self::Rejected(Rejection::Malformed(flaw)),
+            Invalid::Unbalanced => Self::Rejected(Rejection::Unbalanced),
+            Invalid::Expired => Self::Rejected(Rejection::Expired),
+            other => Self::Refused(Refusal::Invalid(other)),
+        }
+    }
+}

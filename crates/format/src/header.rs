@@ -1,0 +1,164 @@
+//! The snapshot header: all that the main ledger needs to pay a head out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::{DepositId, Entry, Hash, HeadId, Manifest, PublicKey, VERSION, hash_bytes, hash_of};
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Header {
+    pub version: u8,
+    pub head: HeadId,
+    pub number: u64,
+    pub previous: Hash,
+    /// The digest of the round's inputs, so that a log from any source can be checked before use.
+    pub inputs: Hash,
+    /// How many transfers this snapshot applied.
+    pub transfer_count: u32,
+    /// The Merkle root over their ids, in the order applied.
+    pub transfers_root: Hash,
+    /// The final main-ledger height whose events this snapshot has taken in.
+    pub ledger_height: u64,
+    /// The median of the seals' clocks, never decreasing. No rule reads it.
+    pub time_ms: u64,
+    #[serde_as(as = "Vec<DisplayFromStr>")]
+    pub member_totals: Vec<u64>,
+    pub other_owners: OtherOwners,
+    pub deposits: Deposits,
+    pub withdrawals: Withdrawals,
+    /// The newest checkpoint that all members hashed alike. Number 0 means none.
+    pub checkpoint: CheckpointRef,
+    /// All members agreed to end the head here.
+    pub last: bool,
+}
+
+/// Everyone who owns entries and is not a member's funds key.
+#[serde_as]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct OtherOwners {
+    #[serde_as(as = "DisplayFromStr")]
+    pub total: u64,
+    pub count: u64,
+    /// The Merkle root over [`OwnerTotal::leaf`]s.
+    pub root: Hash,
+}
+
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct OwnerTotal {
+    pub owner: PublicKey,
+    #[serde_as(as = "DisplayFromStr")]
+    pub total: u64,
+}
+
+impl OwnerTotal {
+    pub fn leaf(&self) -> Hash {
+        hash_bytes("owner", &[&self.owner.0, &self.total.to_le_bytes()])
+    }
+}
+
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Deposits {
+    /// Deposits numbered below this are credited. Numbers start at 0.
+    pub count: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub total: u128,
+    /// [`approved_hash`] of the deposits that a `Sync` may absorb.
+    pub approved: Hash,
+}
+
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Withdrawals {
+    /// All ever made. Numbers start at 0.
+    pub count: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub total: u128,
+    /// The number of the first on the unpaid list, which runs up to `count`.
+    pub first_unpaid: u64,
+    /// [`unpaid_hash`] of that list.
+    pub unpaid: Hash,
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct CheckpointRef {
+    /// The round whose resulting state it holds.
+    pub number: u64,
+    pub digest: Hash,
+}
+
+pub fn approved_hash(approved: &[DepositId]) -> Hash {
+    hash_of("approved", approved)
+}
+
+pub fn unpaid_hash(unpaid: &[Entry]) -> Hash {
+    hash_of("unpaid", unpaid)
+}
+
+impl Header {
+    /// Header 0: the empty head.
+    pub fn first(manifest: &Manifest) -> Self {
+        let unpaid = unpaid_hash(&[]);
+        Self {
+            version: VERSION,
+            head: manifest.head_id(),
+            number: 0,
+            previous: Hash::default(),
+            inputs: Hash::default(),
+            transfer_count: 0,
+            transfers_root: Hash::default(),
+            ledger_height: 0,
+            time_ms: 0,
+            member_totals: vec![0; manifest.members.len()],
+            other_owners: OtherOwners::default(),
+            deposits: Deposits { count: 0, total: 0, approved: approved_hash(&[]) },
+            withdrawals: Withdrawals { count: 0, total: 0, first_unpaid: 0, unpaid },
+            checkpoint: CheckpointRef::default(),
+            last: false,
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        hash_of("header", self)
+    }
+
+    /// The value of all entries in the head.
+    pub fn held(&self) -> u128 {
+        self.member_totals.iter().chain([&self.other_owners.total]).map(|&t| u128::from(t)).sum()
+    }
+
+    pub fn conserves_value(&self) -> bool {
+        self.held().checked_add(self.withdrawals.total) == Some(self.deposits.total)
+    }
+}

@@ -1,0 +1,163 @@
+//! Ed25519 by ZIP-215 rules, so that batch and single checks agree.
+
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+
+use crate::{Hash, PublicKey, Signature};
+
+/// Below this many signatures, single checks are cheaper than a batch.
+const SMALLEST_BATCH: usize = 6;
+/// Checked together again after a larger batch fails.
+const RETRY_BATCH: usize = 16;
+
+/// What a signature is for. One made for one purpose is useless for every other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Domain {
+    Transfer,
+    Header,
+    Seal,
+    Hold,
+    Possession,
+    Link,
+}
+
+impl Domain {
+    pub fn text(self) -> &'static str {
+        match self {
+            Self::Transfer => "headwater/transfer",
+            Self::Header => "headwater/header",
+            Self::Seal => "headwater/seal",
+            Self::Hold => "headwater/hold",
+            Self::Possession => "headwater/possession",
+            Self::Link => "headwater/link",
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct SecretKey {
+    inner: signing::SigningKey,
+    public: PublicKey,
+}
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let inner: signing::SigningKey = from_array(&seed);
+        let public = PublicKey(to_array(&inner.verifying_key()));
+        Self { inner, public }
+    }
+
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        let mut seed = [0; 32];
+        commonware_codec::Write::write(&self.inner, &mut &mut seed[..]);
+        seed
+    }
+
+    pub fn public(&self) -> PublicKey {
+        self.public
+    }
+
+    pub fn sign(&self, domain: Domain, hash: &Hash) -> Signature {
+        Signature(to_array(&self.inner.sign(domain.text().as_bytes(), &hash.0)))
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "SecretKey(for {:?})", self.public)
+    }
+}
+
+impl PublicKey {
+    /// Anyone can sign for a key of small order, so such a key may own nothing.
+    pub fn has_small_order(&self) -> bool {
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        SMALL_ORDER_Y.contains(&y)
+    }
+}
+
+const fn coordinate(first: u8, middle: u8, last: u8) -> [u8; 32] {
+    let mut y = [middle; 32];
+    y[0] = first;
+    y[31] = last;
+    y
+}
+
+/// The y coordinates of the eight points of small order: 0, 1, p-1, the unreduced p and p+1, and
+/// the two of order eight.
+const SMALL_ORDER_Y: [[u8; 32]; 7] = [
+    coordinate(0, 0, 0),
+    coordinate(1, 0, 0),
+    coordinate(0xec, 0xff, 0x7f),
+    coordinate(0xed, 0xff, 0x7f),
+    coordinate(0xee, 0xff, 0x7f),
+    *b"\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xef\x98\xf0\xd5\xdf\xac\x05\xd3\xc6\x33\x39\xb1\x38\x02\x88\x6d\x53\xfc\x05",
+    *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
+];
+
+/// The claim that `key` signed `hash` for `domain`.
+#[derive(Debug, Clone, Copy)]
+pub struct Claim {
+    pub domain: Domain,
+    pub hash: Hash,
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl Claim {
+    pub fn is_true(&self) -> bool {
+        let (key, signature) = self.parsed();
+        key.verify(self.domain.text().as_bytes(), &self.hash.0, &signature)
+    }
+
+    fn parsed(&self) -> (signing::VerifyingKey, signing::Signature) {
+        (from_array(&self.key.0), from_array(&self.signature.0))
+    }
+}
+
+/// Checks all the claims at once, which costs a fraction of checking each.
+pub fn all_true(claims: &[Claim]) -> bool {
+    if claims.len() < SMALLEST_BATCH {
+        return claims.iter().all(Claim::is_true);
+    }
+    let parsed: Vec<_> = claims.iter().map(|claim| (claim, claim.parsed())).collect();
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &parsed,
+        |_, (claim, (public_key, signature))| BatchEntry {
+            namespace: claim.domain.text().as_bytes(),
+            message: &claim.hash.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+/// The positions of the false claims, in order.
+pub fn false_claims(claims: &[Claim]) -> Vec<usize> {
+    if all_true(claims) {
+        return Vec::new();
+    }
+    let groups = claims.chunks(RETRY_BATCH).zip((0..).step_by(RETRY_BATCH));
+    groups
+        .filter(|(group, _)| claims.len() <= RETRY_BATCH || !all_true(group))
+        .flat_map(|(group, start)| group.iter().zip(start..))
+        .filter_map(|(claim, position)| (!claim.is_true()).then_some(position))
+        .collect()
+}
+
+fn from_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
+}
+
+fn to_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.try_into().expect("keys and signatures have fixed lengths")
+}

@@ -1,0 +1,38 @@
+//! Everything that is signed, hashed or stored, and the validation that both ledgers share.
+//!
+//! The binary encoding is Borsh; `docs/format.md` is the schema. In JSON, amounts are strings.
+
+mod address;
+mod answer;
+mod bytes32;
+mod certificate;
+mod encoding;
+mod header;
+mod keys;
+pub mod limits;
+mod manifest;
+pub mod merkle;
+mod operation;
+mod receipt;
+mod round;
+mod transfer;
+mod validate;
+mod view;
+
+pub use address::*;
+pub use answer::*;
+pub use bytes32::*;
+pub use certificate::*;
+pub use encoding::*;
+pub use header::*;
+pub use keys::*;
+pub use manifest::*;
+pub use operation::*;
+pub use receipt::*;
+pub use round::*;
+pub use transfer::*;
+pub use validate::*;
+pub use view::*;
+
+/// The version of transfers, manifests and headers.
+pub const VERSION: u8 = 1;

@@ -1,0 +1,30 @@
+//! The protocol's fixed bounds.
+
+/// K: a block that ever had this many blocks on top is final.
+pub const FINALITY_BLOCKS: u64 = 10;
+pub const MIN_WINDOW_BLOCKS: u64 = 4 * (FINALITY_BLOCKS + 1);
+/// Final blocks after which a deposit leaves the approved list, unless proposed again.
+pub const APPROVAL_BLOCKS: u64 = 2 * FINALITY_BLOCKS;
+
+pub const MIN_MEMBERS: usize = 2;
+pub const MAX_MEMBERS: usize = 16;
+
+pub const MAX_TRANSFER_BYTES: usize = 16 * 1024;
+pub const MAX_INPUTS: usize = 128;
+pub const MAX_OUTPUTS: usize = 300;
+pub const MAX_REFERENCE_BYTES: usize = 36;
+pub const MAX_DEPOSIT_ENTRIES: usize = 64;
+
+// These three keep every ledger operation within one transaction.
+pub const MAX_UNPAID: usize = 64;
+pub const MAX_APPROVED: usize = 128;
+pub const MAX_UNCREDITED: usize = 128;
+
+/// Owners paid by one `Fanout`.
+pub const PAGE_OWNERS: usize = 256;
+
+/// Rounds that a member may seal beyond its newest certificate.
+pub const MAX_OPEN_ROUNDS: u64 = 64;
+pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
+/// The most that one member may put into one round.
+pub const MAX_PART_BYTES: usize = 2 * 1024 * 1024;

@@ -1,0 +1,170 @@
+//! Who is in a head, and on what terms.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::limits::{MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
+use crate::{
+    Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, VERSION, all_true,
+    hash_of,
+};
+
+/// Far beyond any real use, and small enough that sums of heights cannot overflow.
+const MAX_TERM_BLOCKS: u64 = 1_000_000;
+/// Entries are numbered in 32 bits, and credited deposits may pass the manifest's limit.
+const MAX_ENTRIES: u64 = 1 << 30;
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct MemberKeys {
+    /// Signs snapshots and peer links.
+    pub head: PublicKey,
+    /// Pays ledger fees.
+    pub fuel: PublicKey,
+    /// Owns the member's money. The node never needs its secret.
+    pub funds: PublicKey,
+}
+
+impl MemberKeys {
+    /// One key's proof of possession. It covers all three keys, so it cannot be reused.
+    pub fn prove(&self, key: &SecretKey) -> Signature {
+        key.sign(Domain::Possession, &self.digest())
+    }
+
+    fn digest(&self) -> Hash {
+        hash_of("member", self)
+    }
+
+    fn all(&self) -> [PublicKey; 3] {
+        [self.head, self.fuel, self.funds]
+    }
+}
+
+/// A member's keys, with proof that it holds them.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberCard {
+    pub keys: MemberKeys,
+    /// By the head, fuel and funds keys, in that order.
+    pub proofs: [Signature; 3],
+}
+
+impl MemberCard {
+    pub fn new(head: &SecretKey, fuel: &SecretKey, funds: &SecretKey) -> Self {
+        let keys = MemberKeys { head: head.public(), fuel: fuel.public(), funds: funds.public() };
+        Self { keys, proofs: [head, fuel, funds].map(|key| keys.prove(key)) }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        let (domain, hash) = (Domain::Possession, self.keys.digest());
+        let pairs = self.keys.all().into_iter().zip(self.proofs);
+        let claims = pairs.map(|(key, signature)| Claim { domain, hash, key, signature });
+        all_true(&claims.collect::<Vec<_>>())
+    }
+}
+
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// Uncongested blocks in which a close can be contested.
+    pub window_blocks: u64,
+    /// The least fee of a `Close`, `Contest` or `Settle`.
+    #[serde_as(as = "DisplayFromStr")]
+    pub dispute_fee: u64,
+    /// A member closes by itself once work has waited this long.
+    pub stall_limit_blocks: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub min_deposit: u64,
+    pub max_entries: u64,
+    /// The least work between checkpoints, counted in transfers.
+    pub checkpoint_transfers: u64,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self {
+            window_blocks: 180,
+            dispute_fee: 10_000,
+            stall_limit_blocks: 180,
+            min_deposit: 1,
+            max_entries: 25_000_000,
+            checkpoint_transfers: 100_000,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub version: u8,
+    pub ledger: LedgerId,
+    /// Tells apart heads of the same members.
+    pub nonce: Hash,
+    pub terms: Terms,
+    pub members: Vec<MemberCard>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BadManifest {
+    #[error("the manifest's version is not {VERSION}")]
+    Version,
+    #[error("a head has {MIN_MEMBERS} to {MAX_MEMBERS} members")]
+    MemberCount,
+    #[error("member {0} has a key that is listed twice, or that anyone could sign for")]
+    Key(usize),
+    #[error("member {0} has a wrong proof of possession")]
+    Proof(usize),
+    #[error("{name} must be from {least} to {most}")]
+    Term { name: &'static str, least: u64, most: u64 },
+}
+
+impl Manifest {
+    pub fn head_id(&self) -> HeadId {
+        HeadId(hash_of("head", self).0)
+    }
+
+    /// The member whose head key this is.
+    pub fn member_of(&self, head_key: &PublicKey) -> Option<usize> {
+        self.members.iter().position(|card| card.keys.head == *head_key)
+    }
+
+    pub fn check(&self) -> Result<(), BadManifest> {
+        if self.version != VERSION {
+            return Err(BadManifest::Version);
+        }
+        if !(MIN_MEMBERS..=MAX_MEMBERS).contains(&self.members.len()) {
+            return Err(BadManifest::MemberCount);
+        }
+        let terms = &self.terms;
+        for (name, value, least, most) in [
+            ("window_blocks", terms.window_blocks, MIN_WINDOW_BLOCKS, MAX_TERM_BLOCKS),
+            ("dispute_fee", terms.dispute_fee, 1, u64::from(u32::MAX)),
+            ("stall_limit_blocks", terms.stall_limit_blocks, 1, MAX_TERM_BLOCKS),
+            ("min_deposit", terms.min_deposit, 1, u64::MAX),
+            ("max_entries", terms.max_entries, 1, MAX_ENTRIES),
+            ("checkpoint_transfers", terms.checkpoint_transfers, 1, MAX_ENTRIES),
+        ] {
+            if !(least..=most).contains(&value) {
+                return Err(BadManifest::Term { name, least, most });
+            }
+        }
+        let mut seen = BTreeSet::new();
+        for (member, card) in self.members.iter().enumerate() {
+            if card.keys.all().into_iter().any(|key| key.has_small_order() || !seen.insert(key)) {
+                return Err(BadManifest::Key(member));
+            }
+            if !card.is_proven() {
+                return Err(BadManifest::Proof(member));
+            }
+        }
+        Ok(())
+    }
+}

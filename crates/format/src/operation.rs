@@ -1,0 +1,102 @@
+//! What a main-ledger transfer can do to a head.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::PAGE_OWNERS;
+use crate::{
+    Address, Certificate, DepositId, Entry, Hash, HeadId, Manifest, OtherOwners, OwnerTotal,
+    PublicKey, merkle,
+};
+
+/// An operation with a certificate is for the head that its header names.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Open {
+        manifest: Manifest,
+        certificate: Certificate,
+    },
+    Deposit(Deposit),
+    /// Takes the header if it is higher, then absorbs `approved[i]` for each `i` of `absorb`.
+    /// With nothing to absorb, `approved` may be left empty.
+    Sync {
+        certificate: Certificate,
+        approved: Vec<DepositId>,
+        absorb: Vec<u8>,
+    },
+    Recover {
+        deposit: DepositId,
+    },
+    /// `by` is a member's head or funds key, and must witness the transfer.
+    Close {
+        head: HeadId,
+        by: PublicKey,
+        certificate: Option<Certificate>,
+    },
+    Contest {
+        certificate: Certificate,
+    },
+    /// Before the window is over, it needs a certificate marked `last`.
+    Settle {
+        head: HeadId,
+        last: Option<Certificate>,
+    },
+    Fanout {
+        head: HeadId,
+        page: Page,
+    },
+}
+
+impl Operation {
+    /// What the transfer's inputs must cover besides its outputs and fee.
+    pub fn locked_value(&self) -> u128 {
+        match self {
+            Self::Deposit(deposit) => deposit.value(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Deposit {
+    pub head: HeadId,
+    /// The entries to make in the head.
+    pub entries: Vec<Entry>,
+    pub refund: Address,
+    /// The last height at which it can be absorbed.
+    pub deadline: u64,
+}
+
+impl Deposit {
+    pub fn value(&self) -> u128 {
+        self.entries.iter().map(|entry| u128::from(entry.amount)).sum()
+    }
+}
+
+/// An aligned run of other owners, and its path to their root.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Page {
+    pub index: u64,
+    pub owners: Vec<OwnerTotal>,
+    pub proof: Vec<Hash>,
+}
+
+impl OtherOwners {
+    pub fn page_count(&self) -> u64 {
+        self.count.div_ceil(PAGE_OWNERS as u64)
+    }
+}
+
+impl Page {
+    pub fn belongs_to(&self, all: &OtherOwners) -> bool {
+        let (pages, full) = (all.page_count(), PAGE_OWNERS as u64);
+        if self.index >= pages
+            || self.owners.len() as u64 != full.min(all.count - self.index * full)
+        {
+            return false;
+        }
+        let page_root = merkle::root(self.owners.iter().map(OwnerTotal::leaf).collect());
+        merkle::root_from_proof(page_root, self.index, pages, &self.proof) == Some(all.root)
+    }
+}

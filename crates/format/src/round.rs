@@ -1,0 +1,194 @@
+//! One round: what the members put in, and what came of it.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::limits::MAX_CHUNK_BYTES;
+use crate::{
+    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Signature,
+    TransferId, hash_of,
+};
+
+const LENGTH_BYTES: usize = 4;
+
+/// A run of encoded transfers in one member's lane, each after its length.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Chunk {
+    bytes: Bytes,
+    count: usize,
+}
+
+impl Chunk {
+    /// Packs transfers, in order, into as few chunks as hold them.
+    pub fn pack<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Self> {
+        let (mut chunks, mut bytes, mut count) = (Vec::new(), Vec::new(), 0);
+        for transfer in transfers {
+            if count > 0 && bytes.len() + LENGTH_BYTES + transfer.len() > MAX_CHUNK_BYTES {
+                chunks.push(Self { bytes: std::mem::take(&mut bytes).into(), count });
+                count = 0;
+            }
+            bytes.extend((transfer.len() as u32).to_le_bytes());
+            bytes.extend(transfer);
+            count += 1;
+        }
+        chunks.extend((count > 0).then(|| Self { bytes: bytes.into(), count }));
+        chunks
+    }
+
+    pub fn transfers(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let (length, tail) = rest.split_first_chunk::<LENGTH_BYTES>()?;
+            let (transfer, tail) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            rest = tail;
+            Some(transfer)
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// BLAKE3, which is several times faster than SHA-256 on bulk data.
+    pub fn hash(&self) -> Hash {
+        Hash(blake3::hash(&self.bytes).into())
+    }
+}
+
+impl BorshSerialize for Chunk {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.bytes[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Chunk {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut chunk = Self { bytes: Vec::<u8>::deserialize_reader(reader)?.into(), count: 0 };
+        let (count, framed) = chunk.transfers().fold((0, 0), |(count, framed), transfer| {
+            (count + 1, framed + LENGTH_BYTES + transfer.len())
+        });
+        if count == 0 || framed != chunk.byte_len() || framed > MAX_CHUNK_BYTES {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a badly framed lane chunk"));
+        }
+        chunk.count = count;
+        Ok(chunk)
+    }
+}
+
+/// Each takes effect once all the seals of one round carry it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposals {
+    pub deposits: Vec<DepositId>,
+    pub checkpoint: Option<CheckpointRef>,
+    pub end: bool,
+}
+
+/// Closes one member's part of a round.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub round: u64,
+    /// The hash of each chunk of the part.
+    pub chunks: Vec<Hash>,
+    pub clock_ms: u64,
+    /// The member knows every final event up to this height.
+    pub final_height: u64,
+    pub proposals: Proposals,
+}
+
+impl Seal {
+    /// What its member signs.
+    pub fn digest(&self, head: HeadId) -> Hash {
+        hash_of("seal", &(head, self))
+    }
+}
+
+/// One member's share of a round.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    pub seal: Seal,
+    pub signature: Signature,
+    pub chunks: Vec<Chunk>,
+}
+
+impl Part {
+    pub fn matches_seal(&self) -> bool {
+        self.chunks.iter().map(Chunk::hash).eq(self.seal.chunks.iter().copied())
+    }
+}
+
+/// All that execution reads besides the previous state.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundInputs {
+    pub number: u64,
+    /// In the manifest's order.
+    pub parts: Vec<Part>,
+    /// The final events above the previous ledger height, up to the new one.
+    pub events: Vec<HeadEvent>,
+    /// Rising positions of the well-formed transfers with a false signature. Headers pin this, so
+    /// a certified round can be replayed without checking its signatures a second time.
+    pub forged: Vec<u32>,
+}
+
+/// The members, in the order that their lanes run in round `number`.
+pub fn lane_order(number: u64, members: usize) -> impl Iterator<Item = usize> {
+    let first = (number % members.max(1) as u64) as usize;
+    (first..members).chain(0..first)
+}
+
+/// The ledger height that a round with these seals reaches.
+pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Seal>) -> u64 {
+    seals.map(|seal| seal.final_height).min().unwrap_or(0).max(previous)
+}
+
+impl RoundInputs {
+    /// Covers the chunks through their seals; see [`Part::matches_seal`].
+    pub fn digest(&self) -> Hash {
+        let seals: Vec<&Seal> = self.parts.iter().map(|part| &part.seal).collect();
+        hash_of("inputs", &(self.number, seals, &self.events, &self.forged))
+    }
+
+    /// Every transfer's bytes in execution order. A *position* is an index into this.
+    pub fn transfers(&self) -> impl Iterator<Item = &[u8]> {
+        lane_order(self.number, self.parts.len())
+            .flat_map(|member| &self.parts[member].chunks)
+            .flat_map(Chunk::transfers)
+    }
+}
+
+/// What execution did, kept so that history can be read without the state.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundResults {
+    /// One for each position. All zeros for bytes that did not decode.
+    pub ids: Vec<TransferId>,
+    /// Rising positions of the transfers that were not applied, and why.
+    pub skipped: Vec<(u32, Invalid)>,
+    /// By rising position, what each applied transfer took from each address.
+    pub debits: Vec<(u32, Entry)>,
+}
+
+impl RoundResults {
+    pub fn skip_reason(&self, position: u32) -> Option<Invalid> {
+        let found = self.skipped.binary_search_by_key(&position, |(skipped, _)| *skipped);
+        found.ok().map(|index| self.skipped[index].1)
+    }
+
+    /// The leaves of the header's transfers root.
+    pub fn applied_leaves(&self) -> Vec<Hash> {
+        let applied = (0..).zip(&self.ids).filter(|(at, _)| self.skip_reason(*at).is_none());
+        applied.map(|(_, id)| Hash(id.0)).collect()
+    }
+}
+
+/// An executed round, as a member's log keeps it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Round {
+    pub header: Header,
+    pub inputs: RoundInputs,
+    pub results: RoundResults,
+}

@@ -1,0 +1,163 @@
+//! The one transaction type of the main ledger and the heads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, hex::Hex, serde_as};
+
+use crate::{
+    Address, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadId, LedgerId, Operation,
+    PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode, encoded_len,
+    hash_bytes, hash_of,
+};
+
+const ID_DOMAIN: &str = "transfer";
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Output {
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub address: Address,
+    /// The payer's note to the payee. Empty for none.
+    #[serde_as(as = "Hex")]
+    #[serde(default)]
+    pub reference: Vec<u8>,
+    /// Makes this a withdrawal: it leaves the head and is paid on the main ledger.
+    #[serde(default)]
+    pub to_main_ledger: bool,
+}
+
+impl Output {
+    pub fn new(amount: u64, address: Address) -> Self {
+        Self { amount, address, reference: Vec::new(), to_main_ledger: false }
+    }
+
+    pub fn entry(&self) -> Entry {
+        Entry { amount: self.amount, address: self.address }
+    }
+}
+
+/// All that a transfer's id covers.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Body {
+    pub version: u8,
+    pub inputs: Vec<EntryId>,
+    pub outputs: Vec<Output>,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fee: u64,
+    /// The first main-ledger height at which it is valid.
+    pub valid_from: Option<u64>,
+    /// The last main-ledger height at which it is valid.
+    pub valid_until: Option<u64>,
+    /// Only on the main ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation: Option<Box<Operation>>,
+}
+
+impl Body {
+    /// With no fee, no validity interval and no operation.
+    pub fn new(inputs: Vec<EntryId>, outputs: Vec<Output>) -> Self {
+        let (valid_from, valid_until, operation) = (None, None, None);
+        Self { version: VERSION, inputs, outputs, fee: 0, valid_from, valid_until, operation }
+    }
+
+    pub fn id(&self) -> TransferId {
+        TransferId(hash_of(ID_DOMAIN, self).0)
+    }
+
+    pub fn sign<'a>(self, keys: impl IntoIterator<Item = &'a SecretKey>) -> Transfer {
+        let id = self.id();
+        let witnesses = keys.into_iter().map(|key| Witness::new(key, id)).collect();
+        Transfer { body: self, witnesses }
+    }
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Witness {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl Witness {
+    pub fn new(key: &SecretKey, id: TransferId) -> Self {
+        Self { key: key.public(), signature: key.sign(Domain::Transfer, &Hash(id.0)) }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    pub body: Body,
+    pub witnesses: Vec<Witness>,
+}
+
+impl Transfer {
+    pub fn id(&self) -> TransferId {
+        self.body.id()
+    }
+
+    /// Decodes, and hashes the id from the given bytes instead of encoding the body again.
+    pub fn decode_with_id(bytes: &[u8]) -> Result<(TransferId, Self), Undecodable> {
+        let transfer: Self = decode(bytes)?;
+        let body = &bytes[..bytes.len() - encoded_len(&transfer.witnesses)];
+        Ok((TransferId(hash_bytes(ID_DOMAIN, &[body]).0), transfer))
+    }
+
+    /// The signatures that must all be true, given this transfer's `id`.
+    pub fn claims(&self, id: TransferId) -> impl Iterator<Item = Claim> + '_ {
+        self.witnesses.iter().map(move |witness| Claim {
+            domain: Domain::Transfer,
+            hash: Hash(id.0),
+            key: witness.key,
+            signature: witness.signature,
+        })
+    }
+
+    pub fn is_witnessed_by(&self, key: &PublicKey) -> bool {
+        self.witnesses.iter().any(|witness| witness.key == *key)
+    }
+}
+
+/// Each way of making an entry has its own tag, so nothing signed for one ledger spends on another.
+impl EntryId {
+    fn derive(tag: u8, source: &[u8; 32], index: u64) -> Self {
+        Self(hash_bytes("entry", &[&[tag], source, &index.to_le_bytes()]).0)
+    }
+
+    /// `index` counts all of the transfer's outputs, withdrawals too.
+    pub fn of_output(transfer: TransferId, index: usize) -> Self {
+        Self::derive(0, &transfer.0, index as u64)
+    }
+
+    pub fn of_deposit(deposit: DepositId, index: usize) -> Self {
+        Self::derive(1, &deposit.0, index as u64)
+    }
+
+    pub fn of_refund(deposit: DepositId) -> Self {
+        Self::derive(2, &deposit.0, 0)
+    }
+
+    pub fn of_withdrawal(head: HeadId, number: u64) -> Self {
+        Self::derive(3, &head.0, number)
+    }
+
+    pub fn of_member_payout(head: HeadId, member: usize) -> Self {
+        Self::derive(4, &head.0, member as u64)
+    }
+
+    /// `leaf` is the owner's position among the head's other owners.
+    pub fn of_owner_payout(head: HeadId, leaf: u64) -> Self {
+        Self::derive(5, &head.0, leaf)
+    }
+
+    /// Money that a ledger starts with.
+    pub fn of_genesis(ledger: LedgerId, index: u64) -> Self {
+        Self::derive(6, &ledger.0, index)
+    }
+}

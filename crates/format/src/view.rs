@@ -1,0 +1,121 @@
+//! What the main ledger tells a follower about one head.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, PublicKey};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewQuery {
+    pub head: HeadId,
+    /// The follower's fuel key, whose entries the view lists.
+    pub fuel: PublicKey,
+    /// Asks for the final events above this height.
+    pub events_after: u64,
+    /// The last final block that the follower saw, to find out if it was erased.
+    pub known_final: Option<BlockRef>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockRef {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+/// The ledger's state at one tip. A rollback is just another tip.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadView {
+    pub ledger: LedgerId,
+    pub block_ms: u64,
+    pub tip: BlockRef,
+    pub last_final: BlockRef,
+    /// The query's `known_final` is not on this chain: the ledger's guarantee is broken.
+    pub final_erased: bool,
+    pub min_fee: u64,
+    /// The highest valid bid left out of the tip block for lack of room, or 0.
+    pub crowded_out_fee: u64,
+    /// None until the head is opened.
+    pub head: Option<HeadOnLedger>,
+    /// Unspent deposits to this head, oldest first. Those that it could absorb come first if the
+    /// list is cut short.
+    pub deposits: Vec<(DepositId, Deposit)>,
+    /// The largest unspent entries of the fuel key's owner-only address.
+    pub fuel: Vec<FuelEntry>,
+    /// Every final event above `events_after` and up to `events_through`, in order.
+    pub events: Vec<HeadEvent>,
+    /// The final height, unless there were too many events for one view.
+    pub events_through: u64,
+    pub events_after: u64,
+}
+
+impl HeadView {
+    pub fn phase(&self) -> Option<&Phase> {
+        self.head.as_ref().map(|head| &head.phase)
+    }
+
+    /// Whether the tip shows the head closed or settled.
+    pub fn shows_close(&self) -> bool {
+        self.phase().is_some_and(|phase| *phase != Phase::Open)
+    }
+
+    /// The certificate that the head ended on, once that can no longer change.
+    pub fn final_certificate(&self) -> Option<&Certificate> {
+        let head = self.head.as_ref()?;
+        matches!(head.phase, Phase::Settled { height, .. } if height <= self.last_final.height)
+            .then_some(&head.certificate)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FuelEntry {
+    pub id: EntryId,
+    pub entry: Entry,
+    /// The block that made it.
+    pub height: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadOnLedger {
+    /// The highest that any operation has shown. Its withdrawals are all paid.
+    pub certificate: Certificate,
+    pub phase: Phase,
+    /// The value that the ledger holds for the head.
+    pub balance: u64,
+    /// Deposits absorbed so far, which is the next deposit number.
+    pub absorbed: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    Open,
+    /// Closed at `height`. At `blocks_left` 0, the next block can `Settle` and cannot `Contest`.
+    Closed {
+        height: u64,
+        blocks_left: u64,
+    },
+    Settled {
+        height: u64,
+        paid_pages: BTreeSet<u64>,
+    },
+}
+
+/// A final ledger event that a head's execution takes in.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadEvent {
+    pub height: u64,
+    pub kind: EventKind,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EventKind {
+    Absorbed {
+        number: u64,
+        id: DepositId,
+        entries: Vec<Entry>,
+    },
+    /// Every withdrawal numbered below `count` is paid.
+    WithdrawalsPaid {
+        count: u64,
+    },
+}

@@ -1,0 +1,94 @@
+//! What clients and operators ask a member, apart from submitting transfers.
+
+use headwater_format::{
+    Address, Answer, Certificate, Entry, EntryId, Page, PublicKey, Receipt, TransferId,
+};
+
+use crate::Status;
+
+/// Chosen by the caller, and returned with the answer or reply.
+pub type Ticket = u64;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Request {
+    /// Needs no peer.
+    Status,
+    /// The best certificate that the member has, saved or not: its exit kit. Needs no peer.
+    Certificate,
+    /// Only passes the read barrier.
+    Barrier,
+    Balance {
+        address: Address,
+    },
+    /// All that `owner` would be paid if the head ended now.
+    OwnerTotal {
+        owner: PublicKey,
+    },
+    /// The balances of `owner`'s addresses. `after` is the previous reply's `next`.
+    Accounts {
+        owner: PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    },
+    /// Oldest first. `after` is the previous reply's `next`.
+    Entries {
+        address: Address,
+        after: Option<u64>,
+        limit: usize,
+    },
+    Lookup {
+        id: TransferId,
+    },
+    Receipt {
+        id: TransferId,
+    },
+    /// The `Fanout` page that pays `owner`.
+    Page {
+        owner: PublicKey,
+    },
+    /// Closes on the main ledger, alone.
+    Close,
+    /// Proposes to end the head. It ends, with no window, once all members propose that.
+    End,
+    /// Puts off the close after a stall by this many blocks from now.
+    Postpone {
+        blocks: u64,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Reply {
+    Status(Box<Status>),
+    Certificate(Option<Box<Certificate>>),
+    /// A read, true of the saved snapshot `snapshot`.
+    Read {
+        snapshot: u64,
+        value: ReadValue,
+    },
+    Lookup(Answer),
+    /// Without a receipt, what a look-up says.
+    Receipt(Result<Box<Receipt>, Answer>),
+    /// `Close`, `End` or `Postpone` was taken. A close is on disk by then.
+    Accepted,
+    Failed(Failure),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ReadValue {
+    Barrier,
+    Balance { amount: u64, entries: u64 },
+    OwnerTotal(u64),
+    Accounts { accounts: Vec<Entry>, next: Option<u64> },
+    Entries { entries: Vec<(EntryId, u64)>, next: Option<u64> },
+    Page(Option<Page>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the head is not saving (waiting for members {waiting_for:?}); try again later")]
+    Stalled { waiting_for: Vec<usize> },
+    #[error("the member has too many requests waiting; try again shortly")]
+    Busy,
+    #[error("the member cannot read its history: {0}")]
+    Disk(String),
+}

@@ -1,0 +1,85 @@
+//! What a member says about itself.
+
+use headwater_format::HeadId;
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Has not yet heard from every peer and caught up.
+    Recovering,
+    /// Waits for the head to be opened on the main ledger.
+    Opening,
+    Saving,
+    /// Work has waited for over a second.
+    Stalled,
+    /// Has stopped signing; `halted` says why. The guard still runs.
+    Halted,
+    Closing,
+    /// The `Settle` is final.
+    Settled,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub head: HeadId,
+    pub member: usize,
+    pub members: usize,
+    pub condition: Condition,
+    pub halted: Option<String>,
+    /// What keeps this member itself from signing or holding just now, if anything.
+    pub obstacle: Option<String>,
+    /// The members that the oldest work waits for.
+    pub waiting_for: Vec<usize>,
+    /// Peers with no link.
+    pub unreachable: Vec<usize>,
+    /// The age of the oldest work.
+    pub stall_ms: u64,
+    pub signed: u64,
+    /// The best certificate's number.
+    pub certified: Option<u64>,
+    pub saved: u64,
+    /// The oldest snapshot whose transfers are still in history.
+    pub history_from: u64,
+    /// The ledger height that the best certificate has taken in. A safe `valid_from`.
+    pub snapshot_height: u64,
+    /// None until the main ledger has answered.
+    pub ledger: Option<LedgerStatus>,
+    pub entries: u64,
+    /// This member's clients' transfers that have no outcome yet.
+    pub open_transfers: usize,
+    /// What this member's funds key would be paid by the best certificate.
+    #[serde_as(as = "DisplayFromStr")]
+    pub exit_amount: u64,
+    /// `Fanout` transactions needed to pay all other owners.
+    pub fanout_pages: u64,
+    /// Withdrawn, and not yet final on the main ledger.
+    #[serde_as(as = "DisplayFromStr")]
+    pub withdrawals_in_transit: u128,
+    /// Whether this member proposes to end the head.
+    pub proposes_end: bool,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerStatus {
+    pub height: u64,
+    pub final_height: u64,
+    pub block_ms: u64,
+    /// Since the newest query that the ledger answered was sent.
+    pub lag_ms: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fuel: u64,
+    pub has_dispute_reserve: bool,
+    /// Locked on the ledger for this head, and not yet absorbed.
+    #[serde_as(as = "DisplayFromStr")]
+    pub deposits_waiting: u128,
+    /// Deposits absorbed, and not yet credited.
+    pub deposits_uncredited: u64,
+    /// Left of the contest window, while it runs.
+    pub window_blocks_left: Option<u64>,
+    /// Until this member closes by itself, during a stall.
+    pub closes_in_blocks: Option<u64>,
+}
