@@ -1,0 +1,49 @@
+//! Manifests and exit kits, as JSON files.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use headwater_format::{Certificate, HeadId, Manifest};
+use serde::{Deserialize, Serialize};
+
+use crate::{Readers, pretty_json, read_json, replace, write_new};
+
+pub fn read_manifest(path: &Path) -> Result<Manifest> {
+    let manifest: Manifest = read_json(path)?;
+    manifest.check().with_context(|| path.display().to_string())?;
+    Ok(manifest)
+}
+
+pub fn write_manifest(path: &Path, manifest: &Manifest) -> Result<()> {
+    write_new(path, pretty_json(manifest), Readers::Anyone)
+}
+
+/// What firms read out to each other to be sure of one manifest: 160 bits of the head id, so that
+/// even its author cannot make two manifests that share it.
+pub fn fingerprint(head: HeadId) -> String {
+    let digits = head.to_string();
+    (0..8).map(|group| &digits[group * 5..][..5]).collect::<Vec<_>>().join("-")
+}
+
+/// With a member's key and some fuel, all that it needs to leave the head. It holds no secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExitKit {
+    pub manifest: Manifest,
+    pub certificate: Certificate,
+}
+
+impl ExitKit {
+    /// Checks the manifest and every signature.
+    pub fn read(path: &Path) -> Result<Self> {
+        let kit: Self = read_json(path)?;
+        kit.manifest.check().with_context(|| path.display().to_string())?;
+        kit.certificate.verify(&kit.manifest).with_context(|| path.display().to_string())?;
+        Ok(kit)
+    }
+
+    /// Replaces the file.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        replace(path, pretty_json(self), Readers::OwnerOnly)
+    }
+}

@@ -1,0 +1,99 @@
+//! Reading and writing text files.
+
+use std::fs::{File, Permissions};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// Who may read a file that is written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Readers {
+    OwnerOnly,
+    Anyone,
+}
+
+/// Drops the byte order mark that some editors add.
+pub fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(text.len() as u64 <= MAX_FILE_BYTES, "{} is too large", path.display());
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Refuses a file that other users can read or change.
+pub fn read_secret(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    let name = path.display();
+    let mode = path.metadata().with_context(|| format!("cannot read {name}"))?.permissions().mode();
+    ensure!(
+        mode & 0o077 == 0,
+        "{name} holds a secret, but is open to other users: run `chmod 600 {name}`"
+    );
+    Ok(text)
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    let mut json = serde_json::Deserializer::from_str(&text);
+    let value = serde_path_to_error::deserialize(&mut json).map_err(|error| at(path, error))?;
+    json.end().with_context(|| path.display().to_string())?;
+    Ok(value)
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    let toml = toml::Deserializer::parse(&text).with_context(|| path.display().to_string())?;
+    serde_path_to_error::deserialize(toml).map_err(|error| at(path, error))
+}
+
+fn at<E: std::fmt::Display>(path: &Path, error: serde_path_to_error::Error<E>) -> anyhow::Error {
+    let cause = error.inner().to_string();
+    match error.path().iter().next() {
+        Some(_) => anyhow!("{}: `{}`: {}", path.display(), error.path(), cause.trim_end()),
+        None => anyhow!("{}: {}", path.display(), cause.trim_end()),
+    }
+}
+
+/// Fails if the file exists.
+pub fn write_new(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    write(path, contents.as_ref(), readers, false)
+}
+
+/// A crash leaves the old contents or the new.
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    write(path, contents.as_ref(), readers, true)
+}
+
+pub fn pretty_json(value: &impl Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("documents have string keys") + "\n"
+}
+
+fn write(path: &Path, contents: &[u8], readers: Readers, may_replace: bool) -> Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    let folder = folder.unwrap_or(Path::new("."));
+    let attempt = || {
+        std::fs::create_dir_all(folder)?;
+        let mode = if readers == Readers::OwnerOnly { 0o600 } else { 0o644 };
+        let mut draft = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(folder)?;
+        draft.write_all(contents)?;
+        draft.as_file().sync_all()?;
+        if may_replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
+        File::open(folder)?.sync_all()
+    };
+    match attempt() {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.exists() => {
+            bail!("{} exists already, and is left as it is: choose another name", path.display())
+        }
+        result => result.with_context(|| format!("cannot write {}", path.display())),
+    }
+}

@@ -1,0 +1,34 @@
+//! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
+
+mod keygen;
+
+use crate::output::Output;
+
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self, out: Output) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(args, out),)*
+                }
+            }
+        }
+    };
+}
+
+commands! {
+    Keygen => keygen,
+}
+
+/// Runs a command's asynchronous work, and does not wait for the tasks that it leaves behind.
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
