@@ -22,6 +22,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    headwater_devnet::die_with_parent();
     let cli = Cli::parse();
     let out = Output { json: cli.json };
     match cli.command.run(out) {

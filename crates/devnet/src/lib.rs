@@ -1,1 +1,14 @@
+//! A main ledger and the members of many heads, each as a child process.
+//!
+//! A [`Spec`] says what to run. A [`Plan`] works out every key, manifest and address from it, alike
+//! on all hosts. A [`Devnet`] runs one host's share of a plan.
 
+mod devnet;
+mod layout;
+mod plan;
+mod ports;
+mod process;
+
+pub use devnet::Devnet;
+pub use plan::*;
+pub use process::{Process, die_with_parent};

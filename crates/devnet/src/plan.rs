@@ -1,0 +1,248 @@
+//! Every key, manifest and address of a devnet, worked out from a seed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{
+    Address, Entry, Hash, LedgerId, Manifest, MemberCard, SecretKey, Terms, VERSION, hash_of,
+};
+
+use crate::ports::Ports;
+
+/// Several, so that routine operations never tie up the fuel kept for disputes.
+const FUEL_ENTRIES: usize = 4;
+const DISPUTE_FEES_PER_FUEL_ENTRY: u64 = 1000;
+
+#[derive(Debug, Clone)]
+pub struct Spec {
+    /// Fixes every key and token, so anyone who knows it has them. None draws a secret one.
+    pub seed: Option<u64>,
+    /// The number of members in each head.
+    pub heads: Vec<usize>,
+    pub terms: Terms,
+    pub ledger: LedgerSettings,
+    /// What each member's funds key owns on the main ledger at the start, one amount an entry.
+    pub member_funds: Vec<u64>,
+    /// More main-ledger money to start with.
+    pub extra_genesis: Vec<Entry>,
+    /// None runs everything on loopback, on free ports.
+    pub hosts: Option<Hosts>,
+    /// Each member's `cores` setting. None shares out this machine's cores.
+    pub cores: Option<usize>,
+    pub history_mib: Option<u64>,
+    /// Lets [`Devnet`](crate::Devnet) slow down members' disks and cut their power.
+    pub disk_faults: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct LedgerSettings {
+    pub block_ms: u64,
+    pub tx_per_block: usize,
+    pub background_tx: usize,
+    pub max_tx_bytes: usize,
+}
+
+/// The machines of a devnet that spans several.
+#[derive(Debug, Clone)]
+pub struct Hosts {
+    pub names: Vec<String>,
+    /// An index into `names`, as are the next two.
+    pub this_host: usize,
+    pub ledger_host: usize,
+    /// The host of each member of each head.
+    pub placement: Vec<Vec<usize>>,
+    /// Each host uses ports from here up: one for the ledger, then two for each of its members.
+    pub first_port: u16,
+}
+
+impl Spec {
+    pub fn new(heads: Vec<usize>) -> Self {
+        let (tx_per_block, max_tx_bytes) = (300, headwater_format::limits::MAX_TRANSFER_BYTES);
+        Self {
+            seed: None,
+            heads,
+            terms: Terms::default(),
+            ledger: LedgerSettings { block_ms: 1000, tx_per_block, background_tx: 0, max_tx_bytes },
+            member_funds: vec![1_000_000_000; 4],
+            extra_genesis: Vec::new(),
+            hosts: None,
+            cores: None,
+            history_mib: None,
+            disk_faults: false,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId {
+    pub head: usize,
+    pub member: usize,
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "head {} member {}", self.head, self.member)
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct MemberPlan {
+    pub id: MemberId,
+    pub head_key: SecretKey,
+    pub fuel_key: SecretKey,
+    pub funds_key: SecretKey,
+    /// Whether it runs on this host.
+    pub is_local: bool,
+    pub host: String,
+    pub peer_port: u16,
+    /// On its host's loopback address, unless it has `tls`.
+    pub api_port: u16,
+    pub tls: Option<ApiTls>,
+    /// Has every scope.
+    pub token: String,
+    /// Where it dials a peer, if not at the peer's own address. For putting a proxy in between.
+    pub routes: BTreeMap<usize, String>,
+}
+
+impl MemberPlan {
+    pub fn peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.peer_port)
+    }
+
+    pub fn api_url(&self) -> String {
+        match self.tls {
+            Some(_) => format!("https://{}:{}", self.host, self.api_port),
+            None => format!("http://127.0.0.1:{}", self.api_port),
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct ApiTls {
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+pub struct Plan {
+    pub spec: Spec,
+    pub ledger_id: LedgerId,
+    pub ledger_host: String,
+    pub ledger_port: u16,
+    pub admin_token: String,
+    /// One for each head.
+    pub manifests: Vec<Manifest>,
+    members: Vec<Vec<MemberPlan>>,
+    _reserved: Ports,
+}
+
+impl Plan {
+    pub fn new(spec: Spec) -> Result<Self> {
+        let seed: [u8; 32] = spec.seed.map_or_else(rand::random, |seed| hash_of("devnet", &seed).0);
+        let derive = |purpose: &str, head: usize, member: usize| -> Hash {
+            hash_of("devnet", &(seed, purpose, head as u64, member as u64))
+        };
+        let ledger_id = LedgerId(derive("ledger", 0, 0).0);
+        let mut ports = Ports::new(spec.hosts.as_ref());
+        let (ledger_host, ledger_port) =
+            ports.take(spec.hosts.as_ref().map_or(0, |hosts| hosts.ledger_host))?;
+        let (mut manifests, mut members) = (Vec::new(), Vec::new());
+        for (head, &size) in spec.heads.iter().enumerate() {
+            let mut plans = Vec::new();
+            for member in 0..size {
+                let id = MemberId { head, member };
+                let (host_index, is_local) = place(spec.hosts.as_ref(), id)?;
+                let key = |purpose| SecretKey::from_seed(derive(purpose, head, member).0);
+                let ((host, peer_port), (_, api_port)) =
+                    (ports.take(host_index)?, ports.take(host_index)?);
+                plans.push(MemberPlan {
+                    id,
+                    head_key: key("head"),
+                    fuel_key: key("fuel"),
+                    funds_key: key("funds"),
+                    is_local,
+                    host,
+                    peer_port,
+                    api_port,
+                    tls: None,
+                    token: derive("token", head, member).to_string(),
+                    routes: BTreeMap::new(),
+                });
+            }
+            let card = |m: &MemberPlan| MemberCard::new(&m.head_key, &m.fuel_key, &m.funds_key);
+            let manifest = Manifest {
+                version: VERSION,
+                ledger: ledger_id,
+                nonce: derive("nonce", head, 0),
+                terms: spec.terms,
+                members: plans.iter().map(card).collect(),
+            };
+            manifest.check()?;
+            manifests.push(manifest);
+            members.push(plans);
+        }
+        ensure!(!members.is_empty(), "a devnet needs at least one head");
+        let admin_token = derive("admin", 0, 0).to_string();
+        Ok(Self {
+            spec,
+            ledger_id,
+            ledger_host,
+            ledger_port,
+            admin_token,
+            manifests,
+            members,
+            _reserved: ports,
+        })
+    }
+
+    pub fn ledger_url(&self) -> String {
+        format!("http://{}:{}", self.ledger_host, self.ledger_port)
+    }
+
+    pub fn ledger_is_local(&self) -> bool {
+        self.spec.hosts.as_ref().is_none_or(|hosts| hosts.ledger_host == hosts.this_host)
+    }
+
+    pub fn head(&self, head: usize) -> &[MemberPlan] {
+        &self.members[head]
+    }
+
+    pub fn member(&self, id: MemberId) -> &MemberPlan {
+        &self.members[id.head][id.member]
+    }
+
+    pub fn member_mut(&mut self, id: MemberId) -> &mut MemberPlan {
+        &mut self.members[id.head][id.member]
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &MemberPlan> {
+        self.members.iter().flatten()
+    }
+
+    pub fn local_members(&self) -> impl Iterator<Item = &MemberPlan> {
+        self.members().filter(|member| member.is_local)
+    }
+
+    /// The money that the ledger starts with: `extra_genesis`, then each member's fuel and funds.
+    /// Entry `i` has the id `EntryId::of_genesis(ledger_id, i)`.
+    pub fn genesis(&self) -> Vec<Entry> {
+        let fuel = [self.spec.terms.dispute_fee * DISPUTE_FEES_PER_FUEL_ENTRY; FUEL_ENTRIES];
+        let mut entries = self.spec.extra_genesis.clone();
+        for member in self.members() {
+            let funds = &self.spec.member_funds[..];
+            for (key, amounts) in [(&member.fuel_key, &fuel[..]), (&member.funds_key, funds)] {
+                let address = Address::owner_only(key.public());
+                entries.extend(amounts.iter().map(|&amount| Entry { amount, address }));
+            }
+        }
+        entries
+    }
+}
+
+/// A member's host, and whether that is this one.
+fn place(hosts: Option<&Hosts>, id: MemberId) -> Result<(usize, bool)> {
+    let Some(hosts) = hosts else { return Ok((0, true)) };
+    let host = hosts.placement.get(id.head).and_then(|head| head.get(id.member));
+    let host = *host.with_context(|| format!("{id} is placed on no host"))?;
+    Ok((host, host == hosts.this_host))
+}
