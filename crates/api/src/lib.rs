@@ -1,1 +1,21 @@
+//! What a member's client API sends and takes. `docs/api.md` is the manual.
 
+mod answer;
+mod control;
+mod error;
+mod reads;
+mod status;
+mod stream;
+
+pub use answer::*;
+pub use control::*;
+pub use error::*;
+pub use headwater_head::{Condition, LedgerStatus, Status};
+pub use reads::*;
+pub use status::*;
+pub use stream::*;
+
+/// The longest that a request may ask to wait.
+pub const MAX_WAIT_MS: u64 = 60_000;
+/// The most items that a request may ask for.
+pub const MAX_LIMIT: usize = 1000;

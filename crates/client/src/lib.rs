@@ -1,1 +1,10 @@
+//! A client for one member's API, and a wallet on top of it.
 
+mod client;
+mod error;
+mod stream;
+
+pub use client::Client;
+pub use error::Error;
+pub use headwater_api as api;
+pub use stream::{StreamReceiver, StreamSender};

@@ -1,0 +1,96 @@
+//! Why a request failed. An error says nothing about a transfer's outcome.
+
+use serde::{Deserialize, Serialize};
+use serde_with::skip_serializing_none;
+
+use crate::TransferAnswer;
+
+/// Clients match on these names, so they never change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    BadRequest,
+    ConfirmationNeeded,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    /// The transfer or snapshot is not saved, or not yet.
+    NotSaved,
+    MethodNotAllowed,
+    RequestTimeout,
+    /// The request contradicts an earlier one.
+    Conflict,
+    Pruned,
+    TooLarge,
+    RateLimited,
+    DiskFailure,
+    LedgerUnreachable,
+    Busy,
+    Stalled,
+    NotReady,
+    Stopping,
+    /// From a newer server.
+    #[serde(other)]
+    Other,
+}
+
+impl ErrorCode {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::BadRequest | Self::ConfirmationNeeded => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound | Self::NotSaved => 404,
+            Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
+            Self::Conflict => 409,
+            Self::Pruned => 410,
+            Self::TooLarge => 413,
+            Self::RateLimited => 429,
+            Self::DiskFailure | Self::Other => 500,
+            Self::LedgerUnreachable => 502,
+            Self::Busy | Self::Stalled | Self::NotReady | Self::Stopping => 503,
+        }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self.http_status(), 408 | 429 | 500..)
+    }
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// What went wrong and what to do, for people.
+    pub message: String,
+    /// With `stalled`: the members that the head waits for.
+    pub waiting_for: Option<Vec<usize>>,
+    /// With `pruned`: the oldest snapshot that this member still has.
+    pub history_from: Option<u64>,
+    /// With `not_saved`, for a receipt: what a look-up says.
+    pub answer: Option<Box<TransferAnswer>>,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        let message = message.into();
+        Self { code, message, waiting_for: None, history_from: None, answer: None }
+    }
+
+    pub fn pruned(history_from: u64) -> Self {
+        let message = format!(
+            "this member's history starts at snapshot {history_from}: \
+             ask a member that keeps more, or read an archive"
+        );
+        Self { history_from: Some(history_from), ..Self::new(ErrorCode::Pruned, message) }
+    }
+}
+
+/// The body of every response that is not a success.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: ApiError,
+}

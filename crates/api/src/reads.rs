@@ -1,0 +1,96 @@
+//! Reads. Each names the saved snapshot that it is true of.
+
+use headwater_format::{Address, Certificate, Entry, EntryId, Page, PublicKey};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
+    pub snapshot: u64,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    pub snapshot: u64,
+    pub address: Address,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub entries: u64,
+}
+
+/// All that an owner would be paid if the head ended now.
+#[serde_as]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerBalance {
+    pub snapshot: u64,
+    pub owner: PublicKey,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageQuery {
+    /// The previous page's `next`.
+    pub after: Option<u64>,
+    pub limit: Option<usize>,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unspent {
+    pub id: EntryId,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entries {
+    pub snapshot: u64,
+    /// Oldest first.
+    pub entries: Vec<Unspent>,
+    /// None on the last page.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub next: Option<u64>,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accounts {
+    pub snapshot: u64,
+    /// The balance of each of the owner's addresses.
+    pub accounts: Vec<Entry>,
+    /// None on the last page.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub next: Option<u64>,
+}
+
+/// What an owner who is not a member needs to be paid after the head settles.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FanoutPage {
+    pub snapshot: u64,
+    /// None for a member's funds key, or an owner with nothing in the head.
+    pub page: Option<Page>,
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotsQuery {
+    /// Without it, the list starts at the newest saved snapshot.
+    pub after: Option<u64>,
+    pub limit: Option<usize>,
+    /// How long to wait if there is none yet.
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshots {
+    /// Saved, and strictly rising.
+    pub certificates: Vec<Certificate>,
+    /// The next request's `after`.
+    pub next: u64,
+}

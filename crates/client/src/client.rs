@@ -1,0 +1,167 @@
+//! One method for each HTTP route.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use headwater_api::*;
+use headwater_format::{
+    Address, Answer, Certificate, HeadId, Manifest, PublicKey, Receipt, TransferId,
+};
+use reqwest::{Method, RequestBuilder, Response, header::CONTENT_TYPE};
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+
+/// On top of any wait that the request asks for.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Cheap to clone; clones share connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: Arc<str>,
+    token: Arc<str>,
+}
+
+impl Client {
+    /// For an `https` URL, `ca_file` is trusted instead of the system's authorities.
+    pub fn new(url: &str, token: &str, ca_file: Option<&Path>) -> Result<Self, Error> {
+        let http = headwater_http::client_builder(url, ca_file)
+            .and_then(|builder| Ok(builder.build()?))
+            .map_err(|error| Error::Setup(format!("{error:#}")))?;
+        Ok(Self { http, url: url.trim_end_matches('/').into(), token: token.trim().into() })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn status(&self) -> Result<NodeStatus, Error> {
+        self.json(self.get("/v1/status")).await
+    }
+
+    pub async fn manifest(&self) -> Result<Manifest, Error> {
+        self.json(self.get("/v1/manifest")).await
+    }
+
+    /// The member's best certificate, saved or not.
+    pub async fn exit_kit(&self) -> Result<Certificate, Error> {
+        self.json(self.get("/v1/exit-kit")).await
+    }
+
+    /// A saved snapshot's number, at or past all that the member had signed.
+    pub async fn barrier(&self) -> Result<u64, Error> {
+        self.json(self.get("/v1/barrier")).await.map(|barrier: Barrier| barrier.snapshot)
+    }
+
+    /// Sends an encoded transfer once. Without an outcome after `wait`, the answer is `Pending` or
+    /// `Unknown`.
+    pub async fn submit(&self, transfer: &[u8], wait: Duration) -> Result<Answer, Error> {
+        let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
+        let request = waiting(self.post("/v1/transfers"), wait_ms)
+            .query(&WaitQuery { wait_ms })
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .body(transfer.to_vec());
+        Ok(self.json::<TransferAnswer>(request).await?.answer())
+    }
+
+    pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {
+        Ok(self.json::<TransferAnswer>(self.get(&format!("/v1/transfers/{id}"))).await?.answer())
+    }
+
+    /// Not yet verified: see [`Receipt::verify`].
+    pub async fn receipt(&self, id: TransferId) -> Result<Receipt, Error> {
+        self.json(self.get(&format!("/v1/transfers/{id}/receipt"))).await
+    }
+
+    pub async fn balance(&self, address: &Address) -> Result<Balance, Error> {
+        self.json(self.get(&format!("/v1/addresses/{address}/balance"))).await
+    }
+
+    pub async fn entries(&self, address: &Address, page: PageQuery) -> Result<Entries, Error> {
+        self.json(self.get(&format!("/v1/addresses/{address}/entries")).query(&page)).await
+    }
+
+    pub async fn owner_balance(&self, owner: &PublicKey) -> Result<OwnerBalance, Error> {
+        self.json(self.get(&format!("/v1/owners/{owner}/balance"))).await
+    }
+
+    pub async fn accounts(&self, owner: &PublicKey, page: PageQuery) -> Result<Accounts, Error> {
+        self.json(self.get(&format!("/v1/owners/{owner}/accounts")).query(&page)).await
+    }
+
+    pub async fn fanout_page(&self, owner: &PublicKey) -> Result<FanoutPage, Error> {
+        self.json(self.get(&format!("/v1/owners/{owner}/page"))).await
+    }
+
+    /// The certificate of a saved snapshot.
+    pub async fn snapshot(&self, number: u64) -> Result<Certificate, Error> {
+        self.json(self.get(&format!("/v1/snapshots/{number}"))).await
+    }
+
+    /// The newest saved snapshot, behind the read barrier.
+    pub async fn latest_snapshot(&self) -> Result<Certificate, Error> {
+        self.json(self.get("/v1/snapshots/latest")).await
+    }
+
+    pub async fn snapshots(&self, query: SnapshotsQuery) -> Result<Snapshots, Error> {
+        self.json(waiting(self.get("/v1/snapshots"), query.wait_ms).query(&query)).await
+    }
+
+    /// Closes the head on the main ledger. `head` confirms it.
+    pub async fn close(&self, head: HeadId) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/head/close").json(&Confirmation { confirm: Some(head) })).await
+    }
+
+    /// Proposes to end the head with no window. `head` confirms it.
+    pub async fn end(&self, head: HeadId) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/head/end").json(&Confirmation { confirm: Some(head) })).await
+    }
+
+    /// Puts off the member's own close after a stall.
+    pub async fn postpone(&self, blocks: u64) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/head/postpone").json(&Postponement { blocks })).await
+    }
+
+    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.request(Method::GET, path).timeout(REPLY_TIMEOUT)
+    }
+
+    fn post(&self, path: &str) -> RequestBuilder {
+        self.request(Method::POST, path).timeout(REPLY_TIMEOUT)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        self.parse(self.send(request).await?).await
+    }
+
+    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let response = request.send().await.map_err(|error| self.unreachable(error))?;
+        if response.status().as_u16() < 300 {
+            return Ok(response);
+        }
+        Err(self.parse::<ErrorBody>(response).await?.error.into())
+    }
+
+    async fn parse<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
+        let status = response.status();
+        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
+        serde_json::from_slice(&body).map_err(|error| Error::BadReply(format!("{status}: {error}")))
+    }
+
+    pub(crate) fn unreachable(&self, error: impl Into<anyhow::Error>) -> Error {
+        let cause = error.into().root_cause().to_string();
+        // Waiting cannot mend this one.
+        if cause.contains("invalid peer certificate") {
+            return Error::Setup(format!("{}: {cause}; give the node's CA file", self.url));
+        }
+        Error::Unreachable { url: self.url.to_string(), cause }
+    }
+}
+
+fn waiting(request: RequestBuilder, wait_ms: Option<u64>) -> RequestBuilder {
+    request.timeout(REPLY_TIMEOUT + Duration::from_millis(wait_ms.unwrap_or(0)))
+}

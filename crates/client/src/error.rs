@@ -1,0 +1,34 @@
+//! Why a call failed.
+
+use headwater_api::{ApiError, ErrorCode};
+
+/// None of these means that a submitted transfer failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Setup(String),
+    #[error("no answer from {url} ({cause}): check the URL, and that the node is running")]
+    Unreachable { url: String, cause: String },
+    #[error("the stream broke ({0}): connect again, and resend what has no final answer")]
+    StreamBroken(String),
+    #[error("the reply is not from a Headwater node of this version ({0}): check the URL")]
+    BadReply(String),
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+impl Error {
+    /// The server's code, if the server sent this error.
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same call may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::StreamBroken(_))
+            || self.code().is_some_and(ErrorCode::is_transient)
+    }
+}

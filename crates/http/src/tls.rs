@@ -1,0 +1,55 @@
+//! A server's certificate and key.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::TlsAcceptor;
+
+use crate::create_private;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// PEM: the server's certificate, then any intermediates.
+    pub certificate: PathBuf,
+    /// PEM.
+    pub key: PathBuf,
+}
+
+impl TlsFiles {
+    /// Makes a new key and a certificate for `hosts` (names or IP addresses). Clients take the
+    /// certificate as their CA file.
+    pub fn create_self_signed(&self, hosts: &[String]) -> anyhow::Result<()> {
+        let made =
+            rcgen::generate_simple_self_signed(hosts).context("cannot make a certificate")?;
+        create_private(&self.key, &made.signing_key.serialize_pem())?;
+        std::fs::write(&self.certificate, made.cert.pem())
+            .with_context(|| format!("cannot write {}", self.certificate.display()))
+    }
+
+    /// Takes relative paths to start at `folder`.
+    pub fn resolve_paths(&mut self, folder: &Path) {
+        self.certificate = folder.join(&self.certificate);
+        self.key = folder.join(&self.key);
+    }
+
+    pub(crate) fn acceptor(&self) -> anyhow::Result<TlsAcceptor> {
+        let (certificate, key) = (self.certificate.display(), self.key.display());
+        let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("tls.certificate: cannot read {certificate} as PEM"))?;
+        let secret = PrivateKeyDer::from_pem_file(&self.key)
+            .with_context(|| format!("tls.key: cannot read {key} as a PEM private key"))?;
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let config = rustls::ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, secret)
+            .with_context(|| format!("{certificate} is not a certificate for the key {key}"))?;
+        Ok(Arc::new(config).into())
+    }
+}

@@ -1,0 +1,65 @@
+//! Bearer tokens, kept in files.
+
+use std::{fmt, path::Path, str::FromStr};
+
+use anyhow::{Context, ensure};
+use axum::http::{HeaderMap, header::AUTHORIZATION};
+
+use crate::create_private;
+
+const MIN_TOKEN_CHARS: usize = 16;
+
+#[derive(Clone)]
+pub struct Token {
+    secret: String,
+    hash: blake3::Hash,
+}
+
+impl Token {
+    /// Writes a new random token to a private file, which must not exist.
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let secret = hex::encode(rand::random::<[u8; 24]>());
+        create_private(path, &format!("{secret}\n"))?;
+        secret.parse()
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let unusable = || format!("cannot use the token file {}", path.display());
+        std::fs::read_to_string(path).with_context(unusable)?.parse().with_context(unusable)
+    }
+
+    /// Takes the same time wherever the two differ: BLAKE3 hashes compare in constant time.
+    pub fn matches(&self, offered: &str) -> bool {
+        blake3::hash(offered.as_bytes()) == self.hash
+    }
+
+    pub fn secret(&self) -> &str {
+        &self.secret
+    }
+}
+
+impl FromStr for Token {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let secret = text.trim().to_owned();
+        ensure!(
+            secret.len() >= MIN_TOKEN_CHARS && secret.bytes().all(|byte| byte.is_ascii_graphic()),
+            "a token is one word of at least {MIN_TOKEN_CHARS} ASCII characters; \
+             `openssl rand -hex 24` makes one"
+        );
+        Ok(Self { hash: blake3::hash(secret.as_bytes()), secret })
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Token(..)")
+    }
+}
+
+/// The token in an `Authorization: Bearer` header.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
