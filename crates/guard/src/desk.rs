@@ -1,0 +1,119 @@
+//! Signs offers, and keeps those in flight from competing for the same fuel.
+
+use std::collections::BTreeMap;
+
+use headwater_format::{Body, DepositId, FuelEntry, Operation, PublicKey, SecretKey, Transfer};
+
+use crate::fuel::{Purse, cover};
+
+/// A guard has at most one offer in flight for each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Job {
+    Dispute,
+    Upkeep,
+    Open,
+    Sync,
+    Recover(DepositId),
+    Fanout(u64),
+}
+
+struct Offer {
+    transfer: Transfer,
+    is_sent_at_tip: bool,
+}
+
+pub(crate) struct Desk {
+    fuel: SecretKey,
+    closer: Option<SecretKey>,
+    in_flight: BTreeMap<Job, Offer>,
+    outgoing: Vec<Transfer>,
+}
+
+impl Desk {
+    pub fn new(fuel: SecretKey, closer: Option<SecretKey>) -> Self {
+        Self { fuel, closer, in_flight: BTreeMap::new(), outgoing: Vec::new() }
+    }
+
+    pub fn closer(&self) -> Option<PublicKey> {
+        self.closer.as_ref().map(SecretKey::public)
+    }
+
+    /// Forgets offers whose fuel is spent or has joined the reserve, and those no longer wanted.
+    pub fn begin_tip(&mut self, purse: &Purse) {
+        self.in_flight.retain(|job, offer| {
+            let may_use =
+                |id| if *job == Job::Dispute { purse.has(id) } else { purse.is_working(id) };
+            std::mem::take(&mut offer.is_sent_at_tip)
+                && offer.transfer.body.inputs.iter().all(may_use)
+        });
+    }
+
+    /// The offer that may still be in the ledger's queue.
+    pub fn in_flight(&self, job: Job) -> Option<&Body> {
+        self.in_flight.get(&job).map(|offer| &offer.transfer.body)
+    }
+
+    /// Frees the fuel of offers whose work somebody else has done.
+    pub fn forget(&mut self, is_done: impl Fn(Job) -> bool) {
+        self.in_flight.retain(|job, _| !is_done(*job));
+    }
+
+    /// The working entries that no other job is using.
+    pub fn free_fuel(&self, job: Job, purse: &Purse) -> Vec<FuelEntry> {
+        let others = || self.in_flight.iter().filter(|(other, _)| **other != job);
+        let is_taken = |fuel: &FuelEntry| {
+            others().any(|(_, offer)| offer.transfer.body.inputs.contains(&fuel.id))
+        };
+        purse.working.iter().filter(|fuel| !is_taken(fuel)).copied().collect()
+    }
+
+    /// Working fuel worth `amount`. A job keeps its entries if it can, so that its new offer
+    /// replaces its old one.
+    pub fn draw(&self, job: Job, purse: &Purse, amount: u64) -> Option<Vec<FuelEntry>> {
+        let free = self.free_fuel(job, purse);
+        self.former_fuel(job, free.iter().copied(), amount).or_else(|| cover(free, amount))
+    }
+
+    pub fn former_fuel(
+        &self,
+        job: Job,
+        among: impl Iterator<Item = FuelEntry>,
+        amount: u64,
+    ) -> Option<Vec<FuelEntry>> {
+        let inputs = &self.in_flight(job)?.inputs;
+        cover(among.filter(|fuel| inputs.contains(&fuel.id)), amount)
+    }
+
+    /// Sends the job's offer again, unless it was sent at this tip.
+    pub fn repeat(&mut self, job: Job) {
+        if let Some(offer) = self.in_flight.get_mut(&job)
+            && !std::mem::replace(&mut offer.is_sent_at_tip, true)
+        {
+            self.outgoing.push(offer.transfer.clone());
+        }
+    }
+
+    /// Repeats the job's offer and returns true, if it has one that bids at least `fee`.
+    pub fn repeat_if_bidding(&mut self, job: Job, fee: u64) -> bool {
+        let is_enough = self.in_flight(job).is_some_and(|body| body.fee >= fee);
+        if is_enough {
+            self.repeat(job);
+        }
+        is_enough
+    }
+
+    pub fn send(&mut self, job: Job, body: Body) {
+        if self.in_flight(job) != Some(&body) {
+            let is_close = matches!(body.operation.as_deref(), Some(Operation::Close { .. }));
+            let closer =
+                self.closer.iter().filter(|key| is_close && key.public() != self.fuel.public());
+            let transfer = body.sign([&self.fuel].into_iter().chain(closer));
+            self.in_flight.insert(job, Offer { transfer, is_sent_at_tip: false });
+        }
+        self.repeat(job);
+    }
+
+    pub fn take_outgoing(&mut self) -> Vec<Transfer> {
+        std::mem::take(&mut self.outgoing)
+    }
+}

@@ -1,0 +1,131 @@
+//! The fuel key's entries: which are kept for disputes, and which pay for routine work.
+
+use std::cmp::Reverse;
+
+use headwater_format::{Address, Body, EntryId, FuelEntry, HeadView, Operation, Output, Terms};
+
+/// Dispute fees kept aside. A lone member pays for a close, a contest and a settle, and a rollback
+/// gives back the fees that it erases. The rest is for certificates that turn up one by one.
+pub const RESERVE_DISPUTES: u64 = 12;
+/// Several, so that two heads that share a fuel key can dispute in the same block.
+const RESERVE_ENTRIES: u64 = 3;
+/// A ledger input must be on the chain, so each transaction in flight needs an entry of its own.
+pub(crate) const WORKING_ENTRIES: u64 = 4;
+const WORKING_DISPUTES_PER_ENTRY: u64 = 25;
+/// Leaves room for the largest operation in one transaction.
+pub(crate) const MAX_FUEL_INPUTS: usize = 16;
+
+/// The final fuel that a member must have set aside before it signs.
+pub fn reserve_amount(terms: &Terms) -> u64 {
+    RESERVE_DISPUTES * terms.dispute_fee
+}
+
+pub(crate) fn reserve_entry_amount(terms: &Terms) -> u64 {
+    reserve_amount(terms) / RESERVE_ENTRIES
+}
+
+/// The entries to give a new fuel key, at its owner-only address. A guard that is given one large
+/// entry splits it likewise, and then waits for the split to be final.
+pub fn fuel_plan(terms: &Terms) -> Vec<u64> {
+    let reserve = (0..RESERVE_ENTRIES).map(|_| reserve_entry_amount(terms));
+    let working = (0..WORKING_ENTRIES).map(|_| WORKING_DISPUTES_PER_ENTRY * terms.dispute_fee);
+    reserve.chain(working).collect()
+}
+
+/// An unsigned transaction that pays `fee` for `operation` from as few of `entries` as it can.
+pub fn pay_for(operation: Operation, fee: u64, entries: &[FuelEntry]) -> Option<Body> {
+    Some(spend(&cover(entries.iter().copied(), fee)?, fee, Some(operation), &[], 1))
+}
+
+/// The fewest entries that add up to `amount`.
+pub(crate) fn cover(
+    entries: impl IntoIterator<Item = FuelEntry>,
+    amount: u64,
+) -> Option<Vec<FuelEntry>> {
+    let mut entries: Vec<_> = entries.into_iter().collect();
+    entries.sort_by_key(|fuel| (Reverse(fuel.entry.amount), fuel.id));
+    let most = entries.len().min(MAX_FUEL_INPUTS);
+    entries.truncate((1..=most).find(|&count| total(&entries[..count]) >= amount)?);
+    Some(entries)
+}
+
+pub(crate) fn total(entries: &[FuelEntry]) -> u64 {
+    entries.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount))
+}
+
+/// Makes the `fixed` amounts, and up to `change_entries` of what is left. `inputs` must cover them
+/// and the fee.
+pub(crate) fn spend(
+    inputs: &[FuelEntry],
+    fee: u64,
+    operation: Option<Operation>,
+    fixed: &[u64],
+    change_entries: u64,
+) -> Body {
+    let address: Address = inputs[0].entry.address;
+    let change = total(inputs) - fee - fixed.iter().sum::<u64>();
+    let shares = (0..change_entries)
+        .map(|i| (change / change_entries) + u64::from(i < change % change_entries));
+    let amounts = fixed.iter().copied().chain(shares).filter(|&amount| amount > 0);
+    let outputs = amounts.map(|amount| Output::new(amount, address)).collect();
+    let body = Body::new(inputs.iter().map(|fuel| fuel.id).collect(), outputs);
+    Body { fee, operation: operation.map(Box::new), ..body }
+}
+
+/// One view's fuel, divided. The division depends on the view alone, so it survives a restart.
+pub(crate) struct Purse {
+    pub reserve: Vec<FuelEntry>,
+    pub working: Vec<FuelEntry>,
+    /// What upkeep must add to the reserve.
+    pub shortfall: u64,
+    has_reserve: bool,
+}
+
+impl Purse {
+    /// The reserve is the oldest entries of a fitting size. New entries are always younger, so
+    /// they never push one out into the hands of routine work.
+    pub fn new(view: &HeadView, terms: &Terms) -> Self {
+        let needed = reserve_amount(terms);
+        let is_final = |fuel: &FuelEntry| fuel.height <= view.last_final.height;
+        let mut entries = view.fuel.clone();
+        entries.sort_by_key(|fuel| (fuel.height, fuel.entry.amount, fuel.id));
+
+        let (mut reserve, mut working, mut shortfall) = (Vec::new(), Vec::new(), needed);
+        for fuel in entries {
+            if shortfall > 0 && (terms.dispute_fee..=needed).contains(&fuel.entry.amount) {
+                shortfall = shortfall.saturating_sub(fuel.entry.amount);
+                reserve.push(fuel);
+            } else {
+                working.push(fuel);
+            }
+        }
+        let mut has_reserve = shortfall == 0 && reserve.iter().all(is_final);
+
+        // Until then a large final entry stands in, if that leaves another to split and work with.
+        let is_large = |fuel: &FuelEntry| fuel.entry.amount > needed;
+        if !has_reserve
+            && working.iter().filter(|fuel| is_large(fuel)).count() > 1
+            && let Some(oldest) = working.iter().position(|fuel| is_large(fuel) && is_final(fuel))
+        {
+            reserve.push(working.remove(oldest));
+            has_reserve = true;
+        }
+        Self { reserve, working, shortfall, has_reserve }
+    }
+
+    pub fn has_reserve(&self) -> bool {
+        self.has_reserve
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = FuelEntry> + '_ {
+        self.reserve.iter().chain(&self.working).copied()
+    }
+
+    pub fn has(&self, id: &EntryId) -> bool {
+        self.all().any(|fuel| fuel.id == *id)
+    }
+
+    pub fn is_working(&self, id: &EntryId) -> bool {
+        self.working.iter().any(|fuel| fuel.id == *id)
+    }
+}
