@@ -11,7 +11,7 @@ mod dispute;
 mod fanout;
 mod fuel;
 mod funding;
-mod kit;
+mod tower;
 mod upkeep;
 
 use headwater_format::{
@@ -26,7 +26,7 @@ use crate::fuel::Purse;
 use crate::funding::Funding;
 
 pub use crate::fuel::{RESERVE_DISPUTES, fuel_plan, pay_for, reserve_amount};
-pub use crate::kit::{BadKit, ExitKit};
+pub use crate::tower::{Unwanted, supersedes};
 
 /// What the guard's owner knows about the head.
 #[derive(Clone, Copy)]
