@@ -18,7 +18,7 @@ pub struct Certificate {
     pub unpaid: Vec<Entry>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum BadCertificate {
     #[error("the certificate is for another head or version")]
     OtherHead,

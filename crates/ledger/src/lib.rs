@@ -1,1 +1,28 @@
+//! The main ledger, with no I/O, clock or randomness: the same calls give the same chain.
+//!
+//! [`Ledger::offer`] queues a transfer, [`Ledger::mine`] makes a block, [`Ledger::roll_back`]
+//! replaces recent blocks, and [`Ledger::view`] tells a follower about its head.
 
+mod block;
+mod candidate;
+mod chain;
+mod config;
+mod contract;
+mod error;
+mod fork;
+mod offer;
+mod query;
+mod queue;
+mod state;
+#[cfg(feature = "testkit")]
+pub mod testkit;
+
+pub use block::{Block, Diversion, Included, LedgerEntry, Payout, PayoutReason};
+pub use candidate::{Candidate, Verified};
+pub use chain::Ledger;
+pub use config::{Config, Flood};
+pub use error::{ControlError, OfferError, Violation};
+pub use fork::{Erased, Rollback};
+pub use offer::{Offered, Screened, Unverified};
+pub use query::{DepositStatus, EntryCursor, EntryPage, HeadStatus, Supply, TransferStatus};
+pub use state::DepositState;

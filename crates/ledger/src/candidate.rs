@@ -1,0 +1,177 @@
+//! The checks that need no state: shape first, and signatures last as they cost the most.
+
+use std::sync::{Arc, OnceLock};
+
+use headwater_format::limits::{
+    MAX_APPROVED, MAX_DEPOSIT_ENTRIES, MAX_MEMBERS, MAX_OUTPUTS, MAX_UNCREDITED, MAX_UNPAID,
+};
+use headwater_format::{
+    BadCertificate, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest, Operation,
+    OtherOwners, Page, Transfer, TransferId, Venue, all_true, approved_hash, check_shape,
+    encoded_len,
+};
+
+use crate::error::require;
+use crate::{OfferError, Violation};
+
+/// A well-formed transfer whose signatures nobody has checked.
+#[derive(Debug, Clone)]
+pub struct Candidate {
+    pub(crate) id: TransferId,
+    pub(crate) transfer: Arc<Transfer>,
+    pub(crate) byte_len: usize,
+    /// Spares hashing a queued page again at every block.
+    page_proven_for: OnceLock<OtherOwners>,
+}
+
+/// A transfer whose witnesses, certificate and manifest all bear true signatures.
+#[derive(Debug, Clone)]
+pub struct Verified(pub(crate) Candidate);
+
+impl Verified {
+    pub fn transfer(&self) -> &Arc<Transfer> {
+        &self.0.transfer
+    }
+}
+
+impl Candidate {
+    pub fn new(transfer: impl Into<Arc<Transfer>>) -> Result<Self, OfferError> {
+        let transfer = transfer.into();
+        check_shape(&transfer, Venue::MainLedger)?;
+        if let Some(operation) = &transfer.body.operation {
+            check_operation(operation)?;
+            let outputs = transfer.body.outputs.len() + most_payouts(operation);
+            require(outputs <= MAX_OUTPUTS, Violation::TooManyOutputs)?;
+        }
+        let (id, byte_len) = (transfer.id(), encoded_len(&*transfer));
+        Ok(Self { id, transfer, byte_len, page_proven_for: OnceLock::new() })
+    }
+
+    /// Only for replaying this ledger's own record of transfers that it once verified.
+    pub fn verified_before(self) -> Verified {
+        Verified(self)
+    }
+
+    /// `manifest` is that of [`Self::head`], if the ledger has it. A head's id hashes its
+    /// manifest, so the result holds on every fork.
+    pub(crate) fn verify(self, manifest: Option<&Manifest>) -> Result<Verified, OfferError> {
+        let witnesses: Vec<_> = self.transfer.claims(self.id).collect();
+        require(all_true(&witnesses), Invalid::BadWitness)?;
+        if let Some(Operation::Open { manifest, certificate }) = self.operation() {
+            manifest.check().map_err(|bad| Violation::Manifest(bad.to_string()))?;
+            certificate.verify(manifest)?;
+        } else if let Some((head, certificate)) = self.head().zip(self.certificate()) {
+            let claims = certificate.claims(head, manifest.ok_or(Violation::UnknownHead)?)?;
+            require(all_true(&claims), BadCertificate::Signature)?;
+        }
+        Ok(Verified(self))
+    }
+
+    pub(crate) fn fee(&self) -> u64 {
+        self.transfer.body.fee
+    }
+
+    pub(crate) fn operation(&self) -> Option<&Operation> {
+        self.transfer.body.operation.as_deref()
+    }
+
+    /// The head that the operation names.
+    pub(crate) fn head(&self) -> Option<HeadId> {
+        match self.operation()? {
+            Operation::Open { certificate, .. }
+            | Operation::Sync { certificate, .. }
+            | Operation::Contest { certificate } => Some(certificate.header.head),
+            Operation::Deposit(Deposit { head, .. })
+            | Operation::Close { head, .. }
+            | Operation::Settle { head, .. }
+            | Operation::Fanout { head, .. } => Some(*head),
+            Operation::Recover { .. } => None,
+        }
+    }
+
+    pub(crate) fn certificate(&self) -> Option<&Certificate> {
+        certificate_of(self.operation()?)
+    }
+
+    /// The head that this closes, contests or settles.
+    pub(crate) fn disputed_head(&self) -> Option<HeadId> {
+        match self.operation()? {
+            Operation::Close { .. } | Operation::Contest { .. } | Operation::Settle { .. } => {
+                self.head()
+            }
+            _ => None,
+        }
+    }
+
+    /// The deposits that a `Sync` absorbs, in order.
+    pub(crate) fn absorbs(&self) -> impl Iterator<Item = DepositId> + '_ {
+        let (approved, absorb) = match self.operation() {
+            Some(Operation::Sync { approved, absorb, .. }) => (&approved[..], &absorb[..]),
+            _ => (&[][..], &[][..]),
+        };
+        absorb.iter().map(|&index| approved[usize::from(index)])
+    }
+
+    /// `page` is this transfer's own.
+    pub(crate) fn proves_page(&self, page: &Page, all: &OtherOwners) -> bool {
+        if self.page_proven_for.get() == Some(all) {
+            return true;
+        }
+        let proven = page.belongs_to(all);
+        if proven {
+            self.page_proven_for.get_or_init(|| *all);
+        }
+        proven
+    }
+}
+
+pub(crate) fn is_payable(entry: &Entry) -> bool {
+    entry.amount > 0 && !entry.address.has_small_order_key()
+}
+
+fn certificate_of(operation: &Operation) -> Option<&Certificate> {
+    match operation {
+        Operation::Open { certificate, .. }
+        | Operation::Sync { certificate, .. }
+        | Operation::Contest { certificate } => Some(certificate),
+        Operation::Close { certificate, .. } | Operation::Settle { last: certificate, .. } => {
+            certificate.as_ref()
+        }
+        _ => None,
+    }
+}
+
+fn check_operation(operation: &Operation) -> Result<(), Violation> {
+    match operation {
+        Operation::Deposit(Deposit { entries, refund, .. }) => require(
+            (1..=MAX_DEPOSIT_ENTRIES).contains(&entries.len())
+                && entries.iter().all(is_payable)
+                && !refund.has_small_order_key(),
+            Violation::MalformedDeposit,
+        ),
+        Operation::Sync { certificate, approved, absorb } => {
+            let is_signed_list = approved.len() <= MAX_APPROVED
+                && approved_hash(approved) == certificate.header.deposits.approved;
+            require(approved.is_empty() || is_signed_list, Violation::NotApproved)?;
+            let mut seen = std::collections::BTreeSet::new();
+            let is_new =
+                |&index| approved.get(usize::from(index)).is_some_and(|id| seen.insert(id));
+            require(absorb.iter().all(is_new), Violation::NotApproved)
+        }
+        Operation::Settle { last: Some(certificate), .. } => {
+            require(certificate.header.last, Violation::NotLast)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Taken at its worst, so that a dispute cannot hold its head's place in the queue and then be
+/// pushed over the limit by its own author.
+fn most_payouts(operation: &Operation) -> usize {
+    match operation {
+        Operation::Settle { .. } => MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED,
+        Operation::Fanout { page, .. } => page.owners.len(),
+        Operation::Recover { .. } => 1,
+        other => certificate_of(other).map_or(0, |certificate| certificate.unpaid.len()),
+    }
+}

@@ -1,0 +1,292 @@
+//! The head contract. [`Plan::new`] holds every rule that reads state, and writes nothing, so an
+//! operation applies whole or not at all. Signatures are checked in `candidate`.
+
+use std::sync::Arc;
+
+use headwater_format::limits::{MAX_UNCREDITED, PAGE_OWNERS};
+use headwater_format::{
+    Address, Certificate, Deposit, DepositId, Entry, EntryId, EventKind, HeadId, Header, Manifest,
+    Operation, Page, PublicKey, check_spend,
+};
+
+use crate::error::require;
+use crate::state::{DepositRecord, HeadRecord, Stage, State};
+use crate::{
+    Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Violation,
+};
+
+/// What a valid transfer does in the block at `height`.
+#[derive(Default)]
+pub(crate) struct Plan {
+    height: u64,
+    head_id: HeadId,
+    head: Option<HeadRecord>,
+    deposits: Vec<(DepositId, DepositRecord)>,
+    payouts: Vec<(PayoutReason, Entry)>,
+    events: Vec<EventKind>,
+    page: Option<u64>,
+}
+
+impl Plan {
+    pub fn new(state: &State, candidate: &Candidate, height: u64) -> Result<Self, OfferError> {
+        check_spend(&candidate.transfer, height, |id| Some(state.entries.get(id)?.entry))?;
+        let plan =
+            Self { height, head_id: candidate.head().unwrap_or_default(), ..Self::default() };
+        let mut planner = Planner { state, candidate, plan };
+        if let Some(operation) = candidate.operation() {
+            planner.operate(operation)?;
+        }
+        Ok(planner.plan)
+    }
+
+    /// `state` must be unchanged since the plan was made.
+    pub fn apply(self, state: &mut State, candidate: &Candidate) -> Included {
+        let Self { height, head_id: head, .. } = self;
+        let (id, transfer) = (candidate.id, candidate.transfer.clone());
+        state.add_transfer(id, height);
+        for &input in &transfer.body.inputs {
+            state.set_entry(input, None);
+        }
+        let payouts: Vec<_> = (self.payouts.into_iter())
+            .map(|(reason, entry)| Payout { id: reason.entry_id(head), entry, head, reason })
+            .collect();
+        let outputs = (transfer.body.outputs.iter().enumerate())
+            .map(|(index, output)| (EntryId::of_output(id, index), output.entry()));
+        for (id, entry) in outputs.chain(payouts.iter().map(|payout| (payout.id, payout.entry))) {
+            state.set_entry(id, Some(LedgerEntry { id, entry, height }));
+        }
+        if let Some(record) = self.head {
+            state.set_head(head, record);
+        }
+        if let Some(index) = self.page {
+            state.add_paid_page(head, index);
+        }
+        self.deposits.into_iter().for_each(|(id, record)| state.set_deposit(id, record));
+        self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
+        Included { id, transfer, payouts }
+    }
+}
+
+/// Counts the block at `height` toward each window that its congestion could not have eaten.
+pub(crate) fn run_windows(state: &mut State, height: u64, crowded_out_fee: u64) {
+    for id in state.running_windows.clone() {
+        let mut head = state.heads[&id].clone();
+        if let Stage::Closed { height: closed, blocks_left } = &mut head.stage
+            && *closed < height
+            && crowded_out_fee < head.manifest.terms.dispute_fee
+        {
+            *blocks_left -= 1;
+            state.set_head(id, head);
+        }
+    }
+}
+
+struct Planner<'a> {
+    state: &'a State,
+    candidate: &'a Candidate,
+    plan: Plan,
+}
+
+type Checked<T = ()> = Result<T, Violation>;
+
+impl<'a> Planner<'a> {
+    fn operate(&mut self, operation: &Operation) -> Checked {
+        self.plan.head = Some(match operation {
+            Operation::Deposit(deposit) => return self.deposit(deposit),
+            Operation::Recover { deposit } => return self.recover(*deposit),
+            Operation::Open { manifest, certificate } => self.open(manifest, certificate)?,
+            Operation::Sync { certificate, .. } => self.sync(certificate)?,
+            Operation::Close { by, certificate, .. } => self.close(by, certificate.as_ref())?,
+            Operation::Contest { certificate } => self.contest(Some(certificate))?,
+            Operation::Settle { last, .. } => self.settle(last.as_ref())?,
+            Operation::Fanout { page, .. } => self.fan_out(page)?,
+        });
+        Ok(())
+    }
+
+    fn open(&self, manifest: &Manifest, certificate: &Certificate) -> Checked<HeadRecord> {
+        require(!self.state.heads.contains_key(&self.plan.head_id), Violation::AlreadyOpened)?;
+        require(manifest.ledger == self.state.ledger, Violation::OtherLedger)?;
+        require(certificate.header == Header::first(manifest), Violation::NotFirstHeader)?;
+        let (manifest, certificate) = (Arc::new(manifest.clone()), Arc::new(certificate.clone()));
+        Ok(HeadRecord { manifest, certificate, stage: Stage::Open, balance: 0, absorbed: 0 })
+    }
+
+    /// The head need not exist: such a deposit is recovered after its deadline like any other.
+    fn deposit(&mut self, deposit: &Deposit) -> Checked {
+        let (id, height) = (self.candidate.id, self.plan.height);
+        require(!self.state.deposits.contains_key(&id), Violation::DepositUnavailable(id))?;
+        let (terms, state) = (Arc::new(deposit.clone()), DepositState::Open);
+        let record = DepositRecord { terms, made_height: height, state, state_height: height };
+        self.plan.deposits.push((id, record));
+        Ok(())
+    }
+
+    fn recover(&mut self, id: DepositId) -> Checked {
+        let record = self.open_deposit(id)?;
+        let Deposit { head, deadline, .. } = *record.terms;
+        let head_ended = self.state.heads.get(&head).is_some_and(|head| head.stage != Stage::Open);
+        let is_due = self.plan.height > deadline || head_ended;
+        require(is_due, Violation::DeadlineNotPassed { deadline })?;
+        self.plan.head_id = head;
+        self.plan.payouts.push((PayoutReason::Refund { deposit: id }, refund_of(record)));
+        self.move_deposit(id, record, DepositState::Recovered);
+        Ok(())
+    }
+
+    fn sync(&mut self, certificate: &Certificate) -> Checked<HeadRecord> {
+        let mut head = self.head()?;
+        require(head.stage == Stage::Open, Violation::NotOpen)?;
+        let has_effect =
+            self.raise(&mut head, Some(certificate))? || self.candidate.absorbs().next().is_some();
+        require(has_effect, Violation::NotHigher { number: head.certificate.number() })?;
+        for id in self.candidate.absorbs() {
+            let record = self.open_deposit(id)?;
+            require(record.terms.head == self.plan.head_id, Violation::DepositUnavailable(id))?;
+            require(self.plan.height <= record.terms.deadline, Violation::DepositExpired(id))?;
+            let (number, entries) = (head.absorbed, record.terms.entries.clone());
+            self.plan.events.push(EventKind::Absorbed { number, id, entries });
+            self.move_deposit(id, record, DepositState::Absorbed { number });
+            head.balance += refund_of(record).amount;
+            head.absorbed += 1;
+        }
+        let uncredited = head.absorbed - head.certificate.header.deposits.count;
+        require(uncredited <= MAX_UNCREDITED as u64, Violation::TooManyUncredited)?;
+        Ok(head)
+    }
+
+    fn close(&mut self, by: &PublicKey, certificate: Option<&Certificate>) -> Checked<HeadRecord> {
+        let mut head = self.disputed_head()?;
+        let members = &head.manifest.members;
+        let is_member = members.iter().any(|card| [card.keys.head, card.keys.funds].contains(by));
+        require(is_member && self.candidate.transfer.is_witnessed_by(by), Violation::NotMember)?;
+        if head.stage != Stage::Open {
+            return self.contest(certificate);
+        }
+        self.raise(&mut head, certificate)?;
+        let blocks_left = head.manifest.terms.window_blocks;
+        head.stage = Stage::Closed { height: self.plan.height, blocks_left };
+        Ok(head)
+    }
+
+    fn contest(&mut self, certificate: Option<&Certificate>) -> Checked<HeadRecord> {
+        let mut head = self.disputed_head()?;
+        let Stage::Closed { blocks_left, .. } = head.stage else {
+            return Err(Violation::NotClosed);
+        };
+        require(blocks_left > 0, Violation::WindowOver)?;
+        let raised = self.raise(&mut head, certificate)?;
+        require(raised, Violation::NotHigher { number: head.certificate.number() })?;
+        Ok(head)
+    }
+
+    fn settle(&mut self, last: Option<&Certificate>) -> Checked<HeadRecord> {
+        let mut head = self.disputed_head()?;
+        self.raise(&mut head, last)?;
+        let certificate = head.certificate.clone();
+        let header = &certificate.header;
+        let is_current = last.is_none_or(|last| last.header == *header);
+        require(is_current, Violation::NotHigher { number: header.number })?;
+        match head.stage {
+            _ if header.last => {}
+            Stage::Closed { blocks_left: 0, .. } => {}
+            Stage::Closed { blocks_left, .. } => Err(Violation::WindowRunning { blocks_left })?,
+            _ => Err(Violation::NotClosed)?,
+        }
+        let manifest = head.manifest.clone();
+        for (member, (card, &amount)) in
+            manifest.members.iter().zip(&header.member_totals).enumerate()
+        {
+            let entry = Entry { amount, address: Address::owner_only(card.keys.funds) };
+            self.pay(&mut head, PayoutReason::Member { member }, entry)?;
+        }
+        for number in header.deposits.count..head.absorbed {
+            let deposit = self.state.absorptions[&(self.plan.head_id, number)].deposit;
+            let record = &self.state.deposits[&deposit];
+            self.pay(&mut head, PayoutReason::Refund { deposit }, refund_of(record))?;
+            self.move_deposit(deposit, record, DepositState::Refunded { number });
+        }
+        head.stage = Stage::Settled { height: self.plan.height };
+        Ok(head)
+    }
+
+    fn fan_out(&mut self, page: &Page) -> Checked<HeadRecord> {
+        let mut head = self.head()?;
+        require(matches!(head.stage, Stage::Settled { .. }), Violation::NotSettled)?;
+        let is_paid = self.state.paid_pages.contains(&(self.plan.head_id, page.index));
+        require(!is_paid, Violation::PagePaid)?;
+        let owners = &head.certificate.header.other_owners;
+        require(self.candidate.proves_page(page, owners), Violation::ForgedPage)?;
+        for (offset, owner) in page.owners.iter().enumerate() {
+            let leaf = page.index * PAGE_OWNERS as u64 + offset as u64;
+            let entry = Entry { amount: owner.total, address: Address::owner_only(owner.owner) };
+            self.pay(&mut head, PayoutReason::Owner { leaf }, entry)?;
+        }
+        self.plan.page = Some(page.index);
+        Ok(head)
+    }
+
+    /// Takes the header if it is higher, and says whether it was. Its withdrawals are paid in the
+    /// same step: a later header may no longer list them.
+    fn raise(&mut self, head: &mut HeadRecord, certificate: Option<&Certificate>) -> Checked<bool> {
+        let Some(certificate) = certificate else { return Ok(false) };
+        let (old, new) = (&head.certificate.header, &certificate.header);
+        if new.number <= old.number {
+            return Ok(false);
+        }
+        let credited = self.state.absorbed_total(self.plan.head_id, new.deposits.count);
+        let is_credit_backed =
+            new.deposits.count >= old.deposits.count && credited == Some(new.deposits.total);
+        require(is_credit_backed, Violation::CreditMismatch)?;
+        let cursor = old.withdrawals.count;
+        let due = (cursor.checked_sub(new.withdrawals.first_unpaid))
+            .and_then(|paid| certificate.unpaid.get(usize::try_from(paid).ok()?..))
+            .ok_or(Violation::WithdrawalMismatch)?;
+        let value: u128 = due.iter().map(|entry| u128::from(entry.amount)).sum();
+        let adds_up = old.withdrawals.total + value == new.withdrawals.total;
+        require(adds_up, Violation::WithdrawalMismatch)?;
+        for (&entry, number) in due.iter().zip(cursor..) {
+            self.pay(head, PayoutReason::Withdrawal { number }, entry)?;
+        }
+        if !due.is_empty() {
+            self.plan.events.push(EventKind::WithdrawalsPaid { count: new.withdrawals.count });
+        }
+        head.certificate = Arc::new(certificate.clone());
+        Ok(true)
+    }
+
+    /// The only way that value leaves a head. Even members who all lie reach no one else's money.
+    fn pay(&mut self, head: &mut HeadRecord, reason: PayoutReason, entry: Entry) -> Checked {
+        head.balance = head.balance.checked_sub(entry.amount).ok_or(Violation::Overdrawn)?;
+        self.plan.payouts.extend((entry.amount > 0).then_some((reason, entry)));
+        Ok(())
+    }
+
+    fn head(&self) -> Checked<HeadRecord> {
+        self.state.heads.get(&self.plan.head_id).cloned().ok_or(Violation::UnknownHead)
+    }
+
+    fn disputed_head(&self) -> Checked<HeadRecord> {
+        let head = self.head()?;
+        require(!matches!(head.stage, Stage::Settled { .. }), Violation::AlreadySettled)?;
+        let least = head.manifest.terms.dispute_fee;
+        require(self.candidate.fee() >= least, Violation::BelowDisputeFee { least })?;
+        Ok(head)
+    }
+
+    fn open_deposit(&self, id: DepositId) -> Checked<&'a DepositRecord> {
+        let record = self.state.deposits.get(&id);
+        let open = record.filter(|record| record.state == DepositState::Open);
+        open.ok_or(Violation::DepositUnavailable(id))
+    }
+
+    fn move_deposit(&mut self, id: DepositId, record: &DepositRecord, state: DepositState) {
+        let moved = DepositRecord { state, state_height: self.plan.height, ..record.clone() };
+        self.plan.deposits.push((id, moved));
+    }
+}
+
+fn refund_of(record: &DepositRecord) -> Entry {
+    let amount = record.terms.value().try_into().expect("a transfer's amounts fit in 64 bits");
+    Entry { amount, address: record.terms.refund }
+}

@@ -1,0 +1,90 @@
+//! The way into the queue, in three steps so that a server checks signatures outside its lock.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Manifest, Transfer};
+
+use crate::contract::Plan;
+use crate::error::require;
+use crate::{Candidate, Ledger, OfferError, Verified};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Offered {
+    /// Not a promise: a better bid may still displace it.
+    Queued,
+    AlreadyQueued,
+    AlreadyIncluded {
+        height: u64,
+    },
+}
+
+#[derive(Debug)]
+pub enum Screened {
+    /// The ledger has it already.
+    Known(Offered),
+    New(Unverified),
+}
+
+/// A transfer that passed every check but those of its signatures.
+#[derive(Debug)]
+pub struct Unverified {
+    candidate: Candidate,
+    manifest: Option<Arc<Manifest>>,
+}
+
+impl Unverified {
+    pub fn verify(self) -> Result<Verified, OfferError> {
+        self.candidate.verify(self.manifest.as_deref())
+    }
+}
+
+impl Ledger {
+    /// All three steps at once.
+    pub fn offer(&mut self, transfer: Transfer) -> Result<Offered, OfferError> {
+        match self.screen(Candidate::new(transfer)?)? {
+            Screened::Known(offered) => Ok(offered),
+            Screened::New(unverified) => self.admit(unverified.verify()?),
+        }
+    }
+
+    /// Turns away whatever can be turned away without checking a signature.
+    pub fn screen(&self, candidate: Candidate) -> Result<Screened, OfferError> {
+        if let Some(offered) = self.known(&candidate) {
+            return Ok(Screened::Known(offered));
+        }
+        self.plan(&candidate)?;
+        self.queue.displaced_by(&candidate, &self.state)?;
+        Ok(Screened::New(self.with_manifest(candidate)))
+    }
+
+    /// Only [`Offered::Queued`] and [`OfferError::QueueFull`] change the ledger.
+    pub fn admit(&mut self, verified: Verified) -> Result<Offered, OfferError> {
+        if let Some(offered) = self.known(&verified.0) {
+            return Ok(offered);
+        }
+        self.plan(&verified.0)?;
+        self.queue.insert(verified, &self.state, self.config.queue_tx as usize)?;
+        Ok(Offered::Queued)
+    }
+
+    pub(crate) fn with_manifest(&self, candidate: Candidate) -> Unverified {
+        let head = candidate.head().and_then(|head| self.state.heads.get(&head));
+        Unverified { manifest: head.map(|head| head.manifest.clone()), candidate }
+    }
+
+    /// What `candidate` would do in the next block.
+    pub(crate) fn plan(&self, candidate: &Candidate) -> Result<Plan, OfferError> {
+        let (limit_bytes, least) = (self.config.max_tx_bytes, self.config.min_fee);
+        require(candidate.byte_len <= limit_bytes as usize, OfferError::TooLarge { limit_bytes })?;
+        require(candidate.fee() >= least, OfferError::FeeTooLow { least })?;
+        Plan::new(&self.state, candidate, self.tip().height + 1)
+    }
+
+    fn known(&self, candidate: &Candidate) -> Option<Offered> {
+        match self.state.transfer_heights.get(&candidate.id) {
+            Some(&height) => Some(Offered::AlreadyIncluded { height }),
+            None => self.queue.contains(&candidate.id).then_some(Offered::AlreadyQueued),
+        }
+    }
+}

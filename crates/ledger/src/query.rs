@@ -1,0 +1,266 @@
+//! Reading the ledger: a follower's view, and look-ups for wallets and auditors.
+
+use std::cmp::Reverse;
+use std::ops::Bound::{Excluded, Included};
+use std::sync::Arc;
+
+use headwater_format::{
+    Address, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent, HeadId, HeadOnLedger,
+    HeadView, Manifest, Phase, TransferId, ViewQuery,
+};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::state::Stage;
+use crate::{Block, DepositState, Ledger, LedgerEntry};
+
+const VIEW_FUEL_ENTRIES: usize = 64;
+const VIEW_DEPOSITS: usize = 256;
+/// A view ends with the first block that takes it to this many events.
+const VIEW_EVENTS: usize = 256;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "state")]
+pub enum TransferStatus {
+    /// Never offered, or displaced, or erased. Offering it again is safe.
+    Unknown,
+    Queued,
+    Included {
+        height: u64,
+        is_final: bool,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositStatus {
+    pub deposit: Arc<Deposit>,
+    /// The block that made it.
+    pub made_height: u64,
+    pub state: DepositState,
+    /// The block that put it in `state`.
+    pub height: u64,
+    /// Whether that block is final.
+    pub is_final: bool,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeadStatus {
+    pub manifest: Arc<Manifest>,
+    pub certificate: Arc<Certificate>,
+    #[serde_as(as = "DisplayFromStr")]
+    pub balance: u64,
+    pub absorbed: u64,
+    /// Set from the close until the head settles.
+    pub blocks_left: Option<u64>,
+    pub settled_height: Option<u64>,
+    pub paid_pages: u64,
+}
+
+/// The last entry of a page. It need not be unspent when the next page is asked for.
+#[serde_as]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryCursor {
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub id: EntryId,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryPage {
+    pub entries: Vec<LedgerEntry>,
+    /// Set if there are more.
+    pub next: Option<EntryCursor>,
+}
+
+/// Where all money is. `granted` is always the sum of the rest.
+#[serde_as]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supply {
+    #[serde_as(as = "DisplayFromStr")]
+    pub granted: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub in_entries: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub in_deposits: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub in_heads: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fees: u128,
+}
+
+impl Supply {
+    pub fn adds_up(&self) -> bool {
+        self.granted == self.in_entries + self.in_deposits + self.in_heads + self.fees
+    }
+}
+
+impl Ledger {
+    pub fn view(&self, query: &ViewQuery) -> HeadView {
+        let (tip, last_final) = (self.tip(), self.last_final());
+        let (events, events_through) = self.final_events(query.head, query.events_after);
+        let fuel = self.entries(&Address::owner_only(query.fuel), None, VIEW_FUEL_ENTRIES).entries;
+        let to_fuel = |LedgerEntry { id, entry, height }| FuelEntry { id, entry, height };
+        HeadView {
+            ledger: self.id(),
+            block_ms: self.config.block_ms,
+            tip,
+            last_final,
+            final_erased: query.known_final.is_some_and(|known| {
+                self.block(known.height).is_none_or(|block| block.hash != known.hash)
+            }),
+            min_fee: self.config.min_fee,
+            crowded_out_fee: self.block(tip.height).map_or(0, |block| block.crowded_out_fee),
+            head: self.head(query.head),
+            deposits: self.open_deposits(query.head),
+            fuel: fuel.into_iter().map(to_fuel).collect(),
+            events,
+            events_through,
+            events_after: query.events_after,
+        }
+    }
+
+    pub fn head(&self, id: HeadId) -> Option<HeadOnLedger> {
+        let head = self.state.heads.get(&id)?;
+        let phase = match head.stage {
+            Stage::Open => Phase::Open,
+            Stage::Closed { height, blocks_left } => Phase::Closed { height, blocks_left },
+            Stage::Settled { height } => {
+                Phase::Settled { height, paid_pages: self.paid_pages(id).collect() }
+            }
+        };
+        let certificate = Certificate::clone(&head.certificate);
+        Some(HeadOnLedger { certificate, phase, balance: head.balance, absorbed: head.absorbed })
+    }
+
+    pub fn head_status(&self, id: HeadId) -> Option<HeadStatus> {
+        let head = self.state.heads.get(&id)?;
+        let (blocks_left, settled_height) = match head.stage {
+            Stage::Open => (None, None),
+            Stage::Closed { blocks_left, .. } => (Some(blocks_left), None),
+            Stage::Settled { height } => (None, Some(height)),
+        };
+        Some(HeadStatus {
+            manifest: head.manifest.clone(),
+            certificate: head.certificate.clone(),
+            balance: head.balance,
+            absorbed: head.absorbed,
+            blocks_left,
+            settled_height,
+            paid_pages: self.paid_pages(id).count() as u64,
+        })
+    }
+
+    pub fn block(&self, height: u64) -> Option<&Arc<Block>> {
+        self.blocks_from(height).first()
+    }
+
+    pub fn blocks_from(&self, height: u64) -> &[Arc<Block>] {
+        usize::try_from(height).ok().and_then(|at| self.blocks.get(at..)).unwrap_or_default()
+    }
+
+    pub fn entry(&self, id: &EntryId) -> Option<LedgerEntry> {
+        self.state.entries.get(id).copied()
+    }
+
+    /// The unspent entries of exactly this address, largest first.
+    pub fn entries(
+        &self,
+        address: &Address,
+        after: Option<EntryCursor>,
+        limit: usize,
+    ) -> EntryPage {
+        let start = match after {
+            Some(EntryCursor { amount, id }) => Excluded((*address, Reverse(amount), id)),
+            None => Included((*address, Reverse(u64::MAX), EntryId::default())),
+        };
+        let end = Included((*address, Reverse(0), EntryId([u8::MAX; 32])));
+        let mut found = self.state.by_address.range((start, end));
+        let entries: Vec<_> =
+            found.by_ref().take(limit).map(|(_, _, id)| self.state.entries[id]).collect();
+        let last = found.next().and(entries.last());
+        let next = last.map(|last| EntryCursor { amount: last.entry.amount, id: last.id });
+        EntryPage { entries, next }
+    }
+
+    pub fn balance(&self, address: &Address) -> u64 {
+        self.entries(address, None, usize::MAX).entries.iter().map(|found| found.entry.amount).sum()
+    }
+
+    pub fn transfer(&self, id: &TransferId) -> TransferStatus {
+        if let Some(&height) = self.state.transfer_heights.get(id) {
+            return TransferStatus::Included { height, is_final: self.is_final(height) };
+        }
+        // An orphan is not reported: it may never return, so its author should offer it again.
+        if self.queue.contains(id) { TransferStatus::Queued } else { TransferStatus::Unknown }
+    }
+
+    pub fn deposit(&self, id: &DepositId) -> Option<DepositStatus> {
+        self.state.deposits.get(id).map(|record| DepositStatus {
+            deposit: record.terms.clone(),
+            made_height: record.made_height,
+            state: record.state,
+            height: record.state_height,
+            is_final: self.is_final(record.state_height),
+        })
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Adds up the whole ledger, so it takes time in proportion to it.
+    pub fn supply(&self) -> Supply {
+        let state = &self.state;
+        let open = state.open_deposits.iter().map(|(_, _, id)| &state.deposits[id]);
+        let included = self.blocks.iter().flat_map(|block| &block.transactions);
+        Supply {
+            granted: self.granted.into(),
+            in_entries: state.entries.values().map(|found| u128::from(found.entry.amount)).sum(),
+            in_deposits: open.map(|record| record.terms.value()).sum(),
+            in_heads: state.heads.values().map(|head| u128::from(head.balance)).sum(),
+            fees: included.map(|included| u128::from(included.transfer.body.fee)).sum(),
+        }
+    }
+
+    fn is_final(&self, height: u64) -> bool {
+        height <= self.last_final().height
+    }
+
+    fn paid_pages(&self, head: HeadId) -> impl Iterator<Item = u64> + '_ {
+        self.state.paid_pages.range((head, 0)..=(head, u64::MAX)).map(|&(_, index)| index)
+    }
+
+    /// The events, and the height up to which they are complete.
+    fn final_events(&self, head: HeadId, after: u64) -> (Vec<HeadEvent>, u64) {
+        let (mut events, final_height) = (Vec::<HeadEvent>::new(), self.last_final().height);
+        if after >= final_height {
+            return (events, final_height);
+        }
+        let wanted = (head, after + 1, 0)..(head, final_height + 1, 0);
+        for (&(_, height, place), kind) in self.state.events.range(wanted) {
+            if place == 0 && events.len() >= VIEW_EVENTS {
+                return (events, height - 1);
+            }
+            events.push(HeadEvent { height, kind: kind.clone() });
+        }
+        (events, final_height)
+    }
+
+    fn open_deposits(&self, head: HeadId) -> Vec<(DepositId, Deposit)> {
+        let all = (head, 0, DepositId::default())..(head, u64::MAX, DepositId::default());
+        let mut open: Vec<_> = (self.state.open_deposits.range(all))
+            .map(|(_, _, id)| (*id, &self.state.deposits[id].terms))
+            .collect();
+        if open.len() > VIEW_DEPOSITS {
+            // Dust and expired deposits must not hide those that the head could take.
+            let least = self.state.heads.get(&head).map_or(0, |h| h.manifest.terms.min_deposit);
+            let height = self.tip().height;
+            open.sort_by_cached_key(|(_, terms)| {
+                terms.deadline <= height || terms.value() < least.into()
+            });
+            open.truncate(VIEW_DEPOSITS);
+        }
+        open.into_iter().map(|(id, terms)| (id, Deposit::clone(terms))).collect()
+    }
+}

@@ -1,0 +1,210 @@
+//! The ledger's state at the tip. Every write leaves a [`Change`] that undoes it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use headwater_format::{
+    Address, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, LedgerId, Manifest,
+    TransferId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::LedgerEntry;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Open,
+    Closed { height: u64, blocks_left: u64 },
+    Settled { height: u64 },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct HeadRecord {
+    pub manifest: Arc<Manifest>,
+    /// Its withdrawal count is the cursor: all below it are paid.
+    pub certificate: Arc<Certificate>,
+    pub stage: Stage,
+    pub balance: u64,
+    pub absorbed: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositState {
+    /// Locked, and waiting to be absorbed or recovered.
+    Open,
+    Absorbed {
+        number: u64,
+    },
+    /// Paid to its refund address by `Recover`.
+    Recovered,
+    /// Absorbed but never credited, and paid to its refund address by `Settle`.
+    Refunded {
+        number: u64,
+    },
+    /// Erased by a rollback, and its inputs spent elsewhere.
+    Dropped,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct DepositRecord {
+    pub terms: Arc<Deposit>,
+    pub made_height: u64,
+    pub state: DepositState,
+    pub state_height: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Absorption {
+    pub deposit: DepositId,
+    /// The value of this deposit and of all that the head absorbed before it.
+    pub running_total: u128,
+}
+
+/// A head, a height, and the event's place among that head's events in that block.
+type EventKey = (HeadId, u64, usize);
+
+#[derive(Debug, Clone)]
+pub(crate) enum Change {
+    Entry(EntryId, Option<LedgerEntry>),
+    Head(HeadId, Option<HeadRecord>),
+    Deposit(DepositId, Option<DepositRecord>),
+    Absorption(HeadId, u64),
+    Event(EventKey),
+    Page(HeadId, u64),
+    Transfer(TransferId),
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct State {
+    pub ledger: LedgerId,
+    pub entries: BTreeMap<EntryId, LedgerEntry>,
+    /// Each address's entries, largest first.
+    pub by_address: BTreeSet<(Address, Reverse<u64>, EntryId)>,
+    pub heads: BTreeMap<HeadId, HeadRecord>,
+    /// The closed heads that have blocks left.
+    pub running_windows: BTreeSet<HeadId>,
+    pub deposits: BTreeMap<DepositId, DepositRecord>,
+    /// Each head's open deposits, by the height that made them.
+    pub open_deposits: BTreeSet<(HeadId, u64, DepositId)>,
+    /// By head and deposit number.
+    pub absorptions: BTreeMap<(HeadId, u64), Absorption>,
+    pub events: BTreeMap<EventKey, EventKind>,
+    pub paid_pages: BTreeSet<(HeadId, u64)>,
+    pub transfer_heights: BTreeMap<TransferId, u64>,
+    changes: Vec<Change>,
+}
+
+impl State {
+    pub fn new(ledger: LedgerId) -> Self {
+        Self { ledger, ..Self::default() }
+    }
+
+    /// The value of the first `count` deposits that `head` absorbed, if there are that many.
+    pub fn absorbed_total(&self, head: HeadId, count: u64) -> Option<u128> {
+        let Some(last) = count.checked_sub(1) else { return Some(0) };
+        self.absorptions.get(&(head, last)).map(|absorption| absorption.running_total)
+    }
+
+    /// Makes an entry that no rollback erases.
+    pub fn grant(&mut self, entry: LedgerEntry) {
+        self.swap_entry(entry.id, Some(entry));
+    }
+
+    pub fn set_entry(&mut self, id: EntryId, new: Option<LedgerEntry>) {
+        let old = self.swap_entry(id, new);
+        self.changes.push(Change::Entry(id, old));
+    }
+
+    pub fn set_head(&mut self, id: HeadId, new: HeadRecord) {
+        let old = self.swap_head(id, Some(new));
+        self.changes.push(Change::Head(id, old));
+    }
+
+    pub fn set_deposit(&mut self, id: DepositId, new: DepositRecord) {
+        let (head, value) = (new.terms.head, new.terms.value());
+        if let DepositState::Absorbed { number } = new.state {
+            let before = self.absorbed_total(head, number).expect("deposit numbers have no gaps");
+            let absorption = Absorption { deposit: id, running_total: before + value };
+            self.absorptions.insert((head, number), absorption);
+            self.changes.push(Change::Absorption(head, number));
+        }
+        let old = self.swap_deposit(id, Some(new));
+        self.changes.push(Change::Deposit(id, old));
+    }
+
+    pub fn add_event(&mut self, head: HeadId, height: u64, kind: EventKind) {
+        let last = self.events.range((head, height, 0)..=(head, height, usize::MAX)).next_back();
+        let key = (head, height, last.map_or(0, |((_, _, place), _)| place + 1));
+        self.events.insert(key, kind);
+        self.changes.push(Change::Event(key));
+    }
+
+    pub fn add_paid_page(&mut self, head: HeadId, index: u64) {
+        self.paid_pages.insert((head, index));
+        self.changes.push(Change::Page(head, index));
+    }
+
+    pub fn add_transfer(&mut self, id: TransferId, height: u64) {
+        self.transfer_heights.insert(id, height);
+        self.changes.push(Change::Transfer(id));
+    }
+
+    /// The writes since the last call.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    pub fn undo(&mut self, changes: Vec<Change>) {
+        for change in changes.into_iter().rev() {
+            match change {
+                Change::Entry(id, old) => _ = self.swap_entry(id, old),
+                Change::Head(id, old) => _ = self.swap_head(id, old),
+                Change::Deposit(id, old) => _ = self.swap_deposit(id, old),
+                Change::Absorption(head, number) => _ = self.absorptions.remove(&(head, number)),
+                Change::Event(key) => _ = self.events.remove(&key),
+                Change::Page(head, index) => _ = self.paid_pages.remove(&(head, index)),
+                Change::Transfer(id) => _ = self.transfer_heights.remove(&id),
+            }
+        }
+    }
+
+    fn swap_entry(&mut self, id: EntryId, new: Option<LedgerEntry>) -> Option<LedgerEntry> {
+        swap(&mut self.entries, &mut self.by_address, id, new, |LedgerEntry { entry, .. }| {
+            Some((entry.address, Reverse(entry.amount), id))
+        })
+    }
+
+    fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {
+        swap(&mut self.heads, &mut self.running_windows, id, new, |head| {
+            matches!(head.stage, Stage::Closed { blocks_left: 1.., .. }).then_some(id)
+        })
+    }
+
+    fn swap_deposit(&mut self, id: DepositId, new: Option<DepositRecord>) -> Option<DepositRecord> {
+        swap(&mut self.deposits, &mut self.open_deposits, id, new, |record| {
+            let key = (record.terms.head, record.made_height, id);
+            (record.state == DepositState::Open).then_some(key)
+        })
+    }
+}
+
+/// Replaces or removes a value, and keeps an index over the map in step.
+fn swap<K: Ord, V, I: Ord>(
+    map: &mut BTreeMap<K, V>,
+    index: &mut BTreeSet<I>,
+    key: K,
+    new: Option<V>,
+    index_key: impl Fn(&V) -> Option<I>,
+) -> Option<V> {
+    let old = map.remove(&key);
+    if let Some(stale) = old.as_ref().and_then(&index_key) {
+        index.remove(&stale);
+    }
+    if let Some(new) = new {
+        index.extend(index_key(&new));
+        map.insert(key, new);
+    }
+    old
+}

@@ -1,0 +1,169 @@
+//! Heads with seeded keys, for tests. Anyone can derive these keys.
+
+use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
+use headwater_format::{
+    Address, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadId, Header, LedgerId,
+    Manifest, MemberCard, Operation, OtherOwners, Output, OwnerTotal, Page, SecretKey, Terms,
+    Transfer, VERSION, approved_hash, hash_of, merkle, unpaid_hash,
+};
+
+use crate::{Config, Ledger};
+
+pub const LEDGER_ID: LedgerId = LedgerId([7; 32]);
+
+/// The same label and index always give the same key.
+pub fn key(label: &str, index: u64) -> SecretKey {
+    SecretKey::from_seed(hash_of("test key", &(label, index)).0)
+}
+
+pub fn address(key: &SecretKey) -> Address {
+    Address::owner_only(key.public())
+}
+
+/// An empty ledger with the id [`LEDGER_ID`].
+pub fn ledger(config: Config) -> Ledger {
+    Ledger::new(LEDGER_ID, config).expect("valid settings")
+}
+
+/// The default terms, with the shortest window.
+pub fn terms() -> Terms {
+    Terms { window_blocks: MIN_WINDOW_BLOCKS, ..Terms::default() }
+}
+
+/// An unsigned transfer that carries `operation`, paid for by a new grant to `payer`.
+pub fn funded_body(ledger: &mut Ledger, payer: &SecretKey, fee: u64, operation: Operation) -> Body {
+    let (change, address) = (1, address(payer));
+    let amount = u64::try_from(operation.locked_value()).expect("a small deposit") + fee + change;
+    let inputs = ledger.faucet(&[Entry { amount, address }]).expect("a valid grant");
+    let outputs = vec![Output::new(change, address)];
+    Body { fee, operation: Some(Box::new(operation)), ..Body::new(inputs, outputs) }
+}
+
+/// [`funded_body`], signed. For a `Close`, `payer` should be the key that it names.
+pub fn funded(ledger: &mut Ledger, payer: &SecretKey, fee: u64, operation: Operation) -> Transfer {
+    funded_body(ledger, payer, fee, operation).sign([payer])
+}
+
+/// The header's summary of these other owners, and all of their pages.
+pub fn pages(owners: &[OwnerTotal]) -> (OtherOwners, Vec<Page>) {
+    let page_root = |page: &[OwnerTotal]| merkle::root(page.iter().map(OwnerTotal::leaf).collect());
+    let roots: Vec<_> = owners.chunks(PAGE_OWNERS).map(page_root).collect();
+    let pages = owners.chunks(PAGE_OWNERS).enumerate().map(|(index, owners)| Page {
+        index: index as u64,
+        owners: owners.to_vec(),
+        proof: merkle::proof(roots.clone(), index),
+    });
+    let (pages, total) = (pages.collect(), owners.iter().map(|owner| owner.total).sum());
+    (OtherOwners { total, count: owners.len() as u64, root: merkle::root(roots) }, pages)
+}
+
+#[derive(Debug, Clone)]
+pub struct TestMember {
+    pub head: SecretKey,
+    pub fuel: SecretKey,
+    pub funds: SecretKey,
+}
+
+/// A manifest with all of its secret keys, and a header that the caller moves on as it likes.
+#[derive(Debug, Clone)]
+pub struct TestHead {
+    pub id: HeadId,
+    pub manifest: Manifest,
+    pub members: Vec<TestMember>,
+    /// What [`Self::certify`] signs next, but for the number and the two lists' hashes.
+    pub header: Header,
+    pub approved: Vec<DepositId>,
+    pub unpaid: Vec<Entry>,
+}
+
+impl TestHead {
+    /// `seed` fixes the keys and the nonce.
+    pub fn new(ledger: LedgerId, seed: u64, member_count: usize, terms: Terms) -> Self {
+        let members: Vec<_> = (0..member_count)
+            .map(|member| {
+                let key = |role| key(&format!("{role} {member}"), seed);
+                TestMember { head: key("head"), fuel: key("fuel"), funds: key("funds") }
+            })
+            .collect();
+        let cards = members.iter().map(|keys| MemberCard::new(&keys.head, &keys.fuel, &keys.funds));
+        let nonce = hash_of("test nonce", &seed);
+        let manifest =
+            Manifest { version: VERSION, ledger, nonce, terms, members: cards.collect() };
+        Self::of(manifest, members)
+    }
+
+    pub fn of(manifest: Manifest, members: Vec<TestMember>) -> Self {
+        let (id, header) = (manifest.head_id(), Header::first(&manifest));
+        Self { id, manifest, members, header, approved: Vec::new(), unpaid: Vec::new() }
+    }
+
+    /// Has every member sign `header`, whatever it says.
+    pub fn sign(&self, header: Header, unpaid: Vec<Entry>) -> Certificate {
+        let hash = header.hash();
+        let signatures = self.members.iter().map(|keys| keys.head.sign(Domain::Header, &hash));
+        Certificate { signatures: signatures.collect(), header, unpaid }
+    }
+
+    /// Signs the next snapshot.
+    pub fn certify(&mut self) -> Certificate {
+        self.header.previous = self.header.hash();
+        self.header.number += 1;
+        self.header.deposits.approved = approved_hash(&self.approved);
+        let withdrawals = &mut self.header.withdrawals;
+        withdrawals.first_unpaid = withdrawals.count - self.unpaid.len() as u64;
+        withdrawals.unpaid = unpaid_hash(&self.unpaid);
+        self.sign(self.header.clone(), self.unpaid.clone())
+    }
+
+    /// Credits the next absorbed deposit, of `amount`, to `member`.
+    pub fn credit(&mut self, member: usize, amount: u64) {
+        self.header.deposits.count += 1;
+        self.header.deposits.total += u128::from(amount);
+        self.header.member_totals[member] += amount;
+    }
+
+    pub fn pay(&mut self, from: usize, to: usize, amount: u64) {
+        self.header.member_totals[from] -= amount;
+        self.header.member_totals[to] += amount;
+    }
+
+    pub fn withdraw(&mut self, member: usize, entry: Entry) {
+        self.header.member_totals[member] -= entry.amount;
+        self.header.withdrawals.count += 1;
+        self.header.withdrawals.total += u128::from(entry.amount);
+        self.unpaid.push(entry);
+    }
+
+    /// Makes these the other owners, at `member`'s expense, and returns their pages.
+    pub fn set_owners(&mut self, member: usize, owners: &[OwnerTotal]) -> Vec<Page> {
+        let (all, pages) = pages(owners);
+        self.header.member_totals[member] += self.header.other_owners.total;
+        self.header.member_totals[member] -= all.total;
+        self.header.other_owners = all;
+        pages
+    }
+
+    pub fn open(&self) -> Operation {
+        let certificate = self.sign(Header::first(&self.manifest), Vec::new());
+        Operation::Open { manifest: self.manifest.clone(), certificate }
+    }
+
+    /// A deposit of one entry for `member`, refunded to it too.
+    pub fn deposit(&self, member: usize, amount: u64, deadline: u64) -> Operation {
+        let address = address(&self.members[member].funds);
+        let entries = vec![Entry { amount, address }];
+        Operation::Deposit(Deposit { head: self.id, entries, refund: address, deadline })
+    }
+
+    /// Approves exactly these deposits in a new snapshot, and absorbs them all.
+    pub fn absorb(&mut self, deposits: &[DepositId]) -> Operation {
+        self.approved = deposits.to_vec();
+        let absorb = (0..deposits.len() as u8).collect();
+        Operation::Sync { certificate: self.certify(), approved: deposits.to_vec(), absorb }
+    }
+
+    /// To be witnessed by `member`'s head key.
+    pub fn close(&self, member: usize, certificate: Option<Certificate>) -> Operation {
+        Operation::Close { head: self.id, by: self.members[member].head.public(), certificate }
+    }
+}
