@@ -3,6 +3,7 @@
 mod answer;
 mod control;
 mod error;
+mod history;
 mod reads;
 mod status;
 mod stream;
@@ -11,6 +12,7 @@ pub use answer::*;
 pub use control::*;
 pub use error::*;
 pub use headwater_head::{Condition, LedgerStatus, Status};
+pub use history::*;
 pub use reads::*;
 pub use status::*;
 pub use stream::*;

@@ -4,9 +4,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use headwater_api::*;
 use headwater_format::{
-    Address, Answer, Certificate, HeadId, Manifest, PublicKey, Receipt, TransferId,
+    Address, Answer, Certificate, HeadId, Manifest, PublicKey, Receipt, TransferId, decode,
 };
-use reqwest::{Method, RequestBuilder, Response, header::CONTENT_TYPE};
+use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
 
 use crate::Error;
@@ -59,7 +59,7 @@ impl Client {
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
         let request = waiting(self.post("/v1/transfers"), wait_ms)
             .query(&WaitQuery { wait_ms })
-            .header(CONTENT_TYPE, "application/octet-stream")
+            .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
         Ok(self.json::<TransferAnswer>(request).await?.answer())
     }
@@ -105,6 +105,14 @@ impl Client {
 
     pub async fn snapshots(&self, query: SnapshotsQuery) -> Result<Snapshots, Error> {
         self.json(waiting(self.get("/v1/snapshots"), query.wait_ms).query(&query)).await
+    }
+
+    /// Saved snapshots with the ids that they applied. With `after` set, it needs no peer.
+    pub async fn history(&self, query: SnapshotsQuery) -> Result<History, Error> {
+        let request = waiting(self.get("/v1/history"), query.wait_ms).query(&query);
+        let response = self.send(request.header(header::ACCEPT, BINARY)).await?;
+        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
+        decode(&body).map_err(|error| Error::BadReply(error.to_string()))
     }
 
     /// Closes the head on the main ledger. `head` confirms it.
