@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS};
 use headwater_format::{DepositId, HeadView, Terms};
 
 /// Blocks that work waits at the least fee on a crowded ledger. Equal bids are served in order of
@@ -14,6 +14,8 @@ const CEILING_GROWTH: u64 = 8;
 const CROWDED_TAKEOVER_BLOCKS: u64 = PATIENCE_BLOCKS + 3;
 /// The number of members on duty grows by this factor with each block that they let pass.
 const TAKEOVER_GROWTH: u64 = 4;
+/// By then all members of the largest head are on duty.
+const FULL_TAKEOVER_BLOCKS: u64 = (MAX_MEMBERS as u64).ilog(TAKEOVER_GROWTH) as u64;
 /// This near a deadline, work is every member's duty and is worth any routine fee.
 const URGENT_BLOCKS: u64 = FINALITY_BLOCKS;
 
@@ -54,7 +56,10 @@ impl Market {
             }
             urgency => self.crowded_out_fee.saturating_add(step.saturating_mul(urgency)),
         };
-        bid.clamp(self.min_fee, self.max_routine_fee)
+        // Work that all members offer in vain, though blocks have room, is losing to a rival that
+        // excludes it, such as a liar's `Sync` that pays nothing.
+        let rivalry = power(2, wait.blocks_with_room.saturating_sub(FULL_TAKEOVER_BLOCKS));
+        bid.max(step.saturating_mul(rivalry)).clamp(self.min_fee, self.max_routine_fee)
     }
 }
 

@@ -1,0 +1,148 @@
+use headwater_format::{Deposit, DepositId, Entry, Operation, Phase};
+use headwater_guard::fuel_plan;
+use headwater_ledger::{DepositState, Erased, Flood, testkit};
+
+use crate::world::{STAKE, World};
+
+fn state(world: &World, deposit: DepositId) -> DepositState {
+    world.ledger.deposit(&deposit).map_or(DepositState::Open, |status| status.state)
+}
+
+fn is_absorbed(world: &World, deposit: DepositId) -> bool {
+    matches!(state(world, deposit), DepositState::Absorbed { .. })
+}
+
+fn withdrawn(world: &World) -> u64 {
+    world.ledger.balance(&world.heads[0].funds(0))
+}
+
+#[test]
+fn on_a_quiet_ledger_one_offer_makes_a_deposit_spendable_in_twelve_blocks() {
+    let mut world = World::funded(&[16]);
+    world.offers_sent = 0;
+    world.deposit(0, 7, 60);
+    world.run_until(12, |world| world.heads[0].best.header.held() == u128::from(STAKE + 7));
+    assert_eq!(world.offers_sent, 1);
+}
+
+#[test]
+fn an_erased_opening_is_made_again_from_certificate_zero() {
+    let mut world = World::unopened(&[3], &fuel_plan(&testkit::terms()));
+    world.step();
+    world.heads[0].certify();
+    world.roll_back(1, Erased::Drop);
+    assert_eq!(world.phase(0), None);
+    world.step();
+    assert_eq!(world.phase(0), Some(Phase::Open));
+}
+
+#[test]
+fn an_erased_sync_is_made_again() {
+    let mut world = World::funded(&[5]);
+    let deposit = world.deposit(0, 7, 60);
+    world.step();
+    world.heads[0].withdraw(9);
+    world.step();
+    world.roll_back(1, Erased::Drop);
+    assert!(!is_absorbed(&world, deposit) && withdrawn(&world) == 0);
+    world.step();
+    assert!(is_absorbed(&world, deposit) && withdrawn(&world) == 9);
+}
+
+#[test]
+fn any_survivor_takes_over_within_three_blocks() {
+    for survivor in 0..16 {
+        let mut world = World::funded(&[16]);
+        world.heads[0].withdraw(9);
+        world.heads[0].leave_only(survivor);
+        world.run_until(3, |world| withdrawn(world) == 9);
+    }
+}
+
+#[test]
+fn a_sync_is_replaced_for_new_work_and_not_for_new_snapshots() {
+    let mut world = World::funded(&[3]);
+    world.offers_sent = 0;
+    for amount in [1, 2] {
+        world.heads[0].withdraw(amount);
+        for _ in 0..50 {
+            world.act();
+            world.heads[0].certify();
+        }
+    }
+    assert_eq!((world.step().transactions.len(), world.offers_sent, withdrawn(&world)), (1, 2, 3));
+}
+
+#[test]
+fn deposits_beyond_the_uncredited_limit_wait_their_turn() {
+    let mut world = World::funded(&[3]);
+    (0..290).for_each(|_| _ = world.deposit(0, 1, 60));
+    world.run_until(40, |world| world.heads[0].best.header.held() == u128::from(STAKE + 290));
+}
+
+#[test]
+fn a_deposit_near_its_deadline_outbids_a_flood_but_stays_below_the_dispute_fee() {
+    let dispute_fee = testkit::terms().dispute_fee;
+    for (fee, is_outbid) in [(dispute_fee - 2, true), (dispute_fee - 1, false)] {
+        let mut world = World::funded(&[3]);
+        let deposit = world.deposit(0, 50_000, 4);
+        world.ledger.mine();
+        world.ledger.set_flood(Flood { fee, blocks: 10 });
+        world.run(3);
+        assert_eq!(is_absorbed(&world, deposit), is_outbid);
+        world.run(10);
+        assert_eq!(state(&world, deposit) == DepositState::Recovered, !is_outbid);
+    }
+}
+
+#[test]
+fn a_liar_cannot_hold_up_a_withdrawal_with_syncs_that_pay_nothing() {
+    let mut world = World::funded(&[3]);
+    let idle: Vec<_> = (0..8).map(|_| world.heads[0].certify()).collect();
+    world.heads[0].withdraw(9);
+    for certificate in idle {
+        if withdrawn(&world) == 0 {
+            let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+            world.post(&testkit::key("liar", 0), 5, sync);
+            world.step();
+        }
+    }
+    assert_eq!(withdrawn(&world), 9);
+}
+
+#[test]
+fn deposits_are_refunded_at_a_close_but_dust_costs_no_fuel() {
+    let mut world = World::funded(&[3]);
+    world.heads[0].is_saving = false;
+    let own = world.deposit(0, 500, 1000);
+    let (stranger, head) = (testkit::key("stranger", 0), world.heads[0].script.id);
+    let [dust, real] = [1, 500].map(|amount| {
+        let refund = testkit::address(&stranger);
+        let entries = vec![Entry { amount, address: refund }];
+        world.post(
+            &stranger,
+            1,
+            Operation::Deposit(Deposit { head, entries, refund, deadline: 1000 }),
+        )
+    });
+    world.run(3);
+    assert_eq!(state(&world, own), DepositState::Open);
+    world.heads[0].members[1].closing = true;
+    world.run(5);
+    let states = [own, real, dust].map(|deposit| state(&world, deposit));
+    assert_eq!(states, [DepositState::Recovered, DepositState::Recovered, DepositState::Open]);
+}
+
+#[test]
+fn only_deposits_that_the_head_can_take_are_approvable() {
+    let mut world = World::funded(&[3]);
+    world.heads[0].is_saving = false;
+    world.deposit(0, 5, 1);
+    let good = world.deposit(0, 5, 2);
+    world.ledger.mine();
+    let head = &world.heads[0];
+    let approvable =
+        |entries| head.members[1].guard.approvable(&head.view(&world.ledger, 1), entries);
+    assert_eq!(approvable(testkit::terms().max_entries - 1), [good]);
+    assert_eq!(approvable(testkit::terms().max_entries), []);
+}

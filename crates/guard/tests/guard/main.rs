@@ -1,0 +1,7 @@
+//! Real guards against the real ledger core. The heads themselves are scripted.
+
+mod disputes;
+mod fuel;
+mod funding;
+mod scale;
+mod world;
