@@ -1,1 +1,120 @@
+//! A head's execution state: the unspent entries, and the pure function that runs a round on them.
+//!
+//! No step takes time in proportion to the size of the state, so rounds never pause.
 
+mod book;
+mod checked;
+mod funding;
+mod image;
+mod index;
+mod owner_tree;
+mod records;
+mod round;
+mod slab;
+mod table;
+
+use headwater_format::{Address, DepositId, Entry, EntryId, Header, Manifest, Page, PublicKey};
+
+use crate::book::Book;
+pub use crate::checked::{Checked, check_transfers, recall_checks};
+use crate::funding::Funding;
+use crate::image::Frozen;
+use crate::round::Schedule;
+
+/// A head after some round. The same rounds give the same state at every member.
+pub struct State {
+    header: Header,
+    book: Book,
+    funding: Funding,
+    schedule: Schedule,
+    max_entries: u64,
+    checkpoint_transfers: u64,
+    frozen: Option<Frozen>,
+}
+
+impl State {
+    /// The empty head, at header 0. `hash_seed` changes no result; it keeps clients from choosing
+    /// keys that collide in memory.
+    pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
+        Self {
+            header: Header::first(manifest),
+            book: Book::new(manifest, hash_seed),
+            funding: Funding::default(),
+            schedule: Schedule::default(),
+            max_entries: manifest.terms.max_entries,
+            checkpoint_transfers: manifest.terms.checkpoint_transfers,
+            frozen: None,
+        }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The withdrawals that the header lists as unpaid.
+    pub fn unpaid(&self) -> Vec<Entry> {
+        self.funding.unpaid().to_vec()
+    }
+
+    /// The deposits that the header lists as approved.
+    pub fn approved(&self) -> Vec<DepositId> {
+        self.funding.approved()
+    }
+
+    pub fn entry_count(&self) -> u64 {
+        self.book.entry_count()
+    }
+
+    /// The entry with this id, if it is unspent.
+    pub fn entry(&self, id: &EntryId) -> Option<Entry> {
+        self.book.find(id).map(|(_, entry)| entry)
+    }
+
+    /// The value and the number of the entries at exactly this address.
+    pub fn balance(&self, address: &Address) -> (u64, u64) {
+        self.book.balance(address)
+    }
+
+    /// What this owner is paid if the head ends now.
+    pub fn owner_total(&self, owner: &PublicKey) -> u64 {
+        self.book.owner_total(owner)
+    }
+
+    /// An address's entries, oldest first, and a cursor if there are more.
+    ///
+    /// A cursor is valid at every member and in every later state: paging gives each entry that
+    /// stays unspent exactly once. A `limit` of 0 counts as 1.
+    pub fn entries(
+        &self,
+        address: &Address,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<(EntryId, u64)>, Option<u64>) {
+        self.book.entries(address, after, limit)
+    }
+
+    /// An owner's addresses with their balances, paged like [`Self::entries`]. An address that is
+    /// emptied and paid again moves to the end.
+    pub fn accounts(
+        &self,
+        owner: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<Entry>, Option<u64>) {
+        self.book.accounts(owner, after, limit)
+    }
+
+    /// A page of the owners who are not members, with its proof against the header.
+    pub fn page(&self, index: u64) -> Option<Page> {
+        self.book.page(index)
+    }
+
+    pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
+        self.book.page_of(owner)
+    }
+
+    /// The round whose checkpoint is due by rule and not yet in a header.
+    pub fn pending_checkpoint(&self) -> Option<u64> {
+        self.schedule.pending
+    }
+}

@@ -1,0 +1,214 @@
+//! The unspent entries, grouped by address and then by owner.
+
+mod image;
+mod reads;
+
+use std::hash::BuildHasher;
+
+use foldhash::SharedSeed;
+use foldhash::quality::SeedableRandomState;
+use headwater_format::{Address, Entry, EntryId, Header, Manifest, PublicKey};
+
+pub use self::image::BookShape;
+use crate::checked::Sound;
+use crate::owner_tree::OwnerTree;
+use crate::records::{AccountRecord, EntryRecord, Link, List, NO_SLOT, OwnerRecord};
+use crate::table::Table;
+
+/// Sums wrap. A transfer's outputs are added before its inputs are taken, which keeps the payer's
+/// records in place, and so a sum may pass 64 bits in between. Between transfers none can, because
+/// the head's balance on the main ledger fits.
+pub struct Book {
+    entries: Table<EntryRecord>,
+    accounts: Table<AccountRecord>,
+    /// The members' funds keys have the first slots, for good.
+    owners: Table<OwnerRecord>,
+    all_owners: List,
+    members: u32,
+    others_total: u64,
+    tree: OwnerTree,
+    /// Slots of the other owners whose totals this round has changed.
+    touched: Vec<u32>,
+    hasher: KeyHasher,
+}
+
+#[derive(Clone)]
+struct KeyHasher(SeedableRandomState);
+
+impl KeyHasher {
+    fn new(seed: u64) -> Self {
+        Self(SeedableRandomState::with_seed(seed, SharedSeed::global_random()))
+    }
+
+    fn key(&self, key: &[u8; 32]) -> u64 {
+        self.0.hash_one(halves(key))
+    }
+
+    fn address(&self, address: &Address) -> u64 {
+        let account = address.account.unwrap_or_default();
+        self.0.hash_one((halves(&address.owner.0), halves(&account.0)))
+    }
+}
+
+fn halves(key: &[u8; 32]) -> (u128, u128) {
+    bytemuck::cast::<_, [u128; 2]>(*key).into()
+}
+
+fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
+    let key = (account.has_key != 0).then_some(PublicKey(account.key));
+    Address { owner: PublicKey(owner.key), account: key }
+}
+
+impl Book {
+    pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
+        let mut book = Self {
+            entries: Table::new(),
+            accounts: Table::new(),
+            owners: Table::new(),
+            all_owners: List::EMPTY,
+            members: manifest.members.len() as u32,
+            others_total: 0,
+            tree: OwnerTree::default(),
+            touched: Vec::new(),
+            hasher: KeyHasher::new(hash_seed),
+        };
+        for card in &manifest.members {
+            book.add_owner(&card.keys.funds);
+        }
+        book
+    }
+
+    pub fn entry_count(&self) -> u64 {
+        self.entries.len().into()
+    }
+
+    /// An unspent entry, and its slot for [`Self::spend`].
+    pub fn find(&self, id: &EntryId) -> Option<(u32, Entry)> {
+        let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0)?;
+        let entry = &self.entries.slots[slot];
+        let address = self.address(&self.accounts.slots[entry.account]);
+        Some((slot, Entry { amount: entry.amount, address }))
+    }
+
+    pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address) {
+        let slot = self.find_account(address).unwrap_or_else(|| self.add_account(address));
+        let account = &mut self.accounts.slots[slot];
+        let link = Link::default();
+        let record = EntryRecord { id: id.0, amount, link, account: slot, unused: 0 };
+        self.entries.insert(&mut account.entries, self.hasher.key(&id.0), record);
+        account.balance = account.balance.wrapping_add(amount);
+        let owner = account.owner;
+        self.add_to_total(owner, amount);
+    }
+
+    pub fn spend(&mut self, slot: u32) {
+        let entry = self.entries.slots[slot];
+        let account = &mut self.accounts.slots[entry.account];
+        self.entries.remove(&mut account.entries, self.hasher.key(&entry.id), slot);
+        account.balance = account.balance.wrapping_sub(entry.amount);
+        let owner_slot = account.owner;
+        if account.entries.len == 0 {
+            let owner = &mut self.owners.slots[owner_slot];
+            let hash = self.hasher.address(&address_of(account, owner));
+            self.accounts.remove(&mut owner.accounts, hash, entry.account);
+        }
+        self.add_to_total(owner_slot, entry.amount.wrapping_neg());
+    }
+
+    /// Starts loading what these transfers will touch. Each pass follows one more pointer for all
+    /// of them, so their cache misses overlap.
+    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a Sound>) {
+        let (mut inputs, mut payees) = (Vec::with_capacity(64), Vec::with_capacity(64));
+        for Sound { transfer, output_ids } in transfers {
+            inputs.extend(transfer.body.inputs.iter().map(|id| self.hasher.key(&id.0)));
+            let outputs = transfer.body.outputs.iter();
+            payees.extend(outputs.map(|output| self.hasher.address(&output.address)));
+            output_ids.iter().for_each(|id| self.entries.index.prefetch(self.hasher.key(&id.0)));
+            prefetch_index::prefetch_index(&transfer.witnesses, 0);
+        }
+        inputs.iter().for_each(|&hash| self.entries.index.prefetch(hash));
+        payees.iter().for_each(|&hash| self.accounts.index.prefetch(hash));
+        let inputs: Vec<_> =
+            inputs.into_iter().filter_map(|hash| self.entries.prefetch_match(hash)).collect();
+        let payees: Vec<_> =
+            payees.into_iter().filter_map(|hash| self.accounts.prefetch_match(hash)).collect();
+        for entry in inputs.into_iter().map(|slot| &self.entries.slots[slot]) {
+            self.accounts.slots.prefetch(entry.account);
+            self.entries.slots.prefetch(entry.link.previous);
+            self.entries.slots.prefetch(entry.link.next);
+        }
+        for account in payees.into_iter().map(|slot| &self.accounts.slots[slot]) {
+            self.owners.slots.prefetch(account.owner);
+            self.entries.slots.prefetch(account.entries.last);
+        }
+    }
+
+    /// Ends a round: gives new owners leaves, drops emptied ones, and writes the payouts.
+    pub fn close_round(&mut self, header: &mut Header) {
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.sort_unstable();
+        touched.dedup();
+        for slot in touched {
+            let OwnerRecord { key, accounts, leaf, .. } = self.owners.slots[slot];
+            match (accounts.len, leaf) {
+                (0, _) => {
+                    if leaf != NO_SLOT {
+                        let moved = self.tree.swap_remove(leaf);
+                        self.owners.slots[moved].leaf = leaf;
+                    }
+                    self.owners.remove(&mut self.all_owners, self.hasher.key(&key), slot);
+                }
+                (_, NO_SLOT) => self.owners.slots[slot].leaf = self.tree.push(slot),
+                _ => self.tree.mark_changed(leaf),
+            }
+        }
+        self.tree.rehash(&self.owners.slots);
+        header.member_totals =
+            (0..self.members).map(|slot| self.owners.slots[slot].total).collect();
+        header.other_owners = self.tree.summary(self.others_total);
+    }
+
+    fn address(&self, account: &AccountRecord) -> Address {
+        address_of(account, &self.owners.slots[account.owner])
+    }
+
+    fn find_account(&self, address: &Address) -> Option<u32> {
+        self.accounts.find(self.hasher.address(address), |found| self.address(found) == *address)
+    }
+
+    fn find_owner(&self, key: &PublicKey) -> Option<u32> {
+        self.owners.find(self.hasher.key(&key.0), |owner| owner.key == key.0)
+    }
+
+    fn add_account(&mut self, address: &Address) -> u32 {
+        let owner = self.find_owner(&address.owner);
+        let owner = owner.unwrap_or_else(|| self.add_owner(&address.owner));
+        let record = AccountRecord {
+            key: address.account.unwrap_or_default().0,
+            balance: 0,
+            link: Link::default(),
+            entries: List::EMPTY,
+            owner,
+            has_key: address.account.is_some().into(),
+        };
+        let hash = self.hasher.address(address);
+        self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record)
+    }
+
+    fn add_owner(&mut self, key: &PublicKey) -> u32 {
+        let (link, accounts) = (Link::default(), List::EMPTY);
+        let record = OwnerRecord { key: key.0, total: 0, link, accounts, leaf: NO_SLOT };
+        self.owners.insert(&mut self.all_owners, self.hasher.key(&key.0), record)
+    }
+
+    fn add_to_total(&mut self, slot: u32, amount: u64) {
+        let owner = &mut self.owners.slots[slot];
+        owner.total = owner.total.wrapping_add(amount);
+        if slot >= self.members {
+            self.others_total = self.others_total.wrapping_add(amount);
+            if self.touched.last() != Some(&slot) {
+                self.touched.push(slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The part of validation that needs no state, so that it can run on any thread ahead of a round.
+
+use headwater_format::{
+    EntryId, Flaw, Invalid, RoundInputs, Transfer, TransferId, Venue, check_shape, false_claims,
+};
+
+/// A transfer's bytes, decoded and checked for shape and signatures.
+#[derive(Debug, Clone)]
+pub struct Checked {
+    /// All zeros if the bytes did not decode.
+    pub id: TransferId,
+    outcome: Outcome,
+}
+
+#[derive(Debug, Clone)]
+enum Outcome {
+    Sound(Sound),
+    Misshapen(Invalid),
+    /// Well formed, with a false signature.
+    Forged,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Sound {
+    pub transfer: Transfer,
+    /// One for each output, withdrawals too.
+    pub output_ids: Vec<EntryId>,
+}
+
+impl Checked {
+    /// Why no state could accept these bytes.
+    pub fn fault(&self) -> Option<Invalid> {
+        self.sound().err()
+    }
+
+    /// The decoded transfer, unless it has a fault.
+    pub fn transfer(&self) -> Option<&Transfer> {
+        self.sound().ok().map(|sound| &sound.transfer)
+    }
+
+    pub(crate) fn sound(&self) -> Result<&Sound, Invalid> {
+        match &self.outcome {
+            Outcome::Sound(sound) => Ok(sound),
+            Outcome::Misshapen(fault) => Err(*fault),
+            Outcome::Forged => Err(Invalid::BadWitness),
+        }
+    }
+
+    pub(crate) fn is_forged(&self) -> bool {
+        matches!(self.outcome, Outcome::Forged)
+    }
+
+    fn by_shape_alone(bytes: &[u8]) -> Self {
+        let Ok((id, transfer)) = Transfer::decode_with_id(bytes) else {
+            let outcome = Outcome::Misshapen(Flaw::Undecodable.into());
+            return Self { id: TransferId::default(), outcome };
+        };
+        if let Err(fault) = check_shape(&transfer, Venue::Head) {
+            return Self { id, outcome: Outcome::Misshapen(fault) };
+        }
+        let outputs = 0..transfer.body.outputs.len();
+        let output_ids = outputs.map(|index| EntryId::of_output(id, index)).collect();
+        Self { id, outcome: Outcome::Sound(Sound { transfer, output_ids }) }
+    }
+
+    fn mark_forged(&mut self) {
+        if matches!(self.outcome, Outcome::Sound(_)) {
+            self.outcome = Outcome::Forged;
+        }
+    }
+}
+
+/// Checks the transfers' shapes, and all their signatures in one batch.
+pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Checked> {
+    let mut checked: Vec<_> = transfers.into_iter().map(Checked::by_shape_alone).collect();
+    let (positions, claims): (Vec<_>, Vec<_>) = (checked.iter().enumerate())
+        .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
+        .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
+        .unzip();
+    for claim in false_claims(&claims) {
+        checked[positions[claim]].mark_forged();
+    }
+    checked
+}
+
+/// What [`check_transfers`] found when this round first ran, taken on the word of `inputs.forged`.
+/// Sound only for inputs that this member logged itself, or whose digest it has signed.
+pub fn recall_checks(inputs: &RoundInputs) -> Vec<Checked> {
+    let mut checked: Vec<_> = inputs.transfers().map(Checked::by_shape_alone).collect();
+    for &position in &inputs.forged {
+        if let Some(forged) = checked.get_mut(position as usize) {
+            forged.mark_forged();
+        }
+    }
+    checked
+}

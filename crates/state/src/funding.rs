@@ -1,0 +1,105 @@
+//! Money on its way between the main ledger and the head.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED, MAX_UNPAID};
+use headwater_format::{
+    DepositId, Entry, EntryId, EventKind, Header, RoundInputs, approved_hash, unpaid_hash,
+};
+
+use crate::book::Book;
+
+/// The two lists that a header names by their hashes.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Funding {
+    unpaid: Vec<Entry>,
+    approved: Vec<Approval>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Approval {
+    id: DepositId,
+    /// The ledger height of the last round in which all members proposed it.
+    height: u64,
+}
+
+impl Funding {
+    pub fn unpaid(&self) -> &[Entry] {
+        &self.unpaid
+    }
+
+    pub fn approved(&self) -> Vec<DepositId> {
+        self.approved.iter().map(|approval| approval.id).collect()
+    }
+
+    /// Takes in a round's ledger events, and then its unanimous approvals.
+    pub fn open_round(&mut self, inputs: &RoundInputs, header: &mut Header, book: &mut Book) {
+        let mut proposed = unanimous_deposits(inputs);
+        for event in &inputs.events {
+            match &event.kind {
+                EventKind::Absorbed { number, id, entries } if *number == header.deposits.count => {
+                    // The ledger already holds this money, so no limit of the head may refuse it.
+                    for (index, entry) in entries.iter().enumerate() {
+                        book.add(&EntryId::of_deposit(*id, index), entry.amount, &entry.address);
+                        header.deposits.total += u128::from(entry.amount);
+                    }
+                    header.deposits.count += 1;
+                    self.approved.retain(|approval| approval.id != *id);
+                    proposed.retain(|proposal| proposal != id);
+                }
+                // Crediting out of turn would pay a deposit twice: here, and by `Settle`.
+                EventKind::Absorbed { .. } => {}
+                EventKind::WithdrawalsPaid { count } => {
+                    let paid = count.saturating_sub(header.withdrawals.first_unpaid);
+                    let paid = paid.min(self.unpaid.len() as u64);
+                    self.unpaid.drain(..paid as usize);
+                    header.withdrawals.first_unpaid += paid;
+                }
+            }
+        }
+        self.approve(&proposed, header.ledger_height);
+    }
+
+    pub fn has_room_for(&self, withdrawals: usize) -> bool {
+        self.unpaid.len() + withdrawals <= MAX_UNPAID
+    }
+
+    pub fn withdraw(&mut self, entry: Entry, header: &mut Header) {
+        self.unpaid.push(entry);
+        header.withdrawals.count += 1;
+        header.withdrawals.total += u128::from(entry.amount);
+    }
+
+    pub fn close_round(&self, header: &mut Header) {
+        header.deposits.approved = approved_hash(&self.approved());
+        header.withdrawals.unpaid = unpaid_hash(&self.unpaid);
+    }
+
+    fn approve(&mut self, proposed: &[DepositId], height: u64) {
+        self.approved.retain_mut(|approval| {
+            if proposed.contains(&approval.id) {
+                approval.height = height;
+            }
+            height.saturating_sub(approval.height) < APPROVAL_BLOCKS
+        });
+        for &id in proposed {
+            if self.approved.len() < MAX_APPROVED && self.approved.iter().all(|old| old.id != id) {
+                self.approved.push(Approval { id, height });
+            }
+        }
+    }
+}
+
+/// In the first member's order. Only the first `MAX_APPROVED` of a seal count, which bounds the work.
+fn unanimous_deposits(inputs: &RoundInputs) -> Vec<DepositId> {
+    let mut lists = inputs.parts.iter().map(|part| {
+        let deposits = &part.seal.proposals.deposits;
+        &deposits[..deposits.len().min(MAX_APPROVED)]
+    });
+    let mut common = lists.next().unwrap_or_default().to_vec();
+    for list in lists {
+        if list != common {
+            common.retain(|id| list.contains(id));
+        }
+    }
+    common
+}

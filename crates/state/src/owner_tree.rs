@@ -1,0 +1,108 @@
+//! The Merkle tree over the owners who are not members, kept dense and updated once a round.
+
+use headwater_format::limits::PAGE_OWNERS;
+use headwater_format::{Hash, OtherOwners, OwnerTotal, Page, PublicKey, merkle};
+
+use crate::records::OwnerRecord;
+use crate::slab::Slab;
+
+const PAGE_LEVEL: usize = PAGE_OWNERS.ilog2() as usize;
+
+#[derive(Default)]
+pub struct OwnerTree {
+    /// Each leaf's slot among the owner records.
+    leaves: Slab<u32>,
+    /// From the leaves' hashes up to the root, as of the last `rehash`.
+    levels: Vec<Slab<[u8; 32]>>,
+    changed: Vec<u32>,
+}
+
+fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
+    OwnerTotal { owner: PublicKey(owner.key), total: owner.total }
+}
+
+impl OwnerTree {
+    /// Returns the new leaf.
+    pub fn push(&mut self, owner_slot: u32) -> u32 {
+        self.changed.push(self.leaves.len());
+        self.leaves.push(owner_slot)
+    }
+
+    pub fn mark_changed(&mut self, leaf: u32) {
+        self.changed.push(leaf);
+    }
+
+    /// Moves the last leaf into the gap, and returns the slot of the owner that it belongs to.
+    pub fn swap_remove(&mut self, leaf: u32) -> u32 {
+        let last = self.leaves.len() - 1;
+        let moved = self.leaves[last];
+        self.leaves[leaf] = moved;
+        self.leaves.resize(last);
+        // The nodes above the new last leaf have lost a child.
+        self.changed.extend([leaf, last.saturating_sub(1)]);
+        moved
+    }
+
+    /// Hashes each node above a changed leaf once.
+    pub fn rehash(&mut self, owners: &Slab<OwnerRecord>) {
+        let (changed, mut width) = (&mut self.changed, self.leaves.len());
+        if changed.is_empty() {
+            return;
+        }
+        changed.retain(|&leaf| leaf < width);
+        changed.sort_unstable();
+        changed.dedup();
+        let height = if width == 0 { 0 } else { width.next_power_of_two().ilog2() as usize + 1 };
+        self.levels.resize_with(height, Slab::default);
+        for level in 0..height {
+            let (below, above) = self.levels.split_at_mut(level);
+            let nodes = &mut above[0];
+            nodes.resize(width);
+            for &node in changed.iter() {
+                // The next level reads the sibling, which has the time of this loop to arrive.
+                nodes.prefetch(node ^ 1);
+                nodes[node] = match below.last() {
+                    None => owner_total(&owners[self.leaves[node]]).leaf().0,
+                    Some(children) if 2 * node + 1 == children.len() => children[2 * node],
+                    Some(children) => {
+                        merkle::parent(&Hash(children[2 * node]), &Hash(children[2 * node + 1])).0
+                    }
+                };
+            }
+            changed.iter_mut().for_each(|node| *node /= 2);
+            changed.dedup();
+            width = width.div_ceil(2);
+        }
+        *changed = Vec::new();
+    }
+
+    pub fn summary(&self, total: u64) -> OtherOwners {
+        let root = self.levels.last().map_or_else(Hash::default, |top| Hash(top[0]));
+        OtherOwners { total, count: self.leaves.len().into(), root }
+    }
+
+    pub fn page(&self, index: u64, owners: &Slab<OwnerRecord>) -> Option<Page> {
+        let first = u32::try_from(index).ok()?.checked_mul(PAGE_OWNERS as u32)?;
+        let leaves = (first..self.leaves.len()).take(PAGE_OWNERS);
+        let owners: Vec<_> = leaves.map(|leaf| owner_total(&owners[self.leaves[leaf]])).collect();
+        let proof = self.levels.iter().enumerate().skip(PAGE_LEVEL).filter_map(|(level, nodes)| {
+            let sibling = (first >> level) ^ 1;
+            (sibling < nodes.len()).then(|| Hash(nodes[sibling]))
+        });
+        (!owners.is_empty()).then(|| Page { index, owners, proof: proof.collect() })
+    }
+
+    /// None unless the owners' leaves are exactly `0..count`.
+    pub fn restore(owners: &Slab<OwnerRecord>, other_slots: &[u32]) -> Option<Self> {
+        let mut by_leaf = vec![None; other_slots.len()];
+        for &slot in other_slots {
+            *by_leaf.get_mut(owners[slot].leaf as usize)? = Some(slot);
+        }
+        let mut tree = Self::default();
+        for slot in by_leaf {
+            tree.push(slot?);
+        }
+        tree.rehash(owners);
+        Some(tree)
+    }
+}

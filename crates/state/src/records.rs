@@ -1,0 +1,97 @@
+//! The fixed-size records of the state. Their bytes are the checkpoint image.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytemuck::{Pod, Zeroable};
+
+#[cfg(target_endian = "big")]
+compile_error!("checkpoint images are little-endian records as they lie in memory");
+
+pub const NO_SLOT: u32 = u32::MAX;
+
+/// A record's place in its parent's list, or in the list of free slots.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Link {
+    /// Rises with each record made in a table. Zero marks a free slot.
+    pub sequence: u64,
+    pub previous: u32,
+    pub next: u32,
+}
+
+/// A parent's records, oldest first.
+#[derive(Clone, Copy, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
+pub struct List {
+    pub first: u32,
+    pub last: u32,
+    pub len: u32,
+}
+
+impl List {
+    pub const EMPTY: Self = Self { first: NO_SLOT, last: NO_SLOT, len: 0 };
+}
+
+pub trait Record: Pod {
+    fn link(&self) -> &Link;
+    fn link_mut(&mut self) -> &mut Link;
+    /// The slot, in the table above, of the record whose list this one is in.
+    fn parent(&self) -> u32;
+}
+
+/// One cache line.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct EntryRecord {
+    pub id: [u8; 32],
+    pub amount: u64,
+    pub link: Link,
+    pub account: u32,
+    pub unused: u32,
+}
+
+/// An address that has entries.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct AccountRecord {
+    pub key: [u8; 32],
+    pub balance: u64,
+    pub link: Link,
+    pub entries: List,
+    pub owner: u32,
+    /// Zero for an owner-only address.
+    pub has_key: u64,
+}
+
+/// A member's funds key, or another owner who has entries.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct OwnerRecord {
+    pub key: [u8; 32],
+    pub total: u64,
+    pub link: Link,
+    pub accounts: List,
+    /// Its place among the other owners. `NO_SLOT` for a member, and until its first round ends.
+    pub leaf: u32,
+}
+
+macro_rules! record {
+    ($name:ident, $parent:expr) => {
+        impl Record for $name {
+            fn link(&self) -> &Link {
+                &self.link
+            }
+
+            fn link_mut(&mut self) -> &mut Link {
+                &mut self.link
+            }
+
+            fn parent(&self) -> u32 {
+                $parent(self)
+            }
+        }
+    };
+}
+
+record!(EntryRecord, |entry: &Self| entry.account);
+record!(AccountRecord, |account: &Self| account.owner);
+record!(OwnerRecord, |_| 0);
