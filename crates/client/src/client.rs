@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use headwater_api::*;
+use headwater_files::ExitKit;
 use headwater_format::{
     Address, Answer, Certificate, HeadId, Manifest, PublicKey, Receipt, TransferId, decode,
 };
@@ -43,8 +44,8 @@ impl Client {
         self.json(self.get("/v1/manifest")).await
     }
 
-    /// The member's best certificate, saved or not.
-    pub async fn exit_kit(&self) -> Result<Certificate, Error> {
+    /// The manifest and the member's best certificate, saved or not.
+    pub async fn exit_kit(&self) -> Result<ExitKit, Error> {
         self.json(self.get("/v1/exit-kit")).await
     }
 

@@ -2,9 +2,12 @@
 
 mod client;
 mod error;
+mod journal;
 mod stream;
+pub mod wallet;
 
 pub use client::Client;
 pub use error::Error;
 pub use headwater_api as api;
+pub use journal::Journal;
 pub use stream::{StreamReceiver, StreamSender};

@@ -4,12 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use headwater_files::{Readers, replace, write_new};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
-
-use crate::create_private;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,9 +25,8 @@ impl TlsFiles {
     pub fn create_self_signed(&self, hosts: &[String]) -> anyhow::Result<()> {
         let made =
             rcgen::generate_simple_self_signed(hosts).context("cannot make a certificate")?;
-        create_private(&self.key, &made.signing_key.serialize_pem())?;
-        std::fs::write(&self.certificate, made.cert.pem())
-            .with_context(|| format!("cannot write {}", self.certificate.display()))
+        write_new(&self.key, made.signing_key.serialize_pem(), Readers::OwnerOnly)?;
+        replace(&self.certificate, made.cert.pem(), Readers::Anyone)
     }
 
     /// Takes relative paths to start at `folder`.

@@ -4,8 +4,7 @@ use std::{fmt, path::Path, str::FromStr};
 
 use anyhow::{Context, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-
-use crate::create_private;
+use headwater_files::{Readers, read_secret, write_new};
 
 const MIN_TOKEN_CHARS: usize = 16;
 
@@ -19,13 +18,12 @@ impl Token {
     /// Writes a new random token to a private file, which must not exist.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let secret = hex::encode(rand::random::<[u8; 24]>());
-        create_private(path, &format!("{secret}\n"))?;
+        write_new(path, format!("{secret}\n"), Readers::OwnerOnly)?;
         secret.parse()
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let unusable = || format!("cannot use the token file {}", path.display());
-        std::fs::read_to_string(path).with_context(unusable)?.parse().with_context(unusable)
+        read_secret(path)?.parse().with_context(|| path.display().to_string())
     }
 
     /// Takes the same time wherever the two differ: BLAKE3 hashes compare in constant time.

@@ -1,0 +1,121 @@
+//! A payment's signed bytes, on disk before they are sent.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_files::{Readers, pretty_json, read_json, replace};
+use headwater_format::{Transfer, hash_of};
+use serde::{Deserialize, Serialize};
+
+/// One payment's place in a journal folder, locked against other processes while this lives.
+///
+/// A payment with an id is remembered for good. One without is known by its details, and only
+/// until [`Journal::finish`], so that the same payment can be made again on purpose.
+pub struct Journal {
+    path: PathBuf,
+    id: Option<String>,
+    details: String,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    id: Option<String>,
+    details: String,
+    transfer: Transfer,
+}
+
+impl Journal {
+    /// `details` must tell apart all payments that differ.
+    pub fn open(folder: &Path, id: Option<String>, details: String) -> Result<Self> {
+        let name = hash_of("journal", &id.as_ref().ok_or(&details));
+        let path = folder.join(format!("{name}.json"));
+        let lock = fs::create_dir_all(folder).and_then(|()| lock(&path.with_extension("lock")));
+        let unusable = || format!("cannot keep a journal in {}: choose another", folder.display());
+        let Some(_lock) = lock.with_context(unusable)? else {
+            bail!("another process is making this very payment: wait for its result");
+        };
+        Ok(Self { path, id, details, _lock })
+    }
+
+    /// The transfer of an earlier run, which may have been sent.
+    pub fn recall(&self) -> Result<Option<Transfer>> {
+        if !self.path.try_exists().with_context(|| self.path.display().to_string())? {
+            return Ok(None);
+        }
+        let record: Record = read_json(&self.path)?;
+        ensure!(
+            record.details == self.details,
+            "that id was used for another payment ({}): choose a new id",
+            record.details
+        );
+        Ok(Some(record.transfer))
+    }
+
+    /// Durable on return. It may replace only a transfer that can never be saved.
+    pub fn record(&self, transfer: &Transfer) -> Result<()> {
+        let (id, details, transfer) = (self.id.clone(), self.details.clone(), transfer.clone());
+        replace(&self.path, pretty_json(&Record { id, details, transfer }), Readers::OwnerOnly)
+    }
+
+    /// Call this once the user has been told a final outcome.
+    pub fn finish(self) -> Result<()> {
+        if self.id.is_some() {
+            return Ok(());
+        }
+        // Synced: a record that came back after a crash would swallow the next such payment.
+        fs::remove_file(&self.path)
+            .and_then(|()| File::open(self.path.with_file_name("."))?.sync_all())
+            .with_context(|| format!("cannot remove {}", self.path.display()))
+    }
+}
+
+impl Drop for Journal {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.path.with_extension("lock"));
+    }
+}
+
+/// None if another process holds it.
+fn lock(path: &Path) -> io::Result<Option<File>> {
+    let file = File::create(path)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        locked => locked?,
+    }
+    // Its last holder may have removed it between our opening and locking it.
+    let inode = file.metadata()?.ino();
+    Ok(fs::metadata(path).is_ok_and(|now| now.ino() == inode).then_some(file))
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Body, EntryId};
+
+    use super::*;
+
+    #[test]
+    fn a_payment_is_recalled_until_finished_and_for_good_with_an_id() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |id: Option<&str>, details: &str| {
+            Journal::open(folder.path(), id.map(Into::into), details.into())
+        };
+        let transfer = Body::new(vec![EntryId([1; 32])], vec![]).sign([]);
+        for id in [None, Some("invoice 7")] {
+            let first = open(id, "5 to bob").unwrap();
+            assert_eq!(first.recall().unwrap(), None);
+            first.record(&transfer).unwrap();
+            assert!(open(id, "5 to bob").is_err(), "it is locked");
+            drop(first);
+
+            let second = open(id, "5 to bob").unwrap();
+            assert_eq!(second.recall().unwrap().as_ref(), Some(&transfer));
+            second.finish().unwrap();
+            assert_eq!(open(id, "5 to bob").unwrap().recall().unwrap().is_some(), id.is_some());
+        }
+        assert!(open(Some("invoice 7"), "6 to bob").unwrap().recall().is_err());
+    }
+}

@@ -1,0 +1,143 @@
+//! Builds, signs and delivers payments from one address.
+//!
+//! Only `Saved` and `Rejected` are final. After any other answer, or any error, a transfer may yet
+//! be saved: send the same bytes again, or a [`Wallet::cancellation`], and never a new payment.
+
+mod coins;
+mod deliver;
+
+use headwater_api::{MAX_LIMIT, PageQuery, Status, Unspent, explain};
+use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{
+    Address, Answer, Body, Invalid, Output, SecretKey, Transfer, Venue, check_shape, encode,
+};
+use tokio::time::Instant;
+
+pub use coins::{select_coins, total};
+
+use crate::{Client, Error};
+
+/// How long a transfer stays valid, past the ledger's final height. Expiry is what makes a lost
+/// one provably `Rejected`.
+pub const VALID_BLOCKS: u64 = 180;
+const NONCE_BYTES: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WalletError {
+    #[error("the key is neither the owner key nor the account key of {0}")]
+    WrongKey(Box<Address>),
+    #[error("{address} has {has}, and needs {needs}: deposit more, or pay less")]
+    TooLittle { address: Box<Address>, has: u128, needs: u128 },
+    #[error("the address has too many small entries, and merging them failed: {}", explain(*.0))]
+    Merge(Answer),
+    #[error("no head would take that transfer: {0}")]
+    Invalid(#[from] Invalid),
+    #[error(transparent)]
+    Client(#[from] Error),
+}
+
+pub struct Wallet {
+    client: Client,
+    key: SecretKey,
+    address: Address,
+}
+
+impl Wallet {
+    /// Spends from `address`, and sends change back to it.
+    pub fn new(client: Client, key: SecretKey, address: Address) -> Result<Self, WalletError> {
+        if !address.is_spendable_by(&key.public()) {
+            return Err(WalletError::WrongKey(address.into()));
+        }
+        Ok(Self { client, key, address })
+    }
+
+    /// Signs a transfer with these outputs, and does not send it. Keep it on disk before calling
+    /// [`Client::deliver`]. If one transfer cannot hold enough entries, this first merges some,
+    /// until `deadline`.
+    pub async fn prepare(
+        &self,
+        outputs: Vec<Output>,
+        deadline: Instant,
+    ) -> Result<Transfer, WalletError> {
+        let needs = outputs.iter().map(|output| u128::from(output.amount)).sum();
+        loop {
+            let coins = self.gather(needs).await?;
+            let status = self.client.status().await?.member;
+            if coins.len() <= MAX_INPUTS {
+                return self.sign(&coins, outputs, &status);
+            }
+            // A merge pays only this address, so losing track of one costs nothing.
+            for group in coins.chunks(MAX_INPUTS) {
+                let merge = encode(&self.sign(group, Vec::new(), &status)?);
+                match self.client.deliver(&merge, deadline).await? {
+                    Answer::Saved { .. } => {}
+                    other => return Err(WalletError::Merge(other)),
+                }
+            }
+        }
+    }
+
+    /// A transfer that returns `coins` to this address. Given an input of a payment that is still
+    /// open, at most one of the two is saved.
+    pub async fn cancellation(&self, coins: &[Unspent]) -> Result<Transfer, WalletError> {
+        self.sign(coins, Vec::new(), &self.client.status().await?.member)
+    }
+
+    /// Reads no more pages than it must.
+    async fn gather(&self, needs: u128) -> Result<Vec<Unspent>, WalletError> {
+        let (mut coins, mut after) = (Vec::new(), None);
+        loop {
+            let query = PageQuery { after, limit: Some(MAX_LIMIT) };
+            let page = self.client.entries(&self.address, query).await?;
+            coins.extend(page.entries);
+            let has = total(&coins);
+            after = page.next;
+            if has > needs || after.is_none() {
+                let address = self.address.into();
+                return select_coins(coins, needs).ok_or(WalletError::TooLittle {
+                    address,
+                    has,
+                    needs,
+                });
+            }
+        }
+    }
+
+    fn sign(
+        &self,
+        coins: &[Unspent],
+        outputs: Vec<Output>,
+        status: &Status,
+    ) -> Result<Transfer, WalletError> {
+        let transfer = payment_body(coins, outputs, self.address, status)?.sign([&self.key]);
+        check_shape(&transfer, Venue::Head)?;
+        Ok(transfer)
+    }
+}
+
+/// Spends `coins` on `outputs`, with the rest to `change`, valid from now for [`VALID_BLOCKS`].
+pub fn payment_body(
+    coins: &[Unspent],
+    mut outputs: Vec<Output>,
+    change: Address,
+    status: &Status,
+) -> Result<Body, Invalid> {
+    let paid = outputs.iter().map(|output| u128::from(output.amount)).sum();
+    let rest = total(coins).checked_sub(paid).and_then(|rest| u64::try_from(rest).ok());
+    match rest.ok_or(Invalid::Unbalanced)? {
+        0 => {}
+        rest => outputs.push(Output::new(rest, change)),
+    }
+    // Two like payments built from the same coins would share an id: both would be told `saved`,
+    // and only one be paid.
+    if let Some(last) = outputs.last_mut().filter(|last| last.reference.is_empty()) {
+        last.reference = rand::random::<[u8; NONCE_BYTES]>().into();
+    }
+    // An idle head's own height may be far behind the ledger's.
+    let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
+    Ok(Body {
+        valid_from: Some(status.snapshot_height),
+        valid_until: Some(final_height.max(status.snapshot_height).saturating_add(VALID_BLOCKS)),
+        ..Body::new(coins.iter().map(|coin| coin.id).collect(), outputs)
+    })
+}
