@@ -1,1 +1,20 @@
+//! The main ledger as a durable HTTP service ([`LedgerServer`]), and its client
+//! ([`LedgerClient`]). The rules are in `headwater_ledger`.
 
+mod client;
+mod journal;
+mod miner;
+mod routes;
+mod server;
+mod service;
+mod wire;
+
+pub use client::{LedgerAdmin, LedgerClient, LedgerError};
+pub use headwater_ledger::{
+    Block, Config, DepositState, DepositStatus, Diversion, EntryCursor, EntryPage, Erased, Flood,
+    HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
+    TransferStatus, Violation,
+};
+pub use miner::RandomRollbacks;
+pub use server::{LedgerServer, ServerOptions};
+pub use wire::{ConfigChange, Info, RolledBack};

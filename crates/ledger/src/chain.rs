@@ -120,8 +120,9 @@ impl Ledger {
         }
         disputes.into_iter().for_each(|dispute| self.include_if_valid(&mut block, dispute));
         block.outside_tx = self.config.background_tx + flood_fee.map_or(0, |_| room);
-        block.crowded_out_fee =
-            left_out_fee.max(flood_fee.unwrap_or(0)).max(queue.take_crowded_out_fee());
+        block.crowded_out_fee = left_out_fee
+            .max(flood_fee.unwrap_or(0))
+            .max(std::mem::take(&mut queue.crowded_out_fee));
         let block = self.append(block);
         queue.extract_unless(|candidate| self.plan(candidate).is_ok());
         self.queue = queue;

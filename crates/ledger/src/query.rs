@@ -209,6 +209,11 @@ impl Ledger {
         self.queue.len()
     }
 
+    /// The highest valid bid that the queue has refused or evicted since the last block, or 0.
+    pub fn turned_away_fee(&self) -> u64 {
+        self.queue.crowded_out_fee
+    }
+
     /// Adds up the whole ledger, so it takes time in proportion to it.
     pub fn supply(&self) -> Supply {
         let state = &self.state;

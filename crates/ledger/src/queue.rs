@@ -40,7 +40,7 @@ pub(crate) struct Queue {
     by_place: BTreeMap<Place, Rank>,
     arrivals: u64,
     /// The highest valid bid refused or evicted for lack of room since the last block.
-    crowded_out_fee: u64,
+    pub crowded_out_fee: u64,
 }
 
 impl Queue {
@@ -54,10 +54,6 @@ impl Queue {
 
     pub fn best_first(&self) -> impl Iterator<Item = &Verified> {
         self.waiting.values()
-    }
-
-    pub fn take_crowded_out_fee(&mut self) -> u64 {
-        std::mem::take(&mut self.crowded_out_fee)
     }
 
     /// The transfers that `candidate` excludes, if it beats them. Losing here is not lack of room.

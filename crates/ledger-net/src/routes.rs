@@ -1,0 +1,275 @@
+//! The HTTP API. `docs/ledger.md` lists it.
+
+use std::sync::{Arc, mpsc};
+
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use headwater_format::limits::MAX_TRANSFER_BYTES;
+use headwater_format::{
+    Address, DepositId, Entry, EntryId, Flaw, HeadId, Invalid, Transfer, TransferId, decode, encode,
+};
+use headwater_http::{Token, bearer};
+use headwater_ledger::{
+    Candidate, EntryCursor, Flood, Ledger, OfferError, Offered, Rollback, Screened,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+
+use crate::ConfigChange;
+use crate::miner::Signal;
+use crate::service::{Failure, Service};
+use crate::wire::{
+    BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
+    MineRequest, RollbackRequest, ViewRequest,
+};
+
+const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
+const MAX_ADMIN_BYTES: usize = 64 * 1024 * 1024;
+const DEFAULT_ENTRIES: usize = 1_000;
+/// An answer ends with the block that takes it to this many blocks, transactions and payouts.
+const BLOCK_PAGE_ITEMS: usize = 2_000;
+
+struct App {
+    service: Arc<Service>,
+    admin_token: Token,
+    to_miner: mpsc::Sender<Signal>,
+    /// Leaves cores for views and blocks however many offers and audits arrive.
+    offer_threads: Arc<Semaphore>,
+    audit_threads: Arc<Semaphore>,
+    admin_threads: Arc<Semaphore>,
+}
+
+type Shared = State<Arc<App>>;
+type Reply = Result<Response, Problem>;
+
+struct Problem(StatusCode, String);
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.0, Json(ErrorBody { error: self.1 })).into_response()
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(_) => bad_request(failure),
+            Failure::Disk(_) => Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string()),
+        }
+    }
+}
+
+fn bad_request(why: impl ToString) -> Problem {
+    Problem(StatusCode::BAD_REQUEST, why.to_string())
+}
+
+pub(crate) fn router(
+    service: Arc<Service>,
+    admin_token: Token,
+    to_miner: mpsc::Sender<Signal>,
+) -> Router {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let [offer_threads, audit_threads, admin_threads] =
+        [cores.div_ceil(2).min(8), 2, 1].map(|count| Arc::new(Semaphore::new(count)));
+    let app = App { service, admin_token, to_miner, offer_threads, audit_threads, admin_threads };
+    let app = Arc::new(app);
+    let admin = Router::new()
+        .route("/faucet", post(faucet))
+        .route("/config", post(configure))
+        .route("/mine", post(mine))
+        .route("/flood", post(flood))
+        .route("/rollback", post(roll_back))
+        .layer(DefaultBodyLimit::max(MAX_ADMIN_BYTES))
+        .layer(from_fn_with_state(app.clone(), require_admin));
+    Router::new()
+        .route("/v1/info", get(info))
+        .route("/v1/view", post(view))
+        .route("/v1/offer", post(offer))
+        .route("/v1/blocks", get(blocks))
+        .route("/v1/supply", get(supply))
+        .route("/v1/heads/{id}", get(head))
+        .route("/v1/transfers/{id}", get(transfer))
+        .route("/v1/deposits/{id}", get(deposit))
+        .route("/v1/entries/{id}", get(entry))
+        .route("/v1/entries", post(entries_by_id).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)))
+        .route("/v1/addresses/{address}/entries", get(entries_by_address))
+        .layer(DefaultBodyLimit::max(MAX_TRANSFER_BYTES))
+        .nest("/v1/admin", admin)
+        .fallback(async || Problem(StatusCode::NOT_FOUND, "a ledger has no such path".into()))
+        .with_state(app)
+}
+
+async fn require_admin(State(app): Shared, request: Request, next: Next) -> Reply {
+    if !bearer(request.headers()).is_some_and(|token| app.admin_token.matches(token)) {
+        let why = "this needs the ledger's admin token, sent as `Authorization: Bearer TOKEN`";
+        return Err(Problem(StatusCode::UNAUTHORIZED, why.into()));
+    }
+    Ok(next.run(request).await)
+}
+
+/// Runs `work` where it may block, once one of `threads` is free.
+async fn offload(
+    app: &Arc<App>,
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce(&App) -> Reply + Send + 'static,
+) -> Reply {
+    let (app, permit) = (app.clone(), threads.clone().acquire_owned().await);
+    let done = tokio::task::spawn_blocking(move || (work(&app), permit).0).await;
+    done.map_err(|error| Problem(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+}
+
+fn json(value: impl Serialize) -> Reply {
+    Ok(Json(value).into_response())
+}
+
+/// Whatever the content type, so that a bare `curl -d` works.
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(body).map_err(bad_request)
+}
+
+async fn info(State(app): Shared, Query(query): Query<InfoQuery>) -> Reply {
+    app.service.wait_past(query.wait_past, query.wait_ms.unwrap_or(MAX_WAIT_MS)).await?;
+    json(app.service.info()?)
+}
+
+async fn view(State(app): Shared, body: Bytes) -> Reply {
+    let request: ViewRequest = decode(&body).map_err(bad_request)?;
+    app.service.wait_past(request.wait_past, request.wait_ms).await?;
+    Ok(encode(&app.service.read(|ledger| ledger.view(&request.query))?).into_response())
+}
+
+async fn offer(State(app): Shared, body: Bytes) -> Reply {
+    let answer = |outcome: Result<Offered, OfferError>| Ok(encode(&outcome).into_response());
+    let transfer = decode::<Transfer>(&body).map_err(|_| Invalid::from(Flaw::Undecodable).into());
+    let candidate = match transfer.and_then(Candidate::new) {
+        Ok(candidate) => candidate,
+        Err(error) => return answer(Err(error)),
+    };
+    // Screened only when its turn comes: by then most duplicates have lost, and cost no signature.
+    offload(&app, &app.offer_threads, move |app| {
+        answer(match app.service.read(|ledger| ledger.screen(candidate))? {
+            Ok(Screened::New(unverified)) => match unverified.verify() {
+                Ok(verified) => app.service.admit(verified)?,
+                Err(error) => Err(error),
+            },
+            Ok(Screened::Known(offered)) => Ok(offered),
+            Err(error) => Err(error),
+        })
+    })
+    .await
+}
+
+async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
+    let page = move |ledger: &Ledger| {
+        let (mut page, mut items) = (Vec::new(), 0);
+        for block in ledger.blocks_from(query.from) {
+            page.push(block.clone());
+            items += 1 + block.transactions.iter().map(|tx| 1 + tx.payouts.len()).sum::<usize>();
+            if items >= BLOCK_PAGE_ITEMS {
+                break;
+            }
+        }
+        page
+    };
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
+}
+
+async fn supply(State(app): Shared) -> Reply {
+    offload(&app, &app.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
+}
+
+async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
+    json(app.service.read(|ledger| ledger.head_status(id))?)
+}
+
+async fn transfer(State(app): Shared, Path(id): Path<TransferId>) -> Reply {
+    json(app.service.read(|ledger| ledger.transfer(&id))?)
+}
+
+async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Reply {
+    json(app.service.read(|ledger| ledger.deposit(&id))?)
+}
+
+async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {
+    json(app.service.read(|ledger| ledger.entry(&id))?)
+}
+
+async fn entries_by_id(State(app): Shared, body: Bytes) -> Reply {
+    offload(&app, &app.audit_threads, move |app| {
+        let ids: Vec<EntryId> = parse(&body)?;
+        json(app.service.read(|ledger| ids.iter().map(|id| ledger.entry(id)).collect::<Vec<_>>())?)
+    })
+    .await
+}
+
+async fn entries_by_address(
+    State(app): Shared,
+    Path(address): Path<Address>,
+    Query(query): Query<EntriesQuery>,
+) -> Reply {
+    let after = match (query.after_amount, query.after_id) {
+        (Some(amount), Some(id)) => Some(EntryCursor { amount, id }),
+        (None, None) => None,
+        _ => {
+            return Err(bad_request("give both after_amount and after_id, from the page's `next`"));
+        }
+    };
+    let limit = query.limit.unwrap_or(DEFAULT_ENTRIES).clamp(1, MAX_ENTRIES);
+    let page = move |ledger: &Ledger| ledger.entries(&address, after, limit);
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
+}
+
+/// Parses the body and carries the command out, one at a time.
+async fn command<T: DeserializeOwned>(
+    app: &Arc<App>,
+    body: Bytes,
+    run: impl FnOnce(&App, T) -> Reply + Send + 'static,
+) -> Reply {
+    offload(app, &app.admin_threads, move |app| run(app, parse(&body)?)).await
+}
+
+async fn faucet(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, entries: Vec<Entry>| json(app.service.faucet(entries)?)).await
+}
+
+async fn configure(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, change: ConfigChange| {
+        app.service.configure(change)?;
+        let _ = app.to_miner.send(Signal::BlockTimeChanged);
+        json(app.service.info()?)
+    })
+    .await
+}
+
+async fn mine(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, MineRequest { blocks }| {
+        if blocks > MAX_MINED_BLOCKS {
+            return Err(bad_request(format!("at most {MAX_MINED_BLOCKS} blocks at a time")));
+        }
+        app.service.mine(blocks)?;
+        json(app.service.info()?)
+    })
+    .await
+}
+
+async fn flood(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, flood: Flood| {
+        app.service.flood(flood)?;
+        json(app.service.info()?)
+    })
+    .await
+}
+
+async fn roll_back(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, RollbackRequest { depth, erased, fork }| {
+        let plain = Rollback::new(depth, erased);
+        json(app.service.roll_back(Rollback { fork: fork.unwrap_or(plain.fork), ..plain })?)
+    })
+    .await
+}

@@ -1,0 +1,110 @@
+//! Starting and stopping the ledger's service.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+use headwater_format::{Entry, LedgerId};
+use headwater_http::{Listener, TlsFiles, Token};
+use headwater_ledger::Config;
+
+use crate::miner::{self, Signal};
+use crate::service::Service;
+use crate::{Info, RandomRollbacks, routes};
+
+/// Several for each of thousands of followers.
+const MAX_CONNECTIONS: u16 = 30_000;
+
+#[derive(Debug, Clone)]
+pub struct ServerOptions {
+    /// Made if it is missing.
+    pub data_dir: PathBuf,
+    pub listen: SocketAddr,
+    pub tls: Option<TlsFiles>,
+    /// Made, with a random token, if it is missing.
+    pub admin_token_file: PathBuf,
+    /// A new ledger gets a random id if there is none. An existing one must have this id.
+    pub id: Option<LedgerId>,
+    /// The money that a new ledger starts with, at `EntryId::of_genesis` 0 and up.
+    pub genesis: Vec<Entry>,
+    /// Replaces the settings in force, unless it is the same as at the last start.
+    pub config: Config,
+    pub random_rollbacks: Option<RandomRollbacks>,
+}
+
+impl ServerOptions {
+    /// The default ledger, on any free loopback port, with its admin token in `data_dir`.
+    pub fn new(data_dir: impl Into<PathBuf>) -> Self {
+        let data_dir = data_dir.into();
+        Self {
+            admin_token_file: data_dir.join("admin.token"),
+            data_dir,
+            listen: ([127, 0, 0, 1], 0).into(),
+            tls: None,
+            id: None,
+            genesis: Vec::new(),
+            config: Config::default(),
+            random_rollbacks: None,
+        }
+    }
+}
+
+pub struct LedgerServer {
+    service: Arc<Service>,
+    listener: Listener,
+    admin_token: Token,
+    random_rollbacks: Option<RandomRollbacks>,
+}
+
+impl LedgerServer {
+    /// Restores or creates the ledger. No block is made until [`Self::run`].
+    pub async fn bind(options: ServerOptions) -> anyhow::Result<Self> {
+        options.config.check()?;
+        let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
+        let random_rollbacks = options.random_rollbacks;
+        let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;
+        Ok(Self { service: Arc::new(service), listener, admin_token, random_rollbacks })
+    }
+
+    pub fn url(&self) -> String {
+        self.listener.url()
+    }
+
+    pub fn admin_token(&self) -> &Token {
+        &self.admin_token
+    }
+
+    pub fn info(&self) -> anyhow::Result<Info> {
+        Ok(self.service.info()?)
+    }
+
+    /// Serves and makes blocks until `shutdown`, or until the disk fails.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+        let Self { service, listener, admin_token, random_rollbacks } = self;
+        let (to_miner, signals) = mpsc::channel();
+        let mining = service.clone();
+        let miner = std::thread::Builder::new()
+            .name("miner".into())
+            .spawn(move || miner::run(&mining, random_rollbacks, &signals))?;
+        let router = routes::router(service.clone(), admin_token, to_miner.clone());
+        let stop = async {
+            tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
+            let _ = to_miner.send(Signal::Stop);
+        };
+        listener.serve(router, MAX_CONNECTIONS, stop).await;
+        let mined = tokio::task::spawn_blocking(|| miner.join()).await?;
+        mined.ok().context("the thread that makes blocks panicked")??;
+        Ok(service.read(|_| ())?)
+    }
+}
+
+fn load(options: &ServerOptions) -> anyhow::Result<(Service, Token)> {
+    let (folder, token_file) = (&options.data_dir, &options.admin_token_file);
+    std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let path = folder.join("journal");
+    let service =
+        Service::open(&path, options).with_context(|| format!("cannot use {}", path.display()))?;
+    let token = if token_file.exists() { Token::read } else { Token::create }(token_file)?;
+    Ok((service, token))
+}

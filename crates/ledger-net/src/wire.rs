@@ -1,0 +1,117 @@
+//! What the client and the server exchange. Views and offers are Borsh, and the rest is JSON.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
+use headwater_ledger::{Config, Erased, Flood};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+/// The longest that the server holds a request for a new tip.
+pub(crate) const MAX_WAIT_MS: u64 = 25_000;
+/// The most entries in one request or answer.
+pub(crate) const MAX_ENTRIES: usize = 10_000;
+pub(crate) const MAX_MINED_BLOCKS: u64 = 10_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Info {
+    pub ledger: LedgerId,
+    /// The tip's.
+    pub height: u64,
+    pub hash: Hash,
+    pub final_height: u64,
+    pub config: Config,
+    pub flood: Flood,
+    /// Transfers waiting for a block.
+    pub queued: usize,
+    /// The longest that a block took from being due to being durable, since the process started.
+    pub slowest_block_ms: u64,
+}
+
+impl Info {
+    pub fn tip(&self) -> BlockRef {
+        BlockRef { height: self.height, hash: self.hash }
+    }
+}
+
+/// The settings to change. The others stay as they are.
+#[serde_as]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigChange {
+    pub block_ms: Option<u64>,
+    pub tx_per_block: Option<u32>,
+    pub background_tx: Option<u32>,
+    pub max_tx_bytes: Option<u32>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub min_fee: Option<u64>,
+    pub queue_tx: Option<u32>,
+}
+
+impl ConfigChange {
+    pub fn applied_to(self, old: Config) -> Config {
+        Config {
+            block_ms: self.block_ms.unwrap_or(old.block_ms),
+            tx_per_block: self.tx_per_block.unwrap_or(old.tx_per_block),
+            background_tx: self.background_tx.unwrap_or(old.background_tx),
+            max_tx_bytes: self.max_tx_bytes.unwrap_or(old.max_tx_bytes),
+            min_fee: self.min_fee.unwrap_or(old.min_fee),
+            queue_tx: self.queue_tx.unwrap_or(old.queue_tx),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolledBack {
+    /// The highest block that stayed.
+    pub kept_height: u64,
+    /// The new tip's.
+    pub height: u64,
+    /// The transfers of the erased blocks, in order.
+    pub erased: Vec<TransferId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ViewRequest {
+    pub query: ViewQuery,
+    pub wait_past: Option<Hash>,
+    pub wait_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InfoQuery {
+    pub wait_past: Option<Hash>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BlocksQuery {
+    #[serde(default)]
+    pub from: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EntriesQuery {
+    pub after_amount: Option<u64>,
+    pub after_id: Option<EntryId>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct MineRequest {
+    pub blocks: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RollbackRequest {
+    pub depth: u64,
+    pub erased: Erased,
+    /// Defaults to `depth` blocks of outsiders' transactions.
+    pub fork: Option<Vec<Vec<headwater_format::Transfer>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ErrorBody {
+    pub error: String,
+}
