@@ -1,0 +1,108 @@
+//! Random rounds give what the model gives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use headwater_format::*;
+use headwater_state::State;
+use proptest::prelude::*;
+
+use crate::fixture::*;
+use crate::model::Model;
+use crate::traffic::Traffic;
+
+pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
+    let header = state.header();
+    assert!(header.conserves_value());
+    assert_eq!(header.deposits.total, model.deposited);
+    assert_eq!(state.entry_count(), model.entries.len() as u64);
+    assert_eq!(state.unpaid(), model.withdrawals[model.paid..]);
+    assert_eq!(header.withdrawals.unpaid, unpaid_hash(&state.unpaid()));
+    assert_eq!(header.withdrawals.first_unpaid, model.paid as u64);
+    assert_eq!(header.withdrawals.count, model.withdrawals.len() as u64);
+    assert_eq!(header.deposits.approved, approved_hash(&state.approved()));
+
+    let mut accounts = BTreeMap::<_, Vec<_>>::new();
+    for (address, entries) in model.by_address() {
+        let amount = entries.iter().map(|(_, amount)| amount).sum();
+        assert_eq!(state.balance(&address), (amount, entries.len() as u64));
+        assert_eq!(all_pages(|after| state.entries(&address, after, 3)), entries);
+        accounts.entry(address.owner).or_default().push(Entry { amount, address });
+    }
+    let mut others = model.by_owner();
+    for (owner, total) in &others {
+        assert_eq!(state.owner_total(owner), *total);
+        let mut listed = all_pages(|after| state.accounts(owner, after, 2));
+        listed.sort_by_key(|account| account.address);
+        assert_eq!(listed, accounts[owner]);
+    }
+    for (card, total) in manifest.members.iter().zip(&header.member_totals) {
+        assert_eq!(*total, others.remove(&card.keys.funds).unwrap_or(0));
+        assert_eq!(state.page_of(&card.keys.funds), None);
+    }
+    assert_pages_pay(state, &others);
+}
+
+fn assert_pages_pay(state: &State, others: &BTreeMap<PublicKey, u64>) {
+    let all = state.header().other_owners;
+    let pages: Vec<_> = (0..).map_while(|index| state.page(index)).collect();
+    for page in &pages {
+        assert!(page.belongs_to(&all));
+        assert_eq!(state.page_of(&page.owners.last().unwrap().owner).as_ref(), Some(page));
+    }
+    let leaves: Vec<_> = pages.into_iter().flat_map(|page| page.owners).collect();
+    assert_eq!(all.root, merkle::root(leaves.iter().map(OwnerTotal::leaf).collect()));
+    assert_eq!((all.count, leaves.len()), (others.len() as u64, others.len()));
+    assert_eq!(
+        leaves.iter().map(|leaf| (leaf.owner, leaf.total)).collect::<BTreeMap<_, _>>(),
+        *others
+    );
+    assert_eq!(state.page(u64::MAX), None);
+}
+
+/// Runs a round on both, and compares everything.
+fn step(state: &mut State, traffic: &mut Traffic, manifest: &Manifest) -> RoundResults {
+    let previous = state.header().hash();
+    let (inputs, expected) = traffic.next_round(state);
+    let Round { header, inputs: logged, results } = state.replay(inputs.clone());
+    assert_eq!((&logged, &results), (&inputs, &expected));
+    assert_eq!((header.previous, header.inputs), (previous, inputs.digest()));
+    assert_eq!(header.transfer_count as usize, expected.applied_leaves().len());
+    assert_eq!(header.transfers_root, merkle::root(expected.applied_leaves()));
+    assert_same_money(state, &traffic.model, manifest);
+    results
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn small_heads(seed: u64, owners in 0..40u64, max_entries in 5..300u64, size in 1..12usize) {
+        let manifest = manifest(max_entries, 50);
+        let mut state = State::new(&manifest, seed);
+        let mut traffic = Traffic::new(&manifest, seed, owners, size);
+        for round in 0..60 {
+            traffic.merging = round % 30 >= 15;
+            step(&mut state, &mut traffic, &manifest);
+        }
+    }
+}
+
+#[test]
+fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
+    let manifest = manifest(3_000, 50);
+    let mut state = State::new(&manifest, 1);
+    let mut traffic = Traffic::new(&manifest, 1, 1_500, 150);
+    let mut reasons = BTreeSet::new();
+    for _ in 0..50 {
+        let skipped = step(&mut state, &mut traffic, &manifest).skipped;
+        reasons.extend(skipped.iter().map(|(_, reason)| encode(reason)[0]));
+    }
+    assert_eq!(reasons.len(), 8, "every reason to skip but TooLarge: {reasons:?}");
+    assert!(state.header().other_owners.page_count() >= 5);
+    traffic.merging = true;
+    while state.header().other_owners.count > 0 {
+        step(&mut state, &mut traffic, &manifest);
+        assert!(state.header().number < 500);
+    }
+    assert_eq!(state.header().other_owners, OtherOwners::default());
+}

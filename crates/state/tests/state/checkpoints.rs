@@ -1,0 +1,159 @@
+//! Images are the same everywhere, and a restored state carries on like the original.
+
+use headwater_format::*;
+use headwater_state::State;
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::against_model::assert_same_money;
+use crate::fixture::*;
+use crate::traffic::Traffic;
+
+/// One member reads each image at once. Another, with another hash seed, reads it a few pieces at a
+/// time between rounds. A third restarts from each image.
+fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
+    let manifest = manifest(1 << 20, 30);
+    let [mut prompt, mut slow, mut restarted] = [1, 2, 3].map(|n| State::new(&manifest, seed ^ n));
+    let mut traffic = Traffic::new(&manifest, seed, owners, size);
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (mut expected, mut read_so_far, mut most_pieces) = (Vec::new(), Vec::new(), 0);
+    for round in 0..70 {
+        traffic.merging = round % 40 >= 32;
+        let (inputs, _) = traffic.next_round(&prompt);
+        let result = prompt.replay(inputs.clone());
+        assert_eq!(slow.replay(inputs.clone()), result);
+        assert_eq!(restarted.replay(inputs), result);
+        if prompt.frozen().is_some() {
+            assert_eq!(slow.frozen(), Some(result.header.number));
+            (expected, read_so_far) = (image(&mut prompt), Vec::new());
+            assert!(image(&mut restarted) == expected);
+            restarted = restore(&manifest, rng.random(), &expected).unwrap();
+            assert_eq!((restarted.header(), restarted.frozen()), (&result.header, None));
+            assert_same_money(&restarted, &traffic.model, &manifest);
+        }
+        assert_eq!(restarted.pending_checkpoint(), prompt.pending_checkpoint());
+        read_so_far.extend(
+            (0..rng.random_range(0..=expected.len() / 2)).filter_map(|_| slow.next_piece()),
+        );
+        assert!(expected.starts_with(&read_so_far));
+        if slow.frozen().is_none() {
+            assert_eq!(read_so_far.len(), expected.len());
+            most_pieces = most_pieces.max(expected.len());
+        }
+    }
+    most_pieces
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn small_images_agree(seed: u64, owners in 0..40u64, size in 1..12usize) {
+        three_members_agree(seed, owners, size);
+    }
+}
+
+#[test]
+fn images_of_many_pieces_agree() {
+    assert!(three_members_agree(7, 5_000, 500) >= 10);
+}
+
+fn some_image(manifest: &Manifest) -> Vec<Vec<u8>> {
+    let mut state = State::new(manifest, 0);
+    let address = |n| Address { owner: made_up_key(n % 3), account: Some(made_up_key(n % 4)) };
+    credit(&mut state, (1..9).map(|n| Entry { amount: n, address: address(n) }).collect());
+    image(&mut state)
+}
+
+/// Members on different builds must hash the same bytes. A change here needs a new image version.
+#[test]
+fn the_image_format_is_pinned() {
+    let digest = hash_of("image", &some_image(&manifest(100, 1)));
+    assert_eq!(
+        digest.to_string(),
+        "766230a6269f6895de5b87732eaa54cf9a275aa49d427e189c315dd25dc68111"
+    );
+}
+
+#[test]
+fn a_wrong_image_is_refused_with_the_reason() {
+    let manifest = manifest(100, 1);
+    let good = some_image(&manifest);
+    let error = |change: fn(&mut Vec<Vec<u8>>)| {
+        let mut pieces = good.clone();
+        change(&mut pieces);
+        restore(&manifest, 0, &pieces).err().unwrap().to_string()
+    };
+    assert!(error(|pieces| pieces.clear()).contains("empty"));
+    assert!(error(|pieces| pieces[0][0] = 2).contains("another version"));
+    assert!(error(|pieces| pieces[0].push(0)).contains("malformed"));
+    assert!(error(|pieces| pieces.truncate(3)).contains("cut short"));
+    assert!(error(|pieces| pieces.push(vec![0])).contains("too many"));
+    assert!(error(|pieces| pieces.swap(1, 2)).contains("wrong size"));
+    assert!(error(|pieces| pieces[3][32] ^= 1).contains("totals"));
+    let other_head = Manifest { nonce: Hash([1; 32]), ..manifest.clone() };
+    assert!(restore(&other_head, 0, &good).err().unwrap().to_string().contains("another head"));
+    let failing = good.iter().cloned().map(Ok).take(2).chain([Err(std::io::Error::other("EIO"))]);
+    assert_eq!(State::restore(&manifest, 0, failing).err().unwrap().to_string(), "EIO");
+}
+
+#[test]
+fn no_damaged_byte_makes_a_restore_panic_or_change_the_payouts() {
+    let manifest = manifest(100, 1);
+    let good = some_image(&manifest);
+    let payouts = |state: State| (state.header().member_totals.clone(), state.page(0));
+    let expected = payouts(restore(&manifest, 0, &good).unwrap());
+    for (piece, bytes) in good.iter().enumerate() {
+        for (byte, mask) in (0..bytes.len()).flat_map(|byte| [(byte, 1), (byte, 0xff)]) {
+            let mut pieces = good.clone();
+            pieces[piece][byte] ^= mask;
+            if let Ok(state) = restore(&manifest, 0, &pieces) {
+                assert_eq!(payouts(state), expected);
+            }
+        }
+    }
+}
+
+fn propose(state: &mut State, checkpoints: [Option<CheckpointRef>; MEMBERS]) -> CheckpointRef {
+    let mut inputs = empty_round(state.header(), 0);
+    for (part, checkpoint) in inputs.parts.iter_mut().zip(checkpoints) {
+        part.seal.proposals.checkpoint = checkpoint;
+    }
+    state.replay(inputs).header.checkpoint
+}
+
+#[test]
+fn a_checkpoint_enters_the_header_when_all_propose_the_pending_one_alike() {
+    let mut state = State::new(&manifest(100, 1), 0);
+    replay_lane(&mut state, &[vec![0]]);
+    assert_eq!((state.pending_checkpoint(), state.frozen()), (Some(1), Some(1)));
+    let [right, other_digest, other_number] = [(1, 1), (1, 2), (2, 1)]
+        .map(|(number, byte)| Some(CheckpointRef { number, digest: Hash([byte; 32]) }));
+    for proposals in [[right, right, None], [right, other_digest, right], [other_number; 3]] {
+        assert_eq!(propose(&mut state, proposals), CheckpointRef::default());
+        assert_eq!(state.pending_checkpoint(), Some(1));
+    }
+    assert_eq!(Some(propose(&mut state, [right; 3])), right);
+    assert_eq!(state.pending_checkpoint(), None);
+}
+
+#[test]
+fn empty_rounds_make_a_checkpoint_due_only_after_many_of_them() {
+    let mut state = State::new(&manifest(100, 1), 0);
+    while state.pending_checkpoint().is_none() {
+        replay_lane(&mut state, &[]);
+    }
+    assert_eq!(state.pending_checkpoint(), Some(256));
+}
+
+#[test]
+fn a_larger_state_waits_for_more_work() {
+    let mut state = State::new(&manifest(10_000, 1), 0);
+    let entry = Entry { amount: 1, address: Address::owner_only(made_up_key(0)) };
+    credit(&mut state, vec![entry; 4_000]);
+    replay_lane(&mut state, &vec![vec![0]; 939]);
+    assert_eq!(state.pending_checkpoint(), None);
+    replay_lane(&mut state, &[vec![0]]);
+    assert_eq!(state.pending_checkpoint(), Some(3));
+}

@@ -1,0 +1,144 @@
+//! The rules of a round, one at a time.
+
+use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED, MAX_UNPAID};
+use headwater_format::*;
+use headwater_state::{State, check_transfers};
+
+use crate::fixture::*;
+
+fn address(number: u8) -> Address {
+    Address::owner_only(key(number).public())
+}
+
+/// A head in which member 0 has `count` entries of `amount`.
+fn funded(max_entries: u64, count: usize, amount: u64) -> (State, Vec<EntryId>) {
+    let mut state = State::new(&manifest(max_entries, 1_000), 0);
+    let ids = credit(&mut state, vec![Entry { amount, address: address(0) }; count]);
+    (state, ids)
+}
+
+fn pay(inputs: &[EntryId], outputs: Vec<Output>) -> Vec<u8> {
+    encode(&Body::new(inputs.to_vec(), outputs).sign([&key(0)]))
+}
+
+#[test]
+fn a_false_signature_skips_only_its_own_copy_and_replays_alike() {
+    let (mut state, ids) = funded(100, 40, 5);
+    let mut lane: Vec<_> =
+        ids.iter().map(|id| pay(&[*id], vec![Output::new(5, address(9))])).collect();
+    lane.push(lane[7].clone());
+    *lane[7].last_mut().unwrap() ^= 1;
+    lane[3] = b"junk".to_vec();
+    let checked = check_transfers(lane.iter().map(Vec::as_slice));
+    assert_eq!((checked[7].id, checked[7].fault()), (checked[40].id, Some(Invalid::BadWitness)));
+    let mut inputs = empty_round(state.header(), 0);
+    fill_lane(&mut inputs, 1, &lane);
+    let round = execute(&mut state, inputs);
+    assert_eq!(round.inputs.forged, [7]);
+    assert_eq!(round.results.skipped, [(3, Flaw::Undecodable.into()), (7, Invalid::BadWitness)]);
+    assert_eq!(state.balance(&address(9)), (39 * 5, 39));
+    assert_eq!(funded(100, 40, 5).0.replay(round.inputs.clone()), round);
+    for forged in [vec![], vec![7, 8]] {
+        let doctored = RoundInputs { forged, ..round.inputs.clone() };
+        assert_ne!(funded(100, 40, 5).0.replay(doctored).header, round.header);
+    }
+}
+
+#[test]
+fn rival_spends_have_one_winner_that_rotates_with_the_round() {
+    let (mut state, ids) = funded(100, MEMBERS, 5);
+    for id in ids {
+        let mut inputs = empty_round(state.header(), 0);
+        for member in 0..MEMBERS {
+            let rival = pay(&[id], vec![Output::new(5, address(10 + member as u8))]);
+            fill_lane(&mut inputs, member, &[rival]);
+        }
+        let Round { header, results, .. } = execute(&mut state, inputs);
+        assert_eq!(results.skipped, [(1, Invalid::InputMissing), (2, Invalid::InputMissing)]);
+        assert_eq!(state.balance(&address(10 + header.number as u8 % 3)), (5, 1));
+    }
+}
+
+#[test]
+fn a_full_head_takes_deposits_and_any_transfer_that_adds_no_entry() {
+    let (mut state, ids) = funded(2, 4, 6);
+    assert_eq!(state.entry_count(), 4);
+    let split = |amount| vec![Output::new(amount, address(1)); 2];
+    let lane = [pay(&ids[..1], split(3)), pay(&ids[..1], split(4)), pay(&ids[..2], split(6))];
+    let skipped = replay_lane(&mut state, &lane).results.skipped;
+    assert_eq!(skipped, [(0, Invalid::TooManyEntries), (1, Invalid::Unbalanced)]);
+}
+
+#[test]
+fn a_withdrawal_waits_for_room_on_the_unpaid_list() {
+    let (mut state, ids) = funded(100, 2, MAX_UNPAID as u64);
+    let withdrawal = |amount| Output { to_main_ledger: true, ..Output::new(amount, address(1)) };
+    let late = pay(&ids[1..], vec![withdrawal(MAX_UNPAID as u64)]);
+    let lane = [pay(&ids[..1], vec![withdrawal(1); MAX_UNPAID]), late.clone()];
+    assert_eq!(replay_lane(&mut state, &lane).results.skipped, [(1, Invalid::UnpaidListFull)]);
+    let mut inputs = empty_round(state.header(), 2);
+    inputs.events.push(HeadEvent { height: 2, kind: EventKind::WithdrawalsPaid { count: 1 } });
+    fill_lane(&mut inputs, 0, &[late]);
+    let withdrawals = execute(&mut state, inputs).header.withdrawals;
+    assert_eq!((withdrawals.first_unpaid, withdrawals.count, withdrawals.total), (1, 65, 128));
+    assert_eq!((state.entry_count(), state.unpaid().len()), (0, MAX_UNPAID));
+}
+
+#[test]
+fn the_largest_amount_can_be_paid_to_its_own_address() {
+    let (mut state, ids) = funded(100, 1, u64::MAX);
+    let round = replay_lane(&mut state, &[pay(&ids, vec![Output::new(u64::MAX, address(0))])]);
+    assert_eq!((round.header.transfer_count, round.header.member_totals[0]), (1, u64::MAX));
+}
+
+fn propose_deposits(state: &mut State, height: u64, lists: [&[u64]; MEMBERS]) {
+    let mut inputs = empty_round(state.header(), height);
+    for (part, list) in inputs.parts.iter_mut().zip(lists) {
+        part.seal.proposals.deposits = list.iter().copied().map(deposit_id).collect();
+    }
+    state.replay(inputs);
+}
+
+#[test]
+fn approval_needs_every_seal_and_lapses_unless_renewed() {
+    let mut state = State::new(&manifest(100, 1_000), 0);
+    propose_deposits(&mut state, 1, [&[1, 2, 2, 3], &[3, 2, 1], &[4, 2, 3]]);
+    assert_eq!(state.approved(), [2, 3].map(deposit_id));
+    propose_deposits(&mut state, APPROVAL_BLOCKS, [&[2, 3], &[3], &[2, 3]]);
+    assert_eq!(state.approved(), [2, 3].map(deposit_id));
+    propose_deposits(&mut state, APPROVAL_BLOCKS + 1, [&[]; 3]);
+    assert_eq!(state.approved(), [deposit_id(3)]);
+    let many: Vec<_> = (10..1_000).collect();
+    propose_deposits(&mut state, 0, [&many; 3]);
+    assert_eq!((state.approved().len(), state.approved()[0]), (MAX_APPROVED, deposit_id(3)));
+}
+
+#[test]
+fn a_deposit_is_credited_once_in_its_turn_and_leaves_the_approved_list() {
+    let mut state = State::new(&manifest(100, 1_000), 0);
+    propose_deposits(&mut state, 1, [&[0, 1]; 3]);
+    let mut inputs = empty_round(state.header(), 2);
+    let event =
+        |height, number| absorbed(height, number, vec![Entry { amount: 5, address: address(0) }]);
+    inputs.events = vec![event(2, 0), event(2, 0), event(2, 2), event(3, 1)];
+    inputs.parts.iter_mut().for_each(|part| part.seal.proposals.deposits = vec![deposit_id(0)]);
+    let deposits = state.replay(inputs).header.deposits;
+    assert_eq!((deposits.count, deposits.total), (1, 5));
+    assert_eq!(state.approved(), [deposit_id(1)]);
+}
+
+#[test]
+fn one_liar_moves_neither_height_nor_time_nor_the_end() {
+    let mut state = State::new(&manifest(100, 1_000), 0);
+    let mut run = |seals: [(u64, bool); MEMBERS]| {
+        let mut inputs = empty_round(state.header(), 0);
+        for (Part { seal, .. }, (value, end)) in inputs.parts.iter_mut().zip(seals) {
+            (seal.final_height, seal.clock_ms, seal.proposals.end) = (value, value, end);
+        }
+        let header = state.replay(inputs).header;
+        (header.ledger_height, header.time_ms, header.last)
+    };
+    assert_eq!(run([(u64::MAX, true), (5, false), (7, false)]), (5, 7, false));
+    assert_eq!(run([(0, false), (6, true), (6, true)]), (5, 7, false));
+    assert_eq!(run([(u64::MAX, true); 3]), (u64::MAX, u64::MAX, true));
+}
