@@ -1,6 +1,7 @@
 //! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
 
 mod keygen;
+mod ledger;
 
 use crate::output::Output;
 
@@ -23,6 +24,7 @@ macro_rules! commands {
 
 commands! {
     Keygen => keygen,
+    Ledger => ledger,
 }
 
 /// Runs a command's asynchronous work, and does not wait for the tasks that it leaves behind.
@@ -31,4 +33,14 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
+}
+
+/// Completes at SIGTERM or Ctrl-C. Call it inside the runtime, before any slow start-up.
+pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    })
 }

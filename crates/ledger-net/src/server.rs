@@ -61,6 +61,9 @@ impl LedgerServer {
     /// Restores or creates the ledger. No block is made until [`Self::run`].
     pub async fn bind(options: ServerOptions) -> anyhow::Result<Self> {
         options.config.check()?;
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!("cannot raise the limit on open files, which caps followers: {error}");
+        }
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
         let random_rollbacks = options.random_rollbacks;
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;

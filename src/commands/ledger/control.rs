@@ -1,0 +1,146 @@
+//! Commands for a running main ledger.
+
+use std::path::PathBuf;
+
+use headwater_format::{Address, Entry};
+use headwater_http::Token;
+use headwater_ledger_net::{Erased, Flood, Info, LedgerAdmin, LedgerClient, Rollback};
+use serde_json::json;
+
+use super::Settings;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub(super) enum Control {
+    /// Show the ledger's id, height and settings.
+    Info(Target),
+    /// Show what an address holds on the main ledger.
+    Balance {
+        address: Address,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Give an address new money, as one entry for each amount.
+    Faucet {
+        address: Address,
+        #[arg(required = true)]
+        amounts: Vec<u64>,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Change settings from the next block on.
+    Set {
+        #[command(flatten)]
+        settings: Settings,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Make blocks now.
+    Mine {
+        #[arg(default_value_t = 1)]
+        blocks: u64,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Have outsiders bid for all the room in the next blocks.
+    Flood {
+        #[arg(long)]
+        fee: u64,
+        /// 0 ends a flood.
+        #[arg(long)]
+        blocks: u64,
+        #[command(flatten)]
+        admin: Admin,
+    },
+    /// Replace the last blocks by as many with outsiders' transactions only.
+    Rollback {
+        depth: u64,
+        /// Discard the erased transactions, and spend erased deposits elsewhere.
+        #[arg(long)]
+        drop: bool,
+        #[command(flatten)]
+        admin: Admin,
+    },
+}
+
+#[derive(clap::Args)]
+pub(super) struct Target {
+    #[arg(long, env = "HEADWATER_LEDGER_URL", default_value = "http://127.0.0.1:7300")]
+    url: String,
+    /// The certificate to trust for an https URL.
+    #[arg(long, value_name = "PEM", env = "HEADWATER_CA_FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Admin {
+    #[command(flatten)]
+    target: Target,
+    #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_TOKEN_FILE")]
+    admin_token_file: PathBuf,
+}
+
+impl Target {
+    fn client(&self) -> anyhow::Result<LedgerClient> {
+        LedgerClient::new(&self.url, self.ca_file.as_deref())
+    }
+}
+
+impl Admin {
+    fn client(&self) -> anyhow::Result<LedgerAdmin> {
+        Ok(self.target.client()?.admin(Token::read(&self.admin_token_file)?))
+    }
+}
+
+pub(super) fn erased(drop: bool) -> Erased {
+    if drop { Erased::Drop } else { Erased::Requeue }
+}
+
+impl Control {
+    pub(super) async fn run(self, out: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Info(target) => show(out, &target.client()?.info().await?),
+            Self::Balance { address, target } => {
+                let entries = target.client()?.all_entries(&address).await?;
+                let amount: u128 = entries.iter().map(|found| u128::from(found.entry.amount)).sum();
+                out.result(
+                    &json!({ "amount": amount.to_string(), "entries": entries.len() }),
+                    format_args!("amount   {amount}\nentries  {}", entries.len()),
+                );
+            }
+            Self::Faucet { address, amounts, admin } => {
+                let entries: Vec<_> =
+                    amounts.iter().map(|&amount| Entry { amount, address }).collect();
+                let ids = admin.client()?.faucet(&entries).await?;
+                let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
+                out.result(&json!({ "entries": ids }), lines.join("\n"));
+            }
+            Self::Set { settings, admin } => {
+                show(out, &admin.client()?.configure(settings.into()).await?);
+            }
+            Self::Mine { blocks, admin } => show(out, &admin.client()?.mine(blocks).await?),
+            Self::Flood { fee, blocks, admin } => {
+                show(out, &admin.client()?.flood(Flood { fee, blocks }).await?);
+            }
+            Self::Rollback { depth, drop, admin } => {
+                let done = admin.client()?.roll_back(Rollback::new(depth, erased(drop))).await?;
+                let (kept, count) = (done.kept_height, done.erased.len());
+                out.result(&done, format_args!("erased {count} transactions above block {kept}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn show(out: Output, info: &Info) {
+    let Info { ledger, height, final_height, config, flood, queued, .. } = info;
+    let mut text = format!(
+        "ledger  {ledger}\nheight  {height} (final: {final_height})\nqueued  {queued}\n\
+         blocks  every {} ms, with room for {} transactions, {} of them outsiders'",
+        config.block_ms, config.tx_per_block, config.background_tx
+    );
+    if flood.blocks > 0 {
+        text += &format!("\nflood   at fee {} for {} more blocks", flood.fee, flood.blocks);
+    }
+    out.result(info, text);
+}
