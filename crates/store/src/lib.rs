@@ -1,1 +1,74 @@
+//! What a member keeps on disk: its log, the index over it, and checkpoints.
+//!
+//! The store has no threads, clocks or randomness of its own. All that comes through [`Disk`], so
+//! the simulator runs this very code. `docs/storage.md` describes the files.
 
+mod archive;
+mod cache;
+mod checkpoint;
+mod disk;
+mod files;
+mod frame;
+mod history;
+mod index;
+mod log;
+mod movement;
+mod payments;
+mod record;
+mod recover;
+mod segment;
+mod upkeep;
+mod verdict;
+
+pub use archive::Archive;
+pub use checkpoint::{checkpoint_digest, piece_hash};
+pub use disk::{Disk, DiskFile, FakeDisk, RealDisk, SlowDisk};
+pub use log::Log;
+pub use movement::{Cursor, Movement, MovementKind, Party, movements};
+pub use payments::{HistoryError, Payments};
+pub use record::{Record, Summary};
+pub use recover::open;
+pub use upkeep::Usage;
+pub use verdict::Horizon;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreConfig {
+    /// Bounds the log and its indexes. Checkpoints and spare segments come on top.
+    pub history_bytes: u64,
+    /// Segments start small and double up to this size, or an eighth of `history_bytes`.
+    pub segment_bytes: u64,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self { history_bytes: 2 << 30, segment_bytes: 32 << 20 }
+    }
+}
+
+impl StoreConfig {
+    fn largest_segment_bytes(&self) -> u64 {
+        // Offsets in a segment have 32 bits.
+        self.segment_bytes.min(self.history_bytes / 8).clamp(frame::BLOCK_BYTES as u64, 1 << 30)
+    }
+
+    fn smallest_segment_bytes(&self) -> u64 {
+        self.largest_segment_bytes().min(256 << 10)
+    }
+}
+
+/// The bytes on disk are not those that were written.
+fn damaged(what: impl Into<String>) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, what.into())
+}
+
+/// Whether data is lost, as against a passing trouble such as too many open files.
+fn is_damage(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    const EIO: i32 = 5;
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+        || error.raw_os_error() == Some(EIO)
+}
+
+fn misuse(what: impl Into<String>) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidInput, what.into())
+}

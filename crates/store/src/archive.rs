@@ -1,0 +1,221 @@
+//! The readers' side of the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::{io, ops::Range};
+
+use headwater_format::{Certificate, Header, Round};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::cache::Recent;
+use crate::checkpoint::Checkpoints;
+use crate::files::SegmentId;
+use crate::frame::{Frame, Kind};
+use crate::history::{History, Span};
+use crate::segment::{OpenFiles, Reader, Segment};
+use crate::upkeep::Stock;
+use crate::{Disk, Record, StoreConfig, is_damage};
+
+const CACHED_ROUND_BYTES: u64 = 16 << 20;
+const CACHED_CERTIFICATE_BYTES: u64 = 256 << 10;
+
+/// Reads block, but never hold up the [`crate::Log`] while they touch the disk.
+///
+/// A read that meets damage fails, and the history then starts after the damage.
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) shared: Arc<Shared>,
+}
+
+pub(crate) struct Shared {
+    pub disk: Arc<dyn Disk>,
+    pub config: StoreConfig,
+    catalog: Mutex<Catalog>,
+    pub checkpoints: Checkpoints,
+    pub open_logs: OpenFiles,
+    pub open_indexes: OpenFiles,
+    pub upkeep_due: AtomicBool,
+    /// Held for the whole of an upkeep.
+    pub upkeeping: Mutex<()>,
+}
+
+/// All that the log and the readers share. Nobody touches the disk while holding it.
+pub(crate) struct Catalog {
+    pub history: History,
+    pub stock: Stock,
+    pub segments: BTreeMap<SegmentId, Arc<Segment>>,
+    first: Option<Arc<Certificate>>,
+    rounds: Recent<Round>,
+    certificates: Recent<Certificate>,
+}
+
+impl std::fmt::Debug for Archive {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Archive(rounds {:?})", self.rounds())
+    }
+}
+
+impl Archive {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        history: History,
+        first: Option<Arc<Certificate>>,
+        stock: Stock,
+        checkpoints: Checkpoints,
+    ) -> Self {
+        // In step with the segments, so that a small store is small in memory too.
+        let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
+        let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
+        let certificates = Recent::new(budget(CACHED_CERTIFICATE_BYTES));
+        let segments = BTreeMap::new();
+        let shared = Shared {
+            disk,
+            config,
+            catalog: Mutex::new(Catalog { history, stock, segments, first, rounds, certificates }),
+            checkpoints,
+            open_logs: OpenFiles::default(),
+            open_indexes: OpenFiles::default(),
+            upkeep_due: AtomicBool::new(true),
+            upkeeping: Mutex::default(),
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// The logged rounds. `1..1` in a new store.
+    pub fn rounds(&self) -> Range<u64> {
+        self.catalog().history.rounds.clone()
+    }
+
+    /// The highest certificate that is still part of the log.
+    pub fn certified(&self) -> Option<u64> {
+        let Catalog { history, first, .. } = &*self.catalog();
+        let at_start = history.rounds.start == 1 && first.is_some();
+        (at_start || history.rounds.contains(&history.certified)).then_some(history.certified)
+    }
+
+    pub fn round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
+        let cached = |catalog: &Catalog| catalog.rounds.get(number).map(Record::Round);
+        Ok(match self.record(Kind::Round, number, cached)? {
+            Some(Record::Round(round)) => Some(round),
+            _ => None,
+        })
+    }
+
+    /// Certificate 0 is kept for good; the others as long as their rounds.
+    pub fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
+        if number == 0 {
+            return Ok(self.catalog().first.clone());
+        }
+        let cached = |catalog: &Catalog| catalog.certificates.get(number).map(Record::Certified);
+        Ok(match self.record(Kind::Certified, number, cached)? {
+            Some(Record::Certified(certificate)) => Some(certificate),
+            _ => None,
+        })
+    }
+
+    /// From the certificate if there is one, which is far smaller than the round.
+    pub fn header(&self, number: u64) -> io::Result<Option<Header>> {
+        Ok(match self.certificate(number)? {
+            Some(certificate) => Some(certificate.header.clone()),
+            None => self.round(number)?.map(|round| round.header.clone()),
+        })
+    }
+
+    fn record(
+        &self,
+        kind: Kind,
+        number: u64,
+        cached: impl Fn(&Catalog) -> Option<Record>,
+    ) -> io::Result<Option<Record>> {
+        loop {
+            let mut catalog = self.catalog();
+            let Some(span) = catalog.history.span_of(kind, number).cloned() else {
+                return Ok(None);
+            };
+            if let Some(record) = cached(&catalog) {
+                return Ok(Some(record));
+            }
+            let (id, start) = (span.id, catalog.history.rounds.start);
+            let reader = self.reader(&mut catalog, span);
+            drop(catalog);
+            match reader.record(kind, number) {
+                // Pruned or rebased meanwhile, or the damage lies before this record.
+                Err(error)
+                    if is_damage(&error)
+                        && (self.span(id).is_none()
+                            || (start + 1..=number).contains(&self.rounds().start)) => {}
+                other => return other,
+            }
+        }
+    }
+
+    pub(crate) fn catalog(&self) -> MutexGuard<'_, Catalog> {
+        self.shared.catalog.lock()
+    }
+
+    pub(crate) fn reader(&self, catalog: &mut Catalog, span: Span) -> Reader<'_> {
+        Reader {
+            archive: self,
+            segment: catalog.segments.entry(span.id).or_default().clone(),
+            span,
+        }
+    }
+
+    pub(crate) fn span(&self, id: SegmentId) -> Option<Span> {
+        let spans = &self.catalog().history.spans;
+        spans.binary_search_by_key(&id, |span| span.id).ok().map(|index| spans[index].clone())
+    }
+
+    /// Only if the cached round is the one in that segment, and not one that replaced it.
+    pub(crate) fn cached_round(&self, id: SegmentId, number: u64) -> Option<Arc<Round>> {
+        let catalog = self.catalog();
+        catalog.rounds.get(number).filter(|_| {
+            catalog.history.span_of(Kind::Round, number).is_some_and(|span| span.id == id)
+        })
+    }
+
+    /// Segment `id` has lost round `number`, or its certificate.
+    pub(crate) fn forget_through(&self, id: SegmentId, number: u64) {
+        let history = &mut self.catalog().history;
+        let holds =
+            |span: &Span| span.rounds.contains(&number) || span.certificates.contains(&number);
+        if history.spans.iter().any(|span| span.id == id && holds(span)) {
+            history.forget_below(number + 1);
+            self.ask_for_upkeep();
+        }
+    }
+
+    /// Shows readers the frames that have just become durable.
+    pub(crate) fn publish(
+        &self,
+        id: SegmentId,
+        frames: impl Iterator<Item = (Frame, Option<Record>)>,
+        first: &Option<Arc<Certificate>>,
+    ) {
+        let catalog = &mut *self.catalog();
+        catalog.first.clone_from(first);
+        let segment = catalog.segments.entry(id).or_default().clone();
+        for (frame, record) in frames {
+            segment.note(frame);
+            catalog.history.apply(id, &frame);
+            let bytes = (frame.end - frame.offset) as usize;
+            match (frame.kind, record) {
+                (_, Some(Record::Round(round))) => catalog.rounds.push(frame.number, bytes, round),
+                (Kind::Certified, Some(Record::Certified(certificate))) => {
+                    catalog.certificates.push(frame.number, bytes, certificate);
+                }
+                (Kind::Rebase, _) => {
+                    catalog.rounds.clear();
+                    catalog.certificates.clear();
+                }
+                (Kind::Opening, _) => {
+                    catalog.stock.opened(id);
+                    self.ask_for_upkeep();
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The newest rounds and certificates, so that live readers stay off the disk.
+
+use std::{collections::VecDeque, sync::Arc};
+
+/// Bounds what an idle member keeps, whose rounds are small.
+const MOST_ITEMS: usize = 128;
+
+/// Items with rising numbers, within a budget of bytes.
+pub struct Recent<T> {
+    items: VecDeque<(u64, usize, Arc<T>)>,
+    bytes: usize,
+    budget_bytes: usize,
+}
+
+impl<T> Recent<T> {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { items: VecDeque::new(), bytes: 0, budget_bytes }
+    }
+
+    pub fn push(&mut self, number: u64, bytes: usize, item: Arc<T>) {
+        if self.items.back().is_some_and(|(last, ..)| *last >= number) {
+            self.clear();
+        }
+        self.items.push_back((number, bytes, item));
+        self.bytes += bytes;
+        while self.bytes > self.budget_bytes || self.items.len() > MOST_ITEMS {
+            self.bytes -= self.items.pop_front().map_or(0, |(_, bytes, _)| bytes);
+        }
+    }
+
+    pub fn get(&self, number: u64) -> Option<Arc<T>> {
+        let index = self.items.binary_search_by_key(&number, |(number, ..)| *number).ok()?;
+        Some(self.items[index].2.clone())
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.budget_bytes);
+    }
+}

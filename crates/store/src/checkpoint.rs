@@ -1,0 +1,264 @@
+//! Checkpoint files: pieces, each after its length, and then a list of their hashes.
+
+use std::collections::BTreeMap;
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{CheckpointRef, Hash, decode, encode, hash_of};
+use parking_lot::Mutex;
+
+use crate::files::{self, STEP_BYTES};
+use crate::frame::checksum;
+use crate::index::LENGTH_BYTES;
+use crate::{Archive, Disk, DiskFile, damaged, is_damage, misuse};
+
+const MAX_PIECE_BYTES: usize = 16 << 20;
+/// The list's offset and checksum, which end a complete file.
+const FOOTER_BYTES: u64 = 16;
+const COMPLETE: &str = "checkpoint-";
+const PARTIAL: &str = "partial-";
+
+pub fn piece_hash(piece: &[u8]) -> Hash {
+    Hash(blake3::hash(piece).into())
+}
+
+/// What members compare, and a header records.
+pub fn checkpoint_digest(pieces: &[Hash]) -> Hash {
+    hash_of("checkpoint", pieces)
+}
+
+fn file_name(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:012}")
+}
+
+fn numbers<'a>(prefix: &'a str, names: &'a [String]) -> impl Iterator<Item = u64> + 'a {
+    names.iter().filter_map(move |name| {
+        let number = name.strip_prefix(prefix)?.parse().ok()?;
+        (file_name(prefix, number) == *name && number < u64::MAX).then_some(number)
+    })
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Pieces {
+    hashes: Vec<Hash>,
+    offsets: Vec<u64>,
+}
+
+struct Complete {
+    pieces: Pieces,
+    digest: Hash,
+}
+
+impl Complete {
+    fn new(pieces: Pieces) -> Arc<Self> {
+        Arc::new(Self { digest: checkpoint_digest(&pieces.hashes), pieces })
+    }
+
+    fn read(file: &dyn DiskFile, number: u64) -> io::Result<Arc<Self>> {
+        let bad = || damaged("its list of pieces fails its checksum");
+        let end = file.size()?.checked_sub(FOOTER_BYTES).ok_or_else(bad)?;
+        let footer = file.read_vec(end, FOOTER_BYTES as usize)?;
+        let (start, check): (u64, u64) = decode(&footer).map_err(|_| bad())?;
+        let length = end.checked_sub(start).filter(|length| *length <= MAX_PIECE_BYTES as u64);
+        let list = file.read_vec(start, length.ok_or_else(bad)? as usize)?;
+        let pieces = decode(&list).ok().filter(|_| checksum(number, start, &list) == check);
+        pieces.map(Self::new).ok_or_else(bad)
+    }
+}
+
+struct Partial {
+    file: Arc<dyn DiskFile>,
+    pieces: Pieces,
+    end: u64,
+    unsynced_bytes: usize,
+}
+
+impl Partial {
+    fn note(&mut self, hash: Hash, piece_bytes: usize) {
+        self.pieces.hashes.push(hash);
+        self.pieces.offsets.push(self.end);
+        self.end += (LENGTH_BYTES + piece_bytes) as u64;
+    }
+
+    fn put(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.file.write_at(self.end, &encode(piece))?;
+        self.note(piece_hash(piece), piece.len());
+        self.unsynced_bytes += piece.len();
+        if self.unsynced_bytes >= STEP_BYTES / 2 {
+            self.unsynced_bytes = 0;
+            self.file.sync()?;
+        }
+        Ok(())
+    }
+}
+
+fn read_piece(file: &dyn DiskFile, offset: u64, hash: &Hash) -> io::Result<Vec<u8>> {
+    let mut prefix = [0; LENGTH_BYTES];
+    file.read_at(offset, &mut prefix)?;
+    let length = (u32::from_le_bytes(prefix) as usize).min(MAX_PIECE_BYTES);
+    let piece = file.read_vec(offset + LENGTH_BYTES as u64, length)?;
+    if piece_hash(&piece) == *hash { Ok(piece) } else { Err(damaged("it fails its checksum")) }
+}
+
+#[derive(Default)]
+pub(crate) struct Checkpoints {
+    /// Never held while the disk is touched.
+    complete: Mutex<BTreeMap<u64, Arc<Complete>>>,
+    /// Held by whoever changes a checkpoint file.
+    partial: Mutex<BTreeMap<u64, Partial>>,
+}
+
+impl Checkpoints {
+    pub fn load(disk: &dyn Disk, names: &[String], repairs: &mut Vec<String>) -> io::Result<Self> {
+        let checkpoints = Self::default();
+        for number in numbers(COMPLETE, names) {
+            let opened = disk.open(&file_name(COMPLETE, number));
+            match opened.and_then(|file| Complete::read(&*file, number)) {
+                Ok(complete) => _ = checkpoints.complete.lock().insert(number, complete),
+                Err(error) if is_damage(&error) => {
+                    repairs.push(format!("set checkpoint {number} aside: {error}"));
+                    checkpoints.set_aside(disk, number);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(checkpoints)
+    }
+
+    pub fn complete(&self) -> Vec<CheckpointRef> {
+        let complete = self.complete.lock();
+        complete.iter().map(|(&number, it)| CheckpointRef { number, digest: it.digest }).collect()
+    }
+
+    fn get(&self, number: u64) -> Option<Arc<Complete>> {
+        self.complete.lock().get(&number).cloned()
+    }
+
+    /// Makes a damaged checkpoint a partial one, so that only the rest need be fetched again.
+    fn set_aside(&self, disk: &dyn Disk, number: u64) {
+        self.complete.lock().remove(&number);
+        // If this fails, the next start finds the same damage.
+        let _ = disk.rename(&file_name(COMPLETE, number), &file_name(PARTIAL, number));
+    }
+}
+
+impl Archive {
+    /// The complete ones, rising.
+    pub fn checkpoints(&self) -> Vec<CheckpointRef> {
+        self.shared.checkpoints.complete()
+    }
+
+    /// Starts or resumes checkpoint `number`. Keeps the longest prefix of pieces already written
+    /// that matches `keep`, and returns its length. A complete one of that number stays till the end.
+    pub fn begin_checkpoint(&self, number: u64, keep: &[Hash]) -> io::Result<usize> {
+        let (disk, name) = (&*self.shared.disk, file_name(PARTIAL, number));
+        let mut partials = self.shared.checkpoints.partial.lock();
+        partials.remove(&number);
+        let file = match disk.open(&name) {
+            Err(error) if is_damage(&error) => disk.create(&name)?,
+            other => other?,
+        };
+        let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
+        for hash in keep {
+            match read_piece(&*partial.file, partial.end, hash) {
+                Err(error) if is_damage(&error) => break,
+                other => partial.note(*hash, other?.len()),
+            }
+        }
+        let kept = partial.pieces.hashes.len();
+        partials.insert(number, partial);
+        Ok(kept)
+    }
+
+    /// After an error, begin again.
+    pub fn put_piece(&self, number: u64, piece: &[u8]) -> io::Result<()> {
+        if piece.len() > MAX_PIECE_BYTES {
+            return Err(misuse(format!("a checkpoint piece is over {MAX_PIECE_BYTES} bytes")));
+        }
+        let mut partials = self.shared.checkpoints.partial.lock();
+        let partial = partials.get_mut(&number).ok_or_else(|| not_begun(number))?;
+        partial.put(piece).inspect_err(|_| _ = partials.remove(&number))
+    }
+
+    /// Durable on return.
+    pub fn finish_checkpoint(&self, number: u64) -> io::Result<CheckpointRef> {
+        let (disk, checkpoints) = (&*self.shared.disk, &self.shared.checkpoints);
+        let mut partials = checkpoints.partial.lock();
+        let Partial { file, pieces, end, .. } =
+            partials.remove(&number).ok_or_else(|| not_begun(number))?;
+        let mut tail = encode(&pieces);
+        tail.extend(encode(&(end, checksum(number, end, &tail))));
+        files::write_in_steps(&*file, end, &tail)?;
+        files::shrink_in_steps(&*file, end + tail.len() as u64)?;
+        disk.rename(&file_name(PARTIAL, number), &file_name(COMPLETE, number))?;
+        disk.sync_directory()?;
+        let complete = Complete::new(pieces);
+        let digest = complete.digest;
+        checkpoints.complete.lock().insert(number, complete);
+        self.ask_for_upkeep();
+        Ok(CheckpointRef { number, digest })
+    }
+
+    /// The hashes of a complete checkpoint's pieces.
+    pub fn checkpoint_index(&self, number: u64) -> io::Result<Option<Vec<Hash>>> {
+        Ok(self.shared.checkpoints.get(number).map(|complete| complete.pieces.hashes.clone()))
+    }
+
+    /// A damaged piece is an error, and its checkpoint is then no longer complete.
+    pub fn piece(&self, number: u64, index: usize) -> io::Result<Option<Vec<u8>>> {
+        let (disk, checkpoints) = (&*self.shared.disk, &self.shared.checkpoints);
+        let Some(complete) = checkpoints.get(number) else { return Ok(None) };
+        let Pieces { hashes, offsets } = &complete.pieces;
+        let Some((hash, &offset)) = hashes.get(index).zip(offsets.get(index)) else {
+            return Ok(None);
+        };
+        let opened = disk.open(&file_name(COMPLETE, number));
+        match opened.and_then(|file| read_piece(&*file, offset, hash)) {
+            Err(error) if is_damage(&error) => {
+                let partials = checkpoints.partial.lock();
+                if !checkpoints.get(number).is_some_and(|now| Arc::ptr_eq(&now, &complete)) {
+                    return Ok(None);
+                }
+                if partials.contains_key(&number) {
+                    checkpoints.complete.lock().remove(&number);
+                } else {
+                    checkpoints.set_aside(disk, number);
+                }
+                Err(damaged(format!("piece {index} of checkpoint {number} is damaged: {error}")))
+            }
+            other => other.map(Some),
+        }
+    }
+
+    /// Complete or not.
+    pub fn drop_checkpoint(&self, number: u64) -> io::Result<()> {
+        self.trash_checkpoint(number)?;
+        self.ask_for_upkeep();
+        self.shared.disk.sync_directory()
+    }
+
+    fn trash_checkpoint(&self, number: u64) -> io::Result<()> {
+        let mut partials = self.shared.checkpoints.partial.lock();
+        partials.remove(&number);
+        self.shared.checkpoints.complete.lock().remove(&number);
+        files::trash(&*self.shared.disk, &file_name(COMPLETE, number))?;
+        files::trash(&*self.shared.disk, &file_name(PARTIAL, number))
+    }
+
+    /// Keeps the certified one, all newer, and the newest older one that the log still follows on
+    /// from: that is the way back if the certified one rots.
+    pub(crate) fn prune_checkpoints(&self, certified: u64) -> io::Result<()> {
+        let first_round = self.rounds().start;
+        let complete = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+        let fallback = complete.filter(|&it| it < certified && it + 1 >= first_round).max();
+        let names = self.shared.disk.list()?;
+        numbers(COMPLETE, &names)
+            .chain(numbers(PARTIAL, &names))
+            .filter(|&number| number < certified && Some(number) != fallback)
+            .try_for_each(|number| self.trash_checkpoint(number))
+    }
+}
+
+fn not_begun(number: u64) -> io::Error {
+    misuse(format!("checkpoint {number} is not being written"))
+}

@@ -1,0 +1,366 @@
+//! A disk in memory that fails in every way a real one can, as its seed dictates.
+
+use std::collections::BTreeMap;
+use std::{io, mem, sync::Arc};
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+use super::unsynced::{Change, Unsynced};
+use super::{Disk, DiskFile};
+
+type Inode = u64;
+type Names = BTreeMap<String, Inode>;
+
+/// Clones are the same disk; [`FakeDisk::copy`] makes another.
+#[derive(Clone)]
+pub struct FakeDisk(Arc<Mutex<Medium>>);
+
+#[derive(Clone)]
+struct Medium {
+    rng: Xoshiro256PlusPlus,
+    contents: BTreeMap<Inode, Content>,
+    next_inode: Inode,
+    names: Names,
+    synced_names: Names,
+    unsynced_names: Vec<Naming>,
+    /// Files opened before a crash are dead after it.
+    crashes: u64,
+    writes: u64,
+    fail_from_write: Option<u64>,
+    fail_next_sync: bool,
+    capacity_bytes: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    synced: Vec<u8>,
+    unsynced: Unsynced,
+    handles: usize,
+}
+
+/// A creation, a rename or a removal, each of which is atomic.
+#[derive(Clone)]
+struct Naming {
+    inode: Inode,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl Naming {
+    fn apply(&self, names: &mut Names) {
+        names.retain(|name, inode| (Some(name), *inode) != (self.from.as_ref(), self.inode));
+        if let Some(to) = &self.to {
+            names.retain(|_, inode| *inode != self.inode);
+            names.insert(to.clone(), self.inode);
+        }
+    }
+}
+
+impl Content {
+    fn size(&self) -> u64 {
+        self.unsynced.size(self.synced.len() as u64)
+    }
+
+    fn put(&mut self, offset: usize, bytes: &[u8]) {
+        self.synced.resize(self.synced.len().max(offset + bytes.len()), 0);
+        self.synced[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    fn keep_all(&mut self) {
+        for change in mem::take(&mut self.unsynced.0) {
+            match change {
+                Change::Write { offset, bytes } => self.put(offset as usize, &bytes),
+                Change::Resize(size) => self.synced.resize(size as usize, 0),
+            }
+        }
+    }
+
+    fn keep_some(&mut self, rng: &mut Xoshiro256PlusPlus) {
+        if self.unsynced.0.is_empty() {
+            return;
+        }
+        let share = [0.0, 0.5, 0.9, 0.99, 1.0][rng.random_range(0..5)];
+        let grain = [1, 64, 512, 4096, 1 << 30][rng.random_range(0..5)];
+        for change in mem::take(&mut self.unsynced.0) {
+            match change {
+                Change::Write { offset, bytes } => {
+                    let runs = bytes.chunks(grain).zip((offset as usize..).step_by(grain));
+                    runs.filter(|_| rng.random_bool(share)).for_each(|(run, at)| self.put(at, run));
+                }
+                Change::Resize(size) if rng.random_bool(share) => {
+                    self.synced.resize(size as usize, 0);
+                }
+                Change::Resize(_) => {}
+            }
+        }
+    }
+}
+
+impl Medium {
+    fn count_write(&mut self) -> io::Result<()> {
+        self.writes += 1;
+        match self.fail_from_write {
+            Some(first) if self.writes > first => Err(io::Error::other("the disk has failed")),
+            _ => Ok(()),
+        }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|inode| self.contents[inode].size()).sum()
+    }
+
+    fn inode(&self, name: &str) -> io::Result<Inode> {
+        self.names.get(name).copied().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn name(&mut self, inode: Inode, from: Option<&str>, to: Option<&str>) {
+        let naming = Naming { inode, from: from.map(Into::into), to: to.map(Into::into) };
+        naming.apply(&mut self.names);
+        self.unsynced_names.push(naming);
+    }
+
+    fn sync_names(&mut self) {
+        self.synced_names = self.names.clone();
+        self.unsynced_names.clear();
+        let named = |inode: &Inode| self.names.values().any(|other| other == inode);
+        self.contents.retain(|inode, content| content.handles > 0 || named(inode));
+    }
+
+    fn kill_handles(&mut self) {
+        self.crashes += 1;
+        self.contents.values_mut().for_each(|content| content.handles = 0);
+        (self.fail_from_write, self.fail_next_sync) = (None, false);
+    }
+}
+
+impl FakeDisk {
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(Medium {
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            contents: BTreeMap::new(),
+            next_inode: 0,
+            names: Names::new(),
+            synced_names: Names::new(),
+            unsynced_names: Vec::new(),
+            crashes: 0,
+            writes: 0,
+            fail_from_write: None,
+            fail_next_sync: false,
+            capacity_bytes: None,
+        })))
+    }
+
+    /// A power cut: keeps any subset of the unsynced bytes and directory changes. Ends all
+    /// failures but a full disk. Drop the store first, and open it again afterwards.
+    pub fn crash(&self) {
+        let medium = &mut *self.0.lock();
+        medium.contents.values_mut().for_each(|content| content.keep_some(&mut medium.rng));
+        medium.names = medium.synced_names.clone();
+        for naming in &medium.unsynced_names {
+            if medium.rng.random_bool(0.5) {
+                naming.apply(&mut medium.names);
+            }
+        }
+        medium.kill_handles();
+        medium.sync_names();
+    }
+
+    /// The process dies and the machine stays up: unsynced changes stay visible, and unsynced.
+    pub fn kill(&self) {
+        self.0.lock().kill_handles();
+    }
+
+    /// Another disk, with what a power cut at this moment would leave of this one.
+    pub fn copy(&self) -> Self {
+        let mut medium = self.0.lock();
+        let mut copy = medium.clone();
+        copy.rng = Xoshiro256PlusPlus::seed_from_u64(medium.rng.random());
+        let copy = Self(Arc::new(Mutex::new(copy)));
+        copy.crash();
+        copy
+    }
+
+    pub fn wipe(&self) {
+        let mut medium = self.0.lock();
+        medium.names.clear();
+        medium.kill_handles();
+        medium.sync_names();
+    }
+
+    /// Flips one bit in a random file, and says where. Passes over zeros, which are mostly unused.
+    pub fn rot(&self) -> Option<(String, u64)> {
+        let (name, offset) = {
+            let Medium { rng, names, contents, .. } = &mut *self.0.lock();
+            let used = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0);
+            let files: Vec<_> = names
+                .iter()
+                .filter_map(|(name, inode)| Some((name, used(&contents[inode].synced)?)))
+                .collect();
+            let (name, last) = *files.get(rng.random_range(0..files.len().max(1)))?;
+            (name.clone(), rng.random_range(0..=last) as u64)
+        };
+        self.rot_at(&name, offset).then_some((name, offset))
+    }
+
+    /// Flips one bit of that byte, if it exists.
+    pub fn rot_at(&self, name: &str, offset: u64) -> bool {
+        let Medium { rng, names, contents, .. } = &mut *self.0.lock();
+        let content = names.get(name).and_then(|inode| contents.get_mut(inode));
+        let byte = content.and_then(|content| content.synced.get_mut(offset as usize));
+        byte.map(|byte| *byte ^= 1 << rng.random_range(0..8)).is_some()
+    }
+
+    /// A write that would take the files past this size fails. None lifts the limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// The next sync of a file fails and loses any of that file's unsynced bytes. Later ones work.
+    pub fn fail_next_sync(&self) {
+        self.0.lock().fail_next_sync = true;
+    }
+
+    /// Lets `count` more writes, syncs and directory changes through, then fails all until a crash.
+    pub fn fail_after_writes(&self, count: u64) {
+        let mut medium = self.0.lock();
+        medium.fail_from_write = Some(medium.writes.saturating_add(count));
+    }
+
+    /// How many writes, syncs and directory changes were tried so far.
+    pub fn writes(&self) -> u64 {
+        self.0.lock().writes
+    }
+
+    fn handle(&self, medium: &mut Medium, inode: Inode) -> Arc<dyn DiskFile> {
+        medium.contents.entry(inode).or_default().handles += 1;
+        Arc::new(FakeFile { disk: self.clone(), inode, crashes: medium.crashes })
+    }
+}
+
+impl Disk for FakeDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut medium = self.0.lock();
+        medium.count_write()?;
+        medium.next_inode += 1;
+        let inode = medium.next_inode;
+        medium.name(inode, None, Some(name));
+        Ok(self.handle(&mut medium, inode))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut medium = self.0.lock();
+        let inode = medium.inode(name)?;
+        Ok(self.handle(&mut medium, inode))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut medium = self.0.lock();
+        medium.count_write()?;
+        let inode = medium.inode(from)?;
+        medium.name(inode, Some(from), Some(to));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut medium = self.0.lock();
+        medium.count_write()?;
+        let inode = medium.inode(name)?;
+        medium.name(inode, Some(name), None);
+        Ok(())
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        let mut medium = self.0.lock();
+        medium.count_write()?;
+        medium.sync_names();
+        Ok(())
+    }
+
+    fn secret(&self) -> u64 {
+        self.0.lock().rng.random()
+    }
+}
+
+struct FakeFile {
+    disk: FakeDisk,
+    inode: Inode,
+    crashes: u64,
+}
+
+impl FakeFile {
+    fn with<T>(&self, act: impl FnOnce(&mut Medium) -> io::Result<T>) -> io::Result<T> {
+        let mut medium = self.disk.0.lock();
+        if medium.crashes != self.crashes {
+            return Err(io::Error::other("the file was opened before a crash"));
+        }
+        act(&mut medium)
+    }
+
+    fn change(&self, change: Change, end: u64) -> io::Result<()> {
+        self.with(|medium| {
+            medium.count_write()?;
+            let growth = end.saturating_sub(medium.contents[&self.inode].size());
+            let overflows = |capacity| growth > 0 && medium.used_bytes() + growth > capacity;
+            if medium.capacity_bytes.is_some_and(overflows) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            medium.contents.entry(self.inode).or_default().unsynced.0.push(change);
+            Ok(())
+        })
+    }
+}
+
+impl DiskFile for FakeFile {
+    fn size(&self) -> io::Result<u64> {
+        self.with(|medium| Ok(medium.contents[&self.inode].size()))
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.with(|medium| {
+            let Content { synced, unsynced, .. } = &medium.contents[&self.inode];
+            unsynced.read_at(offset, buffer, synced.len() as u64, |part| {
+                part.copy_from_slice(&synced[offset as usize..][..part.len()]);
+                Ok(())
+            })
+        })
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change(Change::Write { offset, bytes: bytes.to_vec() }, offset + bytes.len() as u64)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.change(Change::Resize(size), size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.with(|medium| {
+            medium.count_write()?;
+            let content = medium.contents.entry(self.inode).or_default();
+            if mem::take(&mut medium.fail_next_sync) {
+                content.keep_some(&mut medium.rng);
+                return Err(io::Error::other("the sync failed"));
+            }
+            content.keep_all();
+            Ok(())
+        })
+    }
+}
+
+impl Drop for FakeFile {
+    fn drop(&mut self) {
+        let _ = self.with(|medium| {
+            medium.contents.entry(self.inode).or_default().handles -= 1;
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,42 @@
+//! The little that the store asks of a file system.
+
+mod fake;
+mod real;
+mod slow;
+mod unsynced;
+
+use std::{io, sync::Arc};
+
+pub use fake::FakeDisk;
+pub use real::RealDisk;
+pub use slow::SlowDisk;
+
+/// One flat directory. A crash may undo any change to it since the last [`Disk::sync_directory`].
+pub trait Disk: Send + Sync {
+    /// Sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// An empty file, in place of any with that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+    /// A number that nobody outside this machine can guess.
+    fn secret(&self) -> u64;
+}
+
+/// A crash may undo any byte written since the last [`DiskFile::sync`].
+pub trait DiskFile: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn resize(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+
+    fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+}

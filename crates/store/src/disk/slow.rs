@@ -1,0 +1,129 @@
+//! Makes a real disk slow, and makes `kill -9` as bad as a power cut. For benchmarks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, thread, time::Duration};
+
+use parking_lot::Mutex;
+
+use super::unsynced::{Change, Unsynced};
+use super::{Disk, DiskFile};
+
+/// Keeps each open file's writes in this process until they are synced, and delays every sync.
+#[derive(Clone)]
+pub struct SlowDisk {
+    inner: Arc<dyn Disk>,
+    delay: Arc<Delay>,
+}
+
+#[derive(Default)]
+struct Delay {
+    microseconds: AtomicU64,
+}
+
+impl Delay {
+    fn wait(&self) {
+        thread::sleep(Duration::from_micros(self.microseconds.load(Ordering::Relaxed)));
+    }
+}
+
+impl SlowDisk {
+    pub fn new(inner: Arc<dyn Disk>) -> Self {
+        Self { inner, delay: Arc::default() }
+    }
+
+    /// Applies at once, to every clone and every open file.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        let microseconds = delay.as_micros().try_into().unwrap_or(u64::MAX);
+        self.delay.microseconds.store(microseconds, Ordering::Relaxed);
+    }
+
+    fn wrap(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(SlowFile { inner, delay: self.delay.clone(), unsynced: Mutex::default() })
+    }
+}
+
+impl Disk for SlowDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap(self.inner.create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap(self.inner.open(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.inner.remove(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.delay.wait();
+        self.inner.sync_directory()
+    }
+
+    fn secret(&self) -> u64 {
+        self.inner.secret()
+    }
+}
+
+struct SlowFile {
+    inner: Arc<dyn DiskFile>,
+    delay: Arc<Delay>,
+    unsynced: Mutex<Unsynced>,
+}
+
+impl SlowFile {
+    fn write_through(&self) -> io::Result<()> {
+        self.unsynced.lock().0.drain(..).try_for_each(|change| match change {
+            Change::Write { offset, bytes } => self.inner.write_at(offset, &bytes),
+            Change::Resize(size) => self.inner.resize(size),
+        })
+    }
+}
+
+impl DiskFile for SlowFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.unsynced.lock().size(self.inner.size()?))
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let unsynced = self.unsynced.lock();
+        if unsynced.0.is_empty() {
+            drop(unsynced);
+            return self.inner.read_at(offset, buffer);
+        }
+        let read_synced = |part: &mut [u8]| self.inner.read_at(offset, part);
+        unsynced.read_at(offset, buffer, self.inner.size()?, read_synced)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.unsynced.lock().0.push(Change::Write { offset, bytes: bytes.to_vec() });
+        Ok(())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.unsynced.lock().0.push(Change::Resize(size));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.delay.wait();
+        self.write_through()?;
+        self.inner.sync()
+    }
+}
+
+impl Drop for SlowFile {
+    fn drop(&mut self) {
+        // Closing a file loses nothing. A failure here is one that no sync was asked to report.
+        let _ = self.write_through();
+    }
+}

@@ -1,0 +1,132 @@
+//! How a record sits in a segment.
+//!
+//! Every frame starts with its segment's secret tag, which also seeds its checksums. So bytes left
+//! from the file's earlier use, and bytes that a client chose, never pass for a frame.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::decode;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{DiskFile, damaged, is_damage};
+
+pub const HEADER_BYTES: usize = 41;
+const CHECKED_BYTES: usize = HEADER_BYTES - 8;
+/// The log writes whole blocks, so that the system never has to read one first.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// What a frame means to the history, which can so be rebuilt without decoding a round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Opening,
+    Round,
+    Certified,
+    Rebase,
+    Fact,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    tag: u64,
+    kind: Kind,
+    number: u64,
+    payload_bytes: u32,
+    synced: u32,
+    payload_check: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Frame {
+    pub kind: Kind,
+    pub number: u64,
+    pub offset: u32,
+    pub end: u32,
+    /// How much of the segment was durable when this was written. Tells damage from a torn tail.
+    pub synced: u32,
+}
+
+impl Frame {
+    pub fn payload<'a>(&self, segment: &'a [u8]) -> &'a [u8] {
+        &segment[self.offset as usize + HEADER_BYTES..self.end as usize]
+    }
+
+    /// Fills in the header at the start of `bytes`, whose rest is the payload.
+    pub fn seal(&self, tag: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let (mut space, payload) = bytes.split_at_mut(HEADER_BYTES);
+        let (payload_bytes, payload_check) = (payload.len() as u32, checksum(tag, 0, payload));
+        let Self { kind, number, synced, .. } = *self;
+        Header { tag, kind, number, payload_bytes, synced, payload_check }.serialize(&mut space)?;
+        let check = checksum(tag, self.offset.into(), &bytes[..CHECKED_BYTES]);
+        bytes[CHECKED_BYTES..HEADER_BYTES].copy_from_slice(&check.to_le_bytes());
+        Ok(())
+    }
+}
+
+/// Covers the place too, so that a write that landed elsewhere is found out.
+pub fn checksum(tag: u64, place: u64, bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, tag.wrapping_add(place))
+}
+
+/// The frame whose header starts `bytes`, and the checksum that its payload must have.
+fn parse_header(tag: u64, offset: u32, bytes: &[u8]) -> Option<(Frame, u64)> {
+    let (fields, check) = bytes.get(..HEADER_BYTES)?.split_at(CHECKED_BYTES);
+    if check != checksum(tag, offset.into(), fields).to_le_bytes() {
+        return None;
+    }
+    let Header { kind, number, payload_bytes, synced, payload_check, .. } = decode(fields).ok()?;
+    let end = offset.checked_add(HEADER_BYTES as u32)?.checked_add(payload_bytes)?;
+    Some((Frame { kind, number, offset, end, synced }, payload_check))
+}
+
+/// The frame at `offset`, and its payload.
+pub fn read(file: &dyn DiskFile, tag: u64, offset: u32) -> io::Result<(Frame, Vec<u8>)> {
+    let bad = || damaged("a record fails its checksum");
+    let header = file.read_vec(offset.into(), HEADER_BYTES)?;
+    let (frame, check) = parse_header(tag, offset, &header).ok_or_else(bad)?;
+    let start = offset + HEADER_BYTES as u32;
+    let payload = file.read_vec(start.into(), (frame.end - start) as usize)?;
+    if checksum(tag, 0, &payload) == check { Ok((frame, payload)) } else { Err(bad()) }
+}
+
+/// A segment's bytes, and every whole frame in them, also those past damage.
+pub struct Scan {
+    pub bytes: Vec<u8>,
+    pub frames: Vec<Frame>,
+    /// A frame was begun after the last whole one.
+    pub has_broken_tail: bool,
+}
+
+impl Scan {
+    pub fn of(file: &dyn DiskFile, tag: u64) -> io::Result<Self> {
+        let bytes = read_all(file)?;
+        let tag_bytes = tag.to_le_bytes();
+        let finder = memchr::memmem::Finder::new(&tag_bytes);
+        let (mut frames, mut from, mut has_broken_tail) = (Vec::new(), 0, false);
+        while let Some(offset) = finder.find(&bytes[from..]).map(|found| from + found) {
+            let whole =
+                parse_header(tag, offset as u32, &bytes[offset..]).filter(|(frame, check)| {
+                    frame.end as usize <= bytes.len()
+                        && checksum(tag, 0, frame.payload(&bytes)) == *check
+                });
+            has_broken_tail = whole.is_none();
+            from = whole.map_or(offset + 1, |(frame, _)| frame.end as usize);
+            frames.extend(whole.map(|(frame, _)| frame));
+        }
+        Ok(Self { bytes, frames, has_broken_tail })
+    }
+}
+
+/// A block that cannot be read comes back as zeros, so that the rest can still be used.
+fn read_all(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.size()?.min(u32::MAX.into()) as usize];
+    if file.read_at(0, &mut bytes).is_err() {
+        for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+            match file.read_at(offset, block) {
+                Err(error) if is_damage(&error) => block.fill(0),
+                other => other?,
+            }
+        }
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,107 @@
+//! Which rounds the log holds, and in which segments.
+//!
+//! Each segment opens with a copy of this and of the sticky facts, so a start reads only the newest.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::HeadId;
+
+use crate::Summary;
+use crate::files::SegmentId;
+use crate::frame::{Frame, Kind};
+
+/// The first frame of a segment.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    pub version: u32,
+    pub head: HeadId,
+    pub facts: Summary,
+    pub history: History,
+}
+
+/// The part of one segment that counts. Its rounds are consecutive: replacing a round or rebasing
+/// starts a new segment.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    pub id: SegmentId,
+    pub bytes: Range<u32>,
+    pub rounds: Range<u64>,
+    pub certificates: Range<u64>,
+}
+
+impl Span {
+    pub fn numbers(&self, kind: Kind) -> &Range<u64> {
+        if kind == Kind::Round { &self.rounds } else { &self.certificates }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    /// Without gaps. A span may reach below this, and that part no longer counts.
+    pub rounds: Range<u64>,
+    /// The highest certified round since the last rebase, or 0.
+    pub certified: u64,
+    /// Oldest first.
+    pub spans: Vec<Span>,
+}
+
+impl History {
+    pub fn starting_at(first: u64) -> Self {
+        Self { rounds: first..first, certified: 0, spans: Vec::new() }
+    }
+
+    /// The one meaning of a frame, for a running log and for recovery alike.
+    pub fn apply(&mut self, id: SegmentId, frame: &Frame) {
+        let (number, next) = (frame.number, frame.number.saturating_add(1));
+        match frame.kind {
+            Kind::Rebase => *self = Self::starting_at(next),
+            Kind::Round if number < self.rounds.end => {
+                self.spans
+                    .iter_mut()
+                    .for_each(|span| span.rounds.end = span.rounds.end.min(number));
+                self.rounds.start = self.rounds.start.min(number);
+            }
+            _ => {}
+        }
+        if self.spans.last().is_none_or(|last| last.id != id) {
+            self.spans.retain(|span| !span.rounds.is_empty() || !span.certificates.is_empty());
+            let bytes = frame.offset..frame.offset;
+            self.spans.push(Span { id, bytes, rounds: 0..0, certificates: 0..0 });
+        }
+        let Some(span) = self.spans.last_mut() else { return };
+        span.bytes.end = frame.end;
+        let extend = |range: &mut Range<u64>| {
+            *range = if range.is_empty() { number } else { range.start }..next;
+        };
+        match frame.kind {
+            Kind::Round => {
+                extend(&mut span.rounds);
+                self.rounds.end = next;
+            }
+            Kind::Certified => {
+                extend(&mut span.certificates);
+                self.certified = number;
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes the history start at `first`, or as near as it reaches.
+    pub fn forget_below(&mut self, first: u64) {
+        self.rounds.start = first.clamp(self.rounds.start, self.rounds.end);
+    }
+
+    /// Drops the oldest `count` spans, and every round that they hold or certify.
+    pub fn drop_spans(&mut self, count: usize) {
+        let dropped = self.spans.drain(..count);
+        let first = dropped.map(|span| span.rounds.end.max(span.certificates.end)).max();
+        self.forget_below(first.unwrap_or(0));
+    }
+
+    /// The span with that round, or with its certificate.
+    pub fn span_of(&self, kind: Kind, number: u64) -> Option<&Span> {
+        let mut spans = self.spans.iter().rev().filter(|_| self.rounds.contains(&number));
+        spans.find(|span| span.numbers(kind).contains(&number))
+    }
+}

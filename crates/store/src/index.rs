@@ -1,0 +1,243 @@
+//! One segment's index: from a key to places in that segment.
+//!
+//! Appending builds none of it. Look-ups and upkeep derive it from the log, so a damaged index
+//! costs only time. On disk it is a hash table of checksummed pages; a look-up reads about one.
+
+use std::collections::HashSet;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{EntryId, Invalid, Round, TransferId, encode, encoded_len, lane_order};
+
+use crate::frame::{Frame, HEADER_BYTES, Kind, checksum};
+use crate::history::Span;
+use crate::{DiskFile, damaged};
+
+const PAGE_BYTES: usize = 1024;
+const CHECK_BYTES: usize = 8;
+const SLOT_BYTES: usize = 22;
+/// After the page's checksum and count.
+const PAGE_SLOTS: usize = (PAGE_BYTES - CHECK_BYTES - 4) / SLOT_BYTES;
+/// Leaves room, so that few pages spill into the next.
+const MEAN_PAGE_SLOTS: usize = PAGE_SLOTS * 7 / 8;
+/// How many new slots a look-up in memory may have to walk through.
+const UNSORTED_SLOTS: usize = 4096;
+/// Borsh's prefix on a list or a run of bytes.
+pub const LENGTH_BYTES: usize = 4;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Key {
+    Frame(Kind, u64),
+    Transfer(TransferId),
+    Spent(EntryId),
+}
+
+impl Key {
+    /// Seeded by the segment's secret, so that nobody can grind ids into one page. Readers check
+    /// what a slot points at, so a collision costs one read.
+    pub fn hash(&self, tag: u64) -> u32 {
+        (match self {
+            Self::Frame(kind, number) => checksum(tag, *kind as u64, &number.to_le_bytes()),
+            Self::Transfer(id) => checksum(tag, 1, &id.0),
+            Self::Spent(id) => checksum(tag, 2, &id.0),
+        }) as u32
+    }
+
+    pub fn matches(&self, slot: &Slot) -> bool {
+        match *self {
+            Self::Frame(kind, number) => {
+                slot.outcome == [Slot::FRAME, kind as u8] && slot.number == number
+            }
+            Self::Transfer(_) => slot.outcome[0] < Slot::FRAME,
+            Self::Spent(_) => slot.outcome[0] == Slot::APPLIED,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    hash: u32,
+    pub number: u64,
+    /// Of a frame, or of a transfer's length prefix.
+    pub offset: u32,
+    /// Of a transfer's bytes, so that they can be read without the rest of their round.
+    pub check: u32,
+    /// An encoded [`Invalid`], or one of the marks below.
+    outcome: [u8; 2],
+}
+
+impl Slot {
+    const FRAME: u8 = 0xff;
+    const APPLIED: u8 = 0xfe;
+
+    pub fn skip_reason(&self) -> io::Result<Option<Invalid>> {
+        let skipped = self.outcome[0] != Self::APPLIED;
+        skipped.then(|| Invalid::deserialize(&mut &self.outcome[..])).transpose()
+    }
+}
+
+pub fn transfer_check(tag: u64, bytes: &[u8]) -> u32 {
+    checksum(tag, 0, bytes) as u32
+}
+
+/// The index of a segment that has no index file yet.
+#[derive(Default)]
+pub struct Slots {
+    slots: Vec<Slot>,
+    sorted: usize,
+    /// A flood of copies of one transfer must not make its look-up slow: each reason counts once.
+    skipped: HashSet<(TransferId, [u8; 2])>,
+}
+
+impl Slots {
+    pub fn add_frame(&mut self, tag: u64, &Frame { kind, number, offset, .. }: &Frame) {
+        let (hash, outcome) = (Key::Frame(kind, number).hash(tag), [Slot::FRAME, kind as u8]);
+        self.slots.push(Slot { hash, number, offset, check: 0, outcome });
+    }
+
+    pub fn add_transfers(&mut self, tag: u64, frame: &Frame, round: &Round) {
+        let transfers = transfer_offsets(frame, round).zip(&round.results.ids);
+        for (((offset, bytes), &id), position) in transfers.zip(0..) {
+            let (hash, check) = (Key::Transfer(id).hash(tag), transfer_check(tag, bytes));
+            let mut slot =
+                Slot { hash, number: frame.number, offset, check, outcome: [Slot::APPLIED, 0] };
+            if let Some(reason) = round.results.skip_reason(position) {
+                slot.outcome.iter_mut().zip(encode(&reason)).for_each(|(to, byte)| *to = byte);
+                if id != TransferId::default() && self.skipped.insert((id, slot.outcome)) {
+                    self.slots.push(slot);
+                }
+                continue;
+            }
+            self.slots.push(slot);
+            // A transfer starts with its version and its inputs.
+            let (_, inputs) = <(u8, Vec<EntryId>)>::deserialize(&mut &*bytes).unwrap_or_default();
+            let spends = inputs.into_iter().map(|input| Key::Spent(input).hash(tag));
+            self.slots.extend(spends.map(|hash| Slot { hash, ..slot }));
+        }
+    }
+
+    pub fn find(&mut self, hash: u32) -> Vec<Slot> {
+        if self.slots.len() - self.sorted > UNSORTED_SLOTS {
+            self.sort();
+        }
+        let (sorted, unsorted) = self.slots.split_at(self.sorted);
+        let from = &sorted[sorted.partition_point(|slot| slot.hash < hash)..];
+        let matches = |slot: &&Slot| slot.hash == hash;
+        from.iter().take_while(matches).chain(unsorted.iter().filter(matches)).copied().collect()
+    }
+
+    fn sort(&mut self) {
+        // The stable sort merges the sorted run with the rest in linear time.
+        self.slots.sort_by_key(|slot| slot.hash);
+        self.sorted = self.slots.len();
+    }
+
+    /// The index file. Page 0 says how many pages the hashes are spread over.
+    pub fn encode(&mut self, span: &Span) -> Vec<u8> {
+        self.sort();
+        let homes = self.slots.len().div_ceil(MEAN_PAGE_SLOTS).max(1) as u32;
+        let mut file = Vec::with_capacity((homes as usize + 2) * PAGE_BYTES);
+        put_page(&mut file, span, &homes);
+        let mut rest = &self.slots[..];
+        for page in 1.. {
+            let due = rest.iter().take_while(|slot| home_page(slot.hash, homes) <= page);
+            let (slots, later) = rest.split_at(due.take(PAGE_SLOTS).count());
+            put_page(&mut file, span, &slots);
+            rest = later;
+            // A reader goes on from a full page, so the last must not be one.
+            if page >= homes.into() && slots.len() < PAGE_SLOTS {
+                break;
+            }
+        }
+        file
+    }
+}
+
+/// Each transfer in execution order, with the offset of its length prefix in the segment.
+fn transfer_offsets<'a>(frame: &Frame, round: &'a Round) -> impl Iterator<Item = (u32, &'a [u8])> {
+    let (number, parts) = (round.inputs.number, &round.inputs.parts);
+    let before_parts = encoded_len(&(0u8, &round.header, number)) + LENGTH_BYTES;
+    let mut next = frame.offset as usize + HEADER_BYTES + before_parts;
+    let mut lanes = Vec::new();
+    for part in parts {
+        next += encoded_len(&(&part.seal, &part.signature)) + LENGTH_BYTES;
+        let mut lane = Vec::new();
+        for chunk in &part.chunks {
+            lane.push((next + LENGTH_BYTES, chunk));
+            next += encoded_len(chunk);
+        }
+        lanes.push(lane);
+    }
+    let chunks = lane_order(number, parts.len()).flat_map(move |at| std::mem::take(&mut lanes[at]));
+    chunks.flat_map(|(mut next, chunk)| {
+        chunk.transfers().map(move |bytes| {
+            let offset = next as u32;
+            next += LENGTH_BYTES + bytes.len();
+            (offset, bytes)
+        })
+    })
+}
+
+fn home_page(hash: u32, homes: u32) -> u64 {
+    1 + ((u64::from(hash) * u64::from(homes)) >> 32)
+}
+
+/// An index passes only for the very bytes that it was made from.
+fn page_check(span: &Span, page: u64, contents: &[u8]) -> [u8; CHECK_BYTES] {
+    let seed = checksum(span.id.tag, span.bytes.start.into(), &span.bytes.end.to_le_bytes());
+    checksum(seed, page, contents).to_le_bytes()
+}
+
+fn put_page(file: &mut Vec<u8>, span: &Span, contents: &impl BorshSerialize) {
+    let start = file.len();
+    file.extend([0; CHECK_BYTES]);
+    contents.serialize(file).expect("writing to a Vec cannot fail");
+    file.resize(start + PAGE_BYTES, 0);
+    let (check, contents) = file[start..].split_at_mut(CHECK_BYTES);
+    check.copy_from_slice(&page_check(span, (start / PAGE_BYTES) as u64, contents));
+}
+
+fn read_page(file: &dyn DiskFile, span: &Span, page: u64) -> io::Result<[u8; PAGE_BYTES]> {
+    let mut bytes = [0; PAGE_BYTES];
+    file.read_at(page * PAGE_BYTES as u64, &mut bytes)?;
+    if bytes[..CHECK_BYTES] != page_check(span, page, &bytes[CHECK_BYTES..]) {
+        return Err(damaged("an index page fails its checksum"));
+    }
+    Ok(bytes)
+}
+
+/// All that is kept in memory of an index file.
+#[derive(Debug, Clone, Copy)]
+pub struct IndexFile {
+    homes: u32,
+}
+
+impl IndexFile {
+    pub fn open(file: &dyn DiskFile, span: &Span) -> io::Result<Self> {
+        Ok(Self { homes: u32::deserialize(&mut &read_page(file, span, 0)?[CHECK_BYTES..])? })
+    }
+
+    pub fn bytes(self) -> u64 {
+        (u64::from(self.homes) + 1) * PAGE_BYTES as u64
+    }
+
+    pub fn find(self, file: &dyn DiskFile, span: &Span, hash: u32) -> io::Result<Vec<Slot>> {
+        let mut found = Vec::new();
+        for page in home_page(hash, self.homes).. {
+            let bytes = read_page(file, span, page)?;
+            let mut rest = &bytes[CHECK_BYTES..];
+            let count = u32::deserialize(&mut rest)? as usize;
+            for mut slot in rest.chunks_exact(SLOT_BYTES).take(count) {
+                match u32::deserialize(&mut &*slot)? {
+                    lower if lower < hash => {}
+                    equal if equal == hash => found.push(Slot::deserialize(&mut slot)?),
+                    _ => return Ok(found),
+                }
+            }
+            if count < PAGE_SLOTS {
+                break;
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,175 @@
+//! The writer: one write and one sync for each group of records.
+
+use std::{io, sync::Arc};
+
+use borsh::BorshSerialize;
+use headwater_format::{HeadId, encoded_len};
+
+use crate::files::{FORMAT_VERSION, SegmentId};
+use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
+use crate::history::Opening;
+use crate::{Archive, DiskFile, Record, Summary, misuse};
+
+/// A buffer that grew past this is freed once appends are small again.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+pub struct Log {
+    archive: Archive,
+    head: HeadId,
+    facts: Summary,
+    next_round: u64,
+    certified: u64,
+    /// None until the first append: no run writes after another's tail, where torn frames may lie.
+    writer: Option<Writer>,
+    /// After a failed write or sync, nobody knows what the disk holds.
+    failure: Option<(io::ErrorKind, String)>,
+}
+
+struct Writer {
+    id: SegmentId,
+    file: Arc<dyn DiskFile>,
+    capacity: u64,
+    has_records: bool,
+    syncs: u32,
+    synced: u32,
+    /// The segment's bytes from the start of the block that `synced` is in.
+    buffer: Vec<u8>,
+    staged: Vec<(Frame, Option<Record>)>,
+}
+
+impl Log {
+    pub(crate) fn new(
+        archive: Archive,
+        head: HeadId,
+        facts: Summary,
+        failure: Option<io::Error>,
+    ) -> Self {
+        let (next_round, certified) = {
+            let history = &archive.catalog().history;
+            (history.rounds.end, history.certified)
+        };
+        let failure = failure.map(|error| (error.kind(), error.to_string()));
+        Self { archive, head, facts, next_round, certified, writer: None, failure }
+    }
+
+    /// On success the records are durable, and visible in the [`Archive`]. A crash keeps a prefix
+    /// of them. After one error, every call fails until the store is opened again.
+    pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        if let Some((kind, text)) = &self.failure {
+            return Err(io::Error::new(*kind, text.clone()));
+        }
+        let result = records.iter().try_for_each(|record| self.stage(record));
+        result
+            .and_then(|()| self.flush())
+            .inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
+    }
+
+    fn stage(&mut self, record: &Record) -> io::Result<()> {
+        let (kind, number) = self.classify(record)?;
+        let goes_back = kind == Kind::Rebase || (kind == Kind::Round && number < self.next_round);
+        let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
+        let stays = |writer: &Writer| {
+            !writer.has_records || (!goes_back && writer.end() + bytes <= writer.capacity)
+        };
+        let writer = match self.writer.take_if(|writer| stays(writer)) {
+            Some(writer) => writer,
+            None => self.next_segment()?,
+        };
+        let writer = self.writer.insert(writer);
+        let frame = writer.put(kind, number, record)?;
+        writer.staged.push((frame, Some(record.clone())));
+        writer.has_records = true;
+        self.facts.apply(record);
+        match kind {
+            Kind::Round => self.next_round = number + 1,
+            Kind::Certified => self.certified = number,
+            Kind::Rebase => (self.next_round, self.certified) = (number + 1, 0),
+            Kind::Opening | Kind::Fact => {}
+        }
+        Ok(())
+    }
+
+    fn classify(&self, record: &Record) -> io::Result<(Kind, u64)> {
+        let (certified, next) = (self.certified, self.next_round);
+        match record {
+            Record::Round(round) => match round.header.number {
+                number if number > certified && number <= next => Ok((Kind::Round, number)),
+                number => Err(misuse(format!(
+                    "cannot log round {number}: {certified} is certified, and {next} is next"
+                ))),
+            },
+            Record::Certified(certificate) => match certificate.number() {
+                number if number <= certified => Ok((Kind::Fact, 0)),
+                number if number < next => Ok((Kind::Certified, number)),
+                number => Err(misuse(format!("cannot log certificate {number} before its round"))),
+            },
+            Record::Rebase(base) if *base < u64::MAX / 2 => Ok((Kind::Rebase, *base)),
+            Record::Rebase(base) => Err(misuse(format!("no head reaches round {base}"))),
+            _ => Ok((Kind::Fact, 0)),
+        }
+    }
+
+    fn next_segment(&mut self) -> io::Result<Writer> {
+        self.flush()?;
+        let mean_write_bytes = self.writer.as_ref().map_or(0, |old| old.synced / old.syncs.max(1));
+        let (id, file, capacity) = self.archive.take_segment(mean_write_bytes)?;
+        let (buffer, staged) = (Vec::new(), Vec::new());
+        let mut writer =
+            Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
+        let history = self.archive.catalog().history.clone();
+        let opening = Opening {
+            version: FORMAT_VERSION,
+            head: self.head,
+            facts: self.facts.clone(),
+            history,
+        };
+        let frame = writer.put(Kind::Opening, 0, &opening)?;
+        writer.staged.push((frame, None));
+        // Many pending transfers must not make every append open a segment and copy them again.
+        writer.capacity = capacity.max(2 * writer.end());
+        Ok(writer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let Some(writer) = self.writer.as_mut().filter(|writer| !writer.staged.is_empty()) else {
+            return Ok(());
+        };
+        writer.write_and_sync()?;
+        self.archive.publish(writer.id, writer.staged.drain(..), &self.facts.first);
+        Ok(())
+    }
+}
+
+impl Writer {
+    fn buffer_offset(&self) -> u64 {
+        (self.synced as usize / BLOCK_BYTES * BLOCK_BYTES) as u64
+    }
+
+    fn end(&self) -> u64 {
+        self.buffer_offset() + self.buffer.len() as u64
+    }
+
+    fn put(&mut self, kind: Kind, number: u64, payload: &impl BorshSerialize) -> io::Result<Frame> {
+        let (start, offset) = (self.buffer.len(), self.end() as u32);
+        self.buffer.resize(start + HEADER_BYTES, 0);
+        payload.serialize(&mut self.buffer)?;
+        let end = self.end().try_into().map_err(|_| misuse("a record is too large to log"))?;
+        let frame = Frame { kind, number, offset, end, synced: self.synced };
+        frame.seal(self.id.tag, &mut self.buffer[start..])?;
+        Ok(frame)
+    }
+
+    fn write_and_sync(&mut self) -> io::Result<()> {
+        let (length, end) = (self.buffer.len(), self.end());
+        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        self.file.write_at(self.buffer_offset(), &self.buffer)?;
+        self.file.sync()?;
+        (self.synced, self.syncs) = (end as u32, self.syncs + 1);
+        self.buffer.truncate(length);
+        self.buffer.drain(..length / BLOCK_BYTES * BLOCK_BYTES);
+        if self.buffer.capacity() > KEPT_BUFFER_BYTES.max(1024 * length) {
+            self.buffer.shrink_to_fit();
+        }
+        Ok(())
+    }
+}

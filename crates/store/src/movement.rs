@@ -1,0 +1,207 @@
+//! What a round did to each address. Pure, so that an archive can be checked offline.
+
+use std::{fmt, str::FromStr};
+
+use headwater_format::{
+    Address, Body, Entry, EntryId, EventKind, Output, PublicKey, Round, Transfer, TransferId,
+    decode,
+};
+
+/// Positions that each ledger event and each transfer has to itself: more than its most movements.
+const STEP_POSITIONS: u64 = 1000;
+
+/// A place in a head's history, the same at every member. Written `snapshot.position`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cursor {
+    pub snapshot: u64,
+    /// Rises within the snapshot, with gaps.
+    pub position: u64,
+}
+
+impl Cursor {
+    pub fn start_of(snapshot: u64) -> Self {
+        Self { snapshot, position: 0 }
+    }
+
+    /// Where to go on from, once the movement here is dealt with.
+    pub fn after(self) -> Self {
+        Self { position: self.position.saturating_add(1), ..self }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.snapshot, self.position)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (snapshot, position) = text.split_once('.').unwrap_or((text, "0"));
+        match (snapshot.parse(), position.parse()) {
+            (Ok(snapshot), Ok(position)) => Ok(Self { snapshot, position }),
+            _ => Err("a cursor is a snapshot number, a dot and a position, such as 12.3000"),
+        }
+    }
+}
+
+/// Whose movements are wanted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Party {
+    /// Exactly this owner and account.
+    Address(Address),
+    /// With any account, or none.
+    Owner(PublicKey),
+    Everyone,
+}
+
+impl Party {
+    pub fn includes(&self, address: &Address) -> bool {
+        match self {
+            Self::Address(own) => own == address,
+            Self::Owner(owner) => *owner == address.owner,
+            Self::Everyone => true,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Movement {
+    pub cursor: Cursor,
+    pub time_ms: u64,
+    /// The transfer, or the deposit.
+    pub id: TransferId,
+    pub address: Address,
+    pub amount: u64,
+    pub kind: MovementKind,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum MovementKind {
+    /// In: an entry of the deposit with this number.
+    Deposit { number: u64, entry: EntryId },
+    /// In: an output, which may be the payer's own change.
+    Received { entry: EntryId, reference: Vec<u8>, from: Vec<Address> },
+    /// Out: all that the transfer took from the address. The lists are the whole transfer's.
+    Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
+    /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
+    /// the head: the payers' `Spent` covers it.
+    Withdrawal { number: u64, reference: Vec<u8>, from: Vec<Address> },
+}
+
+impl Movement {
+    /// What this adds to the address's balance in the head.
+    pub fn change(&self) -> i128 {
+        match self.kind {
+            MovementKind::Deposit { .. } | MovementKind::Received { .. } => self.amount.into(),
+            MovementKind::Spent { .. } => -i128::from(self.amount),
+            MovementKind::Withdrawal { .. } => 0,
+        }
+    }
+}
+
+/// The party's movements in `round` at or after position `from`: deposits, and then each applied
+/// transfer's debits and outputs.
+pub fn movements(round: &Round, party: Party, from: u64) -> impl Iterator<Item = Movement> + '_ {
+    let first_step = from / STEP_POSITIONS;
+    let mut walk = Walk { round, party, next_withdrawal: None };
+    let transfers = applied(round, first_step.saturating_sub(walk.step_of(0)))
+        .flat_map(move |(position, id, body)| walk.transfer(position, id, &body));
+    deposits(round, party).chain(transfers).filter(move |movement| movement.cursor.position >= from)
+}
+
+fn deposits(round: &Round, party: Party) -> impl Iterator<Item = Movement> + '_ {
+    round.inputs.events.iter().zip(0..).flat_map(move |(event, step)| {
+        let mut found = Vec::new();
+        if let EventKind::Absorbed { number, id, entries } = &event.kind
+            && *number < round.header.deposits.count
+        {
+            for (index, entry) in entries.iter().enumerate() {
+                if party.includes(&entry.address) {
+                    let made = EntryId::of_deposit(*id, index);
+                    let kind = MovementKind::Deposit { number: *number, entry: made };
+                    found.push(movement(round, step, index, *id, *entry, kind));
+                }
+            }
+        }
+        found
+    })
+}
+
+fn applied(round: &Round, from: u64) -> impl Iterator<Item = (u32, TransferId, Body)> + '_ {
+    let all = round.inputs.transfers().zip(&round.results.ids).zip(0..);
+    all.skip(from as usize)
+        .filter(|(_, position)| round.results.skip_reason(*position).is_none())
+        .filter_map(|((bytes, id), at)| Some((at, *id, decode::<Transfer>(bytes).ok()?.body)))
+}
+
+fn movement(
+    round: &Round,
+    step: u64,
+    item: usize,
+    id: TransferId,
+    Entry { amount, address }: Entry,
+    kind: MovementKind,
+) -> Movement {
+    let position = step * STEP_POSITIONS + item as u64;
+    let cursor = Cursor { snapshot: round.header.number, position };
+    Movement { cursor, time_ms: round.header.time_ms, id, address, amount, kind }
+}
+
+/// Goes through a round's applied transfers in order.
+struct Walk<'a> {
+    round: &'a Round,
+    party: Party,
+    next_withdrawal: Option<u64>,
+}
+
+impl Walk<'_> {
+    fn step_of(&self, position: u32) -> u64 {
+        self.round.inputs.events.len() as u64 + u64::from(position)
+    }
+
+    /// The header counts withdrawals up to the round's end, so the first one met counts back.
+    fn take_withdrawal_number(&mut self, position: u32) -> u64 {
+        let next = self.next_withdrawal.get_or_insert_with(|| {
+            let outputs = applied(self.round, position.into()).flat_map(|(.., body)| body.outputs);
+            let left = outputs.filter(|output| output.to_main_ledger).count();
+            self.round.header.withdrawals.count.saturating_sub(left as u64)
+        });
+        std::mem::replace(next, next.saturating_add(1))
+    }
+
+    fn transfer(&mut self, position: u32, id: TransferId, body: &Body) -> Vec<Movement> {
+        let (round, party, step) = (self.round, self.party, self.step_of(position));
+        let all = &round.results.debits;
+        let debits = &all[all.partition_point(|(at, _)| *at < position)..];
+        let debits = &debits[..debits.iter().take_while(|(at, _)| *at == position).count()];
+        let payers = || debits.iter().map(|(_, debit)| debit.address).collect();
+
+        let mut found = Vec::new();
+        for (item, (_, debit)) in debits.iter().enumerate() {
+            if party.includes(&debit.address) {
+                let (inputs, outputs) = (body.inputs.clone(), body.outputs.clone());
+                let kind = MovementKind::Spent { inputs, outputs };
+                found.push(movement(round, step, item, id, *debit, kind));
+            }
+        }
+        let is_payer = !found.is_empty();
+        for (index, output) in body.outputs.iter().enumerate() {
+            let withdrawal = output.to_main_ledger.then(|| self.take_withdrawal_number(position));
+            if party.includes(&output.address) || (is_payer && withdrawal.is_some()) {
+                let (reference, from) = (output.reference.clone(), payers());
+                let kind = match withdrawal {
+                    Some(number) => MovementKind::Withdrawal { number, reference, from },
+                    None => {
+                        let entry = EntryId::of_output(id, index);
+                        MovementKind::Received { entry, reference, from }
+                    }
+                };
+                found.push(movement(round, step, debits.len() + index, id, output.entry(), kind));
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,78 @@
+//! What a member logs, and the facts that outlive the log's rounds.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Certificate, Chunk, Hold, Round};
+
+/// Stored by position, so new kinds go last.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// Numbers rise by one from the base. A number at or below the last replaces that round and
+    /// drops all later ones, but never a certified one.
+    Round(Arc<Round>),
+    /// For a logged round, or number 0. Rising; may skip numbers only at a head's end.
+    Certified(Arc<Certificate>),
+    /// A certificate ahead of the log.
+    Best(Arc<Certificate>),
+    /// The newest full set.
+    Holds(Vec<Hold>),
+    /// Transfers answered `pending`. `replaces` drops all earlier ones.
+    Pending {
+        replaces: bool,
+        chunks: Vec<Chunk>,
+    },
+    Closing,
+    Ending,
+    /// Drops all rounds. The next is this number plus one.
+    Rebase(u64),
+}
+
+/// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// The highest certificate in any record, also past damage.
+    pub best: Option<Arc<Certificate>>,
+    /// Certificate 0, which opens the head again if a rollback erases its opening.
+    pub first: Option<Arc<Certificate>>,
+    pub holds: Vec<Hold>,
+    pub pending: Vec<Chunk>,
+    pub closing: bool,
+    pub ending: bool,
+    /// What this start cut or dropped, for the operator.
+    #[borsh(skip)]
+    pub repairs: Vec<String>,
+}
+
+impl Summary {
+    pub(crate) fn apply(&mut self, record: &Record) {
+        self.salvage(record);
+        match record {
+            Record::Holds(holds) => self.holds.clone_from(holds),
+            Record::Pending { replaces, chunks } => {
+                if *replaces {
+                    self.pending.clear();
+                }
+                self.pending.extend_from_slice(chunks);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes only what stays true whatever came before the record.
+    pub(crate) fn salvage(&mut self, record: &Record) {
+        match record {
+            Record::Certified(certificate) | Record::Best(certificate) => {
+                if certificate.number() == 0 {
+                    self.first = Some(certificate.clone());
+                }
+                if self.best.as_ref().is_none_or(|best| best.number() < certificate.number()) {
+                    self.best = Some(certificate.clone());
+                }
+            }
+            Record::Closing => self.closing = true,
+            Record::Ending => self.ending = true,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Opening a store, whatever state its last run left it in.
+
+use std::{io, sync::Arc};
+
+use borsh::BorshDeserialize;
+use headwater_format::{CheckpointRef, HeadId, decode};
+
+use crate::checkpoint::Checkpoints;
+use crate::files::{self, SegmentId};
+use crate::frame::{Frame, Kind, Scan};
+use crate::history::{History, Opening};
+use crate::upkeep::Stock;
+use crate::{Archive, Disk, Log, Record, StoreConfig, Summary, is_damage};
+
+/// Reads only the newest segment, unless its opening is damaged.
+///
+/// A disk that cannot be written still opens, so that the guard gets its certificate: the first
+/// [`Log::append`] then fails.
+pub fn open(
+    disk: Arc<dyn Disk>,
+    head: HeadId,
+    config: StoreConfig,
+) -> io::Result<(Log, Archive, Summary)> {
+    let identified = files::check_identity(&*disk, head)?;
+    let names = disk.list()?;
+    let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::from_log_name(name)).collect();
+    ids.sort();
+
+    let mut recovery = Recovery::default();
+    let written = recovery.read_newest(&*disk, head, &ids)?;
+    let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
+    let history = recovery.choose_run(&checkpoints.complete());
+    let Recovery { facts, mut repairs, .. } = recovery;
+    if !identified && !written.is_empty() {
+        repairs.push("the identity file was missing or damaged, and is written anew".into());
+    }
+
+    // A killed process may have left writes that can be read, and that a power cut would still take.
+    let failure = (if identified { Ok(()) } else { files::write_identity(&*disk, head) })
+        .and_then(|()| written.iter().try_for_each(|id| disk.open(&id.log_name())?.sync()))
+        .and_then(|()| disk.sync_directory())
+        .err();
+    repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
+
+    let stock = Stock::new(&ids, written);
+    let archive = Archive::new(disk, config, history, facts.first.clone(), stock, checkpoints);
+    let log = Log::new(archive.clone(), head, facts.clone(), failure);
+    Ok((log, archive, Summary { repairs, ..facts }))
+}
+
+#[derive(Default)]
+struct Recovery {
+    facts: Summary,
+    /// Stretches of the log with no damage inside, oldest first.
+    runs: Vec<History>,
+    /// The next frame follows the last run directly.
+    in_run: bool,
+    repairs: Vec<String>,
+}
+
+/// A segment's whole frames, each with its record unless it is a round or an opening.
+struct Contents {
+    id: SegmentId,
+    frames: Vec<(Frame, Option<Record>)>,
+    has_broken_tail: bool,
+}
+
+impl Recovery {
+    /// Replays from the newest whole opening. Returns the segments that this drew on.
+    fn read_newest(
+        &mut self,
+        disk: &dyn Disk,
+        head: HeadId,
+        ids: &[SegmentId],
+    ) -> io::Result<Vec<SegmentId>> {
+        let mut segments = Vec::new();
+        for &id in ids.iter().rev() {
+            let (opening, contents) = match read_segment(disk, head, id) {
+                Err(error) if is_damage(&error) => {
+                    self.repairs.push(format!("{id} cannot be read: {error}"));
+                    continue;
+                }
+                other => other?,
+            };
+            segments.push(contents);
+            if let Some(Opening { facts, history, .. }) = opening {
+                (self.facts, self.runs, self.in_run) = (facts, vec![history], true);
+                break;
+            }
+        }
+        segments.iter().rev().for_each(|contents| self.replay(contents));
+        self.split_at_missing_files(ids);
+        let written = segments.iter().filter(|contents| !contents.frames.is_empty());
+        Ok(written.map(|contents| contents.id).collect())
+    }
+
+    fn replay(&mut self, Contents { id, frames, has_broken_tail }: &Contents) {
+        // A hole below this was once synced, so it is damage. One above is a write cut short.
+        let synced = frames.iter().map(|(frame, _)| frame.synced).max().unwrap_or(0);
+        let (mut expected, mut torn) = (0, false);
+        for (frame, record) in frames {
+            if frame.offset != expected && frame.offset <= synced {
+                self.in_run = false;
+                self.repairs.push(format!("{id} is damaged at byte {expected}"));
+            } else if frame.offset != expected && expected < synced {
+                self.repairs.push(format!("{id} is damaged at byte {expected}, near its end"));
+                torn = true;
+            } else if frame.offset != expected {
+                torn = true;
+            }
+            expected = frame.end;
+            if torn {
+                record.iter().for_each(|record| self.facts.salvage(record));
+            } else {
+                record.iter().for_each(|record| self.facts.apply(record));
+                self.extend_run(*id, frame);
+            }
+        }
+        if torn || *has_broken_tail {
+            self.repairs.push(format!("cut an unfinished write off the end of {id}"));
+        }
+    }
+
+    fn extend_run(&mut self, id: SegmentId, frame: &Frame) {
+        if !self.in_run && matches!(frame.kind, Kind::Round | Kind::Rebase) {
+            self.runs.push(History::starting_at(frame.number));
+            self.in_run = true;
+        }
+        if let Some(run) = self.runs.last_mut().filter(|_| self.in_run) {
+            run.apply(id, frame);
+        }
+    }
+
+    /// Pruning removes the oldest files. One that is missing after others were kept is damage.
+    fn split_at_missing_files(&mut self, ids: &[SegmentId]) {
+        let is_missing = |id| ids.binary_search(&id).is_err();
+        let Some(run) = self.runs.first_mut() else { return };
+        let Some(last) = run.spans.iter().rposition(|span| is_missing(span.id)) else { return };
+        let mut before = run.clone();
+        run.drop_spans(last + 1);
+        before.drop_spans(before.spans.iter().take_while(|span| is_missing(span.id)).count());
+        let Some(hole) = before.spans.iter().position(|span| is_missing(span.id)) else { return };
+        self.repairs.push(format!("{} is missing", before.spans[hole].id));
+        before.spans.truncate(hole);
+        let end = before.spans.iter().map(|span| span.rounds.end).max().unwrap_or(0);
+        let certified = before.spans.iter().map(|span| span.certificates.end).max().unwrap_or(0);
+        before.rounds.end = end.max(before.rounds.start);
+        before.certified = certified.saturating_sub(1);
+        self.runs.insert(0, before);
+    }
+
+    /// The newest run that a state can be rebuilt from, or failing that the newest.
+    fn choose_run(&mut self, checkpoints: &[CheckpointRef]) -> History {
+        let can_be_replayed = |run: &History| {
+            let mut states = checkpoints.iter().map(|checkpoint| checkpoint.number).chain([0]);
+            states.any(|state| (run.rounds.start..=run.rounds.end).contains(&(state + 1)))
+        };
+        let chosen = self.runs.iter().rfind(|run| can_be_replayed(run)).or(self.runs.last());
+        let chosen = chosen.cloned().unwrap_or(History::starting_at(1));
+        for run in self.runs.iter().filter(|run| **run != chosen && !run.rounds.is_empty()) {
+            let (first, last) = (run.rounds.start, run.rounds.end - 1);
+            self.repairs.push(format!("dropped rounds {first} to {last}, cut off by damage"));
+        }
+        chosen
+    }
+}
+
+fn read_segment(
+    disk: &dyn Disk,
+    head: HeadId,
+    id: SegmentId,
+) -> io::Result<(Option<Opening>, Contents)> {
+    let scan = Scan::of(&*disk.open(&id.log_name())?, id.tag)?;
+    let (mut opening, mut frames) = (None, Vec::new());
+    for frame in scan.frames {
+        let payload = frame.payload(&scan.bytes);
+        let record = match frame.kind {
+            Kind::Round => None,
+            Kind::Opening => {
+                let (version, owner) = <(u32, HeadId)>::deserialize(&mut &*payload)?;
+                files::check_owner(version, owner, head)?;
+                opening = Some(decode_whole(id, payload)?);
+                None
+            }
+            _ => Some(decode_whole(id, payload)?),
+        };
+        frames.push((frame, record));
+    }
+    Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail }))
+}
+
+/// The checksum has passed, so a failure is no damage, and nothing may be cut for it.
+fn decode_whole<T: BorshDeserialize>(id: SegmentId, payload: &[u8]) -> io::Result<T> {
+    decode(payload).map_err(|error| {
+        let text = format!("{id} has a record from another release ({error}); run that release");
+        io::Error::new(io::ErrorKind::Unsupported, text)
+    })
+}

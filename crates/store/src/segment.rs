@@ -1,0 +1,312 @@
+//! Reading one segment, through its index file if it has one and from memory if not.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{io, sync::Arc};
+
+use headwater_format::decode;
+use headwater_format::limits::MAX_CHUNK_BYTES;
+use parking_lot::Mutex;
+
+use crate::files::{self, SCRATCH, SegmentId};
+use crate::frame::{self, Frame, Kind, Scan};
+use crate::history::Span;
+use crate::index::{IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
+use crate::{Archive, Disk, DiskFile, Record, damaged, is_damage};
+
+/// Enough for the indexes of the default history. Only look-ups open them.
+const OPEN_INDEXES: usize = 72;
+const OPEN_LOGS: usize = 8;
+
+/// What is known of one segment beyond its [`Span`]. All of it can be had again from the disk.
+#[derive(Default)]
+pub struct Segment {
+    /// Its rounds and certificates, until it has an index file. The log adds to this, so it is
+    /// never locked for long.
+    frames: Mutex<Option<Frames>>,
+    file: Mutex<Option<IndexFile>>,
+    building: Mutex<Building>,
+    trimmed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Frames {
+    rounds: Vec<Frame>,
+    certificates: Vec<Frame>,
+}
+
+#[derive(Default)]
+struct Building {
+    slots: Slots,
+    /// How many of the segment's rounds `slots` covers.
+    rounds: usize,
+}
+
+impl Frames {
+    fn push(&mut self, frame: Frame) {
+        match frame.kind {
+            Kind::Round => self.rounds.push(frame),
+            Kind::Certified => self.certificates.push(frame),
+            _ => {}
+        }
+    }
+
+    fn offset_of(&self, kind: Kind, number: u64) -> Option<u32> {
+        let frames = if kind == Kind::Round { &self.rounds } else { &self.certificates };
+        let index = frames.binary_search_by_key(&number, |frame| frame.number).ok()?;
+        Some(frames[index].offset)
+    }
+}
+
+impl Segment {
+    pub fn note(&self, frame: Frame) {
+        self.frames.lock().get_or_insert_default().push(frame);
+    }
+
+    /// True once in a run.
+    pub fn is_untrimmed(&self) -> bool {
+        !self.trimmed.swap(true, Ordering::Relaxed)
+    }
+
+    pub fn index_bytes(&self) -> Option<u64> {
+        self.file.lock().map(IndexFile::bytes)
+    }
+}
+
+/// A few files kept open. The oldest segment's goes first, as readers favour the newest.
+#[derive(Default)]
+pub struct OpenFiles(Mutex<BTreeMap<SegmentId, Arc<dyn DiskFile>>>);
+
+impl OpenFiles {
+    fn get(
+        &self,
+        id: SegmentId,
+        most: usize,
+        open: impl FnOnce() -> io::Result<Arc<dyn DiskFile>>,
+    ) -> io::Result<Arc<dyn DiskFile>> {
+        let mut files = self.0.lock();
+        if let Some(file) = files.get(&id) {
+            return Ok(file.clone());
+        }
+        let file = open()?;
+        if files.len() >= most {
+            files.pop_first();
+        }
+        files.insert(id, file.clone());
+        Ok(file)
+    }
+
+    pub fn keep(&self, wanted: impl Fn(SegmentId) -> bool) {
+        self.0.lock().retain(|id, _| wanted(*id));
+    }
+}
+
+/// One segment, as it was when the reader looked at the history.
+pub struct Reader<'a> {
+    pub archive: &'a Archive,
+    pub span: Span,
+    pub segment: Arc<Segment>,
+}
+
+impl Reader<'_> {
+    fn disk(&self) -> &dyn Disk {
+        &*self.archive.shared.disk
+    }
+
+    fn log_file(&self) -> io::Result<Arc<dyn DiskFile>> {
+        let id = self.span.id;
+        self.archive.shared.open_logs.get(id, OPEN_LOGS, || self.disk().open(&id.log_name()))
+    }
+
+    /// Passes `result` on. If it shows damage, the history first starts after round `number`.
+    fn guard<T>(&self, number: u64, result: io::Result<T>) -> io::Result<T> {
+        result.map_err(|error| {
+            if !is_damage(&error) {
+                return error;
+            }
+            self.archive.forget_through(self.span.id, number);
+            damaged(format!("{} is damaged at round {number}: {error}", self.span.id))
+        })
+    }
+
+    /// A round or a certificate.
+    pub fn record(&self, kind: Kind, number: u64) -> io::Result<Option<Record>> {
+        let key = Key::Frame(kind, number);
+        let offset = loop {
+            if let Some(frames) = &*self.segment.frames.lock() {
+                break frames.offset_of(kind, number);
+            }
+            if let Some(slots) = self.find_in_file(key)? {
+                break slots.iter().find(|slot| key.matches(slot)).map(|slot| slot.offset);
+            }
+            let _building = self.segment.building.lock();
+            self.load_frames()?;
+        };
+        match offset {
+            Some(offset) => self.read_record(number, offset).map(Some),
+            None if kind == Kind::Round => self.guard(number, Err(damaged("it is missing"))),
+            None => Ok(None),
+        }
+    }
+
+    fn read_record(&self, number: u64, offset: u32) -> io::Result<Record> {
+        let read = self.log_file().and_then(|file| frame::read(&*file, self.span.id.tag, offset));
+        decode(&self.guard(number, read)?.1).map_err(io::Error::other)
+    }
+
+    /// Every slot that may be for `key`, among the rounds that still count.
+    pub fn find(&self, key: Key) -> io::Result<Vec<Slot>> {
+        let mut slots = loop {
+            if let Some(slots) = self.find_in_file(key)? {
+                break slots;
+            }
+            let mut building = self.segment.building.lock();
+            if self.catch_up(&mut building)? {
+                break building.slots.find(key.hash(self.span.id.tag));
+            }
+        };
+        slots.retain(|slot| key.matches(slot) && self.span.rounds.contains(&slot.number));
+        Ok(slots)
+    }
+
+    /// The bytes of the one transfer that `slot` points at.
+    pub fn transfer(&self, slot: &Slot) -> io::Result<Vec<u8>> {
+        let read = || {
+            let (file, mut prefix) = (self.log_file()?, [0; LENGTH_BYTES]);
+            file.read_at(slot.offset.into(), &mut prefix)?;
+            let length = (u32::from_le_bytes(prefix) as usize).min(MAX_CHUNK_BYTES);
+            let bytes = file.read_vec(u64::from(slot.offset) + LENGTH_BYTES as u64, length)?;
+            let is_whole = transfer_check(self.span.id.tag, &bytes) == slot.check;
+            if is_whole { Ok(bytes) } else { Err(damaged("a transfer fails its checksum")) }
+        };
+        self.guard(slot.number, read())
+    }
+
+    fn index_file(&self) -> io::Result<Arc<dyn DiskFile>> {
+        let id = self.span.id;
+        self.archive
+            .shared
+            .open_indexes
+            .get(id, OPEN_INDEXES, || self.disk().open(&id.index_name()))
+    }
+
+    /// None if there is no usable index file. One found damaged is left for upkeep to replace.
+    fn find_in_file(&self, key: Key) -> io::Result<Option<Vec<Slot>>> {
+        let Some(index) = *self.segment.file.lock() else { return Ok(None) };
+        let Some(span) = self.archive.span(self.span.id) else { return Err(self.pruned()) };
+        let hash = key.hash(span.id.tag);
+        match self.index_file().and_then(|file| index.find(&*file, &span, hash)) {
+            Err(error) if is_damage(&error) => {
+                let _building = self.segment.building.lock();
+                // Or the next look-up would take up the same file again.
+                let scanned = self.scan();
+                *self.segment.file.lock() = None;
+                self.archive.ask_for_upkeep();
+                scanned.map(|()| None)
+            }
+            other => other.map(Some),
+        }
+    }
+
+    fn pruned(&self) -> io::Error {
+        damaged(format!("{} was pruned during a read", self.span.id))
+    }
+
+    /// Makes sure of an index file or a list of frames. The caller has locked `building`.
+    fn load_frames(&self) -> io::Result<()> {
+        if self.segment.frames.lock().is_some() || self.segment.file.lock().is_some() {
+            return Ok(());
+        }
+        let opened = self.disk().open(&self.span.id.index_name());
+        match opened.and_then(|file| IndexFile::open(&*file, &self.span)) {
+            Ok(index) => *self.segment.file.lock() = Some(index),
+            Err(error) if is_damage(&error) => self.scan()?,
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Lists the frames of a segment that the log has left, as far back as they have no hole.
+    fn scan(&self) -> io::Result<()> {
+        let span = self.archive.span(self.span.id).ok_or_else(|| self.pruned())?;
+        let found = match self.log_file().and_then(|file| Scan::of(&*file, span.id.tag)) {
+            Err(error) if is_damage(&error) => Vec::new(),
+            other => other?.frames,
+        };
+        let (mut frames, mut expected, mut is_whole) = (Frames::default(), span.bytes.start, true);
+        for frame in found.into_iter().filter(|frame| span.bytes.contains(&frame.offset)) {
+            if frame.offset != expected {
+                (frames, is_whole) = (Frames::default(), false);
+            }
+            frames.push(frame);
+            expected = frame.end;
+        }
+        if expected != span.bytes.end {
+            (frames, is_whole) = (Frames::default(), false);
+        }
+        let lost_below = |frames: &[Frame], all: &std::ops::Range<u64>| {
+            let first = frames.first().map_or(all.end, |frame| frame.number.min(all.end));
+            if is_whole || first <= all.start { 0 } else { first }
+        };
+        let first = lost_below(&frames.rounds, &span.rounds)
+            .max(lost_below(&frames.certificates, &span.certificates));
+        let result = match first.checked_sub(1) {
+            Some(last_lost) => self.guard(last_lost, Err(damaged("records are missing"))),
+            None => Ok(()),
+        };
+        *self.segment.frames.lock() = Some(frames);
+        result
+    }
+
+    /// Indexes, in memory, the rounds logged since last time. False if an index file has them all.
+    fn catch_up(&self, building: &mut Building) -> io::Result<bool> {
+        self.load_frames()?;
+        let fresh = match &*self.segment.frames.lock() {
+            Some(frames) => frames.rounds.get(building.rounds..).unwrap_or_default().to_vec(),
+            None => return Ok(false),
+        };
+        let counted = self.archive.rounds();
+        for frame in fresh {
+            let record = match self.archive.cached_round(self.span.id, frame.number) {
+                Some(round) => Ok(Record::Round(round)),
+                None => self.read_record(frame.number, frame.offset),
+            };
+            match record {
+                Ok(Record::Round(round)) => {
+                    building.slots.add_transfers(self.span.id.tag, &frame, &round);
+                }
+                // An index that lacks this round must never outlive the knowledge that it does.
+                Err(error) if is_damage(&error) && !counted.contains(&frame.number) => {}
+                other => drop(other?),
+            }
+            building.rounds += 1;
+        }
+        Ok(true)
+    }
+
+    /// Writes the index file of a segment that the log has left, and frees the one in memory.
+    pub fn write_index(&self) -> io::Result<()> {
+        let mut building = self.segment.building.lock();
+        if !self.catch_up(&mut building)? {
+            return Ok(());
+        }
+        if let Some(frames) = &*self.segment.frames.lock() {
+            let all = frames.rounds.iter().chain(&frames.certificates);
+            all.for_each(|frame| building.slots.add_frame(self.span.id.tag, frame));
+        }
+        let bytes = building.slots.encode(&self.span);
+        drop(building);
+
+        let file = self.disk().create(SCRATCH)?;
+        files::write_in_steps(&*file, 0, &bytes)?;
+        self.disk().rename(SCRATCH, &self.span.id.index_name())?;
+        let index = IndexFile::open(&*file, &self.span)?;
+
+        let mut building = self.segment.building.lock();
+        self.archive.shared.open_indexes.keep(|id| id != self.span.id);
+        *self.segment.file.lock() = Some(index);
+        *self.segment.frames.lock() = None;
+        *building = Building::default();
+        Ok(())
+    }
+}

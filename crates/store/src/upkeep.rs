@@ -1,0 +1,261 @@
+//! Background work: the next segment, index files, and pruning.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, atomic::Ordering};
+use std::{io, mem};
+
+use crate::archive::Catalog;
+use crate::files::{self, SCRATCH, STEP_BYTES, SegmentId};
+use crate::history::Span;
+use crate::{Archive, DiskFile, is_damage};
+
+/// With appends this large, filling a file with zeros first costs more than it saves.
+const LARGE_WRITE_BYTES: u32 = 512 << 10;
+/// Pruned segments kept for reuse.
+const KEPT_FREE: usize = 2;
+
+/// The size of the log and its indexes. Above the limit, nothing more could be pruned.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub bytes: u64,
+    pub limit_bytes: u64,
+}
+
+/// The segment files, whatever they hold.
+pub(crate) struct Stock {
+    /// Each one that the log may have written to, and that upkeep has not yet taken.
+    used: BTreeSet<SegmentId>,
+    /// The sticky facts would be rebuilt from these, so they stay.
+    pinned: Vec<SegmentId>,
+    /// The one that the log has taken last, in this run.
+    active: Option<SegmentId>,
+    spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
+    next_sequence: u64,
+    active_bytes: u64,
+    writes_are_large: bool,
+}
+
+impl Stock {
+    /// `pinned` is newest first.
+    pub fn new(ids: &[SegmentId], pinned: Vec<SegmentId>) -> Self {
+        Self {
+            used: ids.iter().copied().collect(),
+            pinned,
+            active: None,
+            spare: None,
+            next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
+            active_bytes: 0,
+            writes_are_large: false,
+        }
+    }
+
+    /// The one before stays too, in case this opening rots.
+    pub fn opened(&mut self, id: SegmentId) {
+        self.pinned.truncate(1);
+        self.pinned.insert(0, id);
+    }
+
+    fn is_pinned(&self, id: SegmentId) -> bool {
+        self.pinned.contains(&id) || self.active == Some(id)
+    }
+}
+
+impl Catalog {
+    fn span_bytes(&self, span: &Span) -> u64 {
+        let index = self.segments.get(&span.id).and_then(|segment| segment.index_bytes());
+        u64::from(span.bytes.end) + index.unwrap_or(0)
+    }
+
+    fn history_bytes(&self) -> u64 {
+        self.history.spans.iter().map(|span| self.span_bytes(span)).sum()
+    }
+
+    /// Segments that nothing refers to.
+    fn free_segments(&self) -> Vec<SegmentId> {
+        let spans = &self.history.spans;
+        let is_free = |id: &SegmentId| {
+            !self.stock.is_pinned(*id) && spans.binary_search_by_key(id, |span| span.id).is_err()
+        };
+        self.stock.used.iter().copied().filter(is_free).collect()
+    }
+}
+
+impl Archive {
+    /// Whether the store has changed in a way that calls for [`Archive::upkeep`]. Call that also
+    /// when the certified checkpoint moves, which the store cannot know.
+    pub fn needs_upkeep(&self) -> bool {
+        self.shared.upkeep_due.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn ask_for_upkeep(&self) {
+        self.shared.upkeep_due.store(true, Ordering::Relaxed);
+    }
+
+    /// Never cuts rounds above `checkpoint`, the certified one, nor that checkpoint. The log works
+    /// without this, only slower and without bound. Run it off the log's thread.
+    pub fn upkeep(&self, checkpoint: u64) -> io::Result<Usage> {
+        let _alone = self.shared.upkeeping.lock();
+        self.shared.upkeep_due.store(false, Ordering::Relaxed);
+        self.prune(checkpoint);
+        // Each step runs even if one before it failed: on a full disk, the later ones make room.
+        let steps = [
+            self.prepare_spare(),
+            self.prune_checkpoints(checkpoint),
+            self.remove_unused(),
+            self.index_segments(),
+        ];
+        steps.into_iter().collect::<io::Result<()>>()?;
+        self.prune(checkpoint);
+        let bytes = self.catalog().history_bytes();
+        Ok(Usage { bytes, limit_bytes: self.shared.config.history_bytes })
+    }
+
+    /// The log's next segment, and how much it should hold.
+    pub(crate) fn take_segment(
+        &self,
+        mean_write_bytes: u32,
+    ) -> io::Result<(SegmentId, Arc<dyn DiskFile>, u64)> {
+        let secret = self.shared.disk.secret();
+        let mut catalog = self.catalog();
+        let planned_bytes = self.next_segment_bytes(&catalog.stock);
+        let stock = &mut catalog.stock;
+        let spare = stock.spare.take();
+        let id = spare.as_ref().map_or_else(|| next_id(stock, secret), |(id, ..)| *id);
+        let bytes = spare.as_ref().map_or(planned_bytes, |(.., bytes)| *bytes);
+        stock.used.insert(id);
+        (stock.active, stock.active_bytes) = (Some(id), bytes);
+        stock.writes_are_large = mean_write_bytes >= LARGE_WRITE_BYTES;
+        drop(catalog);
+        if let Some(spare) = spare {
+            return Ok(spare);
+        }
+        let file = self.shared.disk.create(&id.log_name())?;
+        self.shared.disk.sync_directory()?;
+        Ok((id, file, bytes))
+    }
+
+    fn next_segment_bytes(&self, stock: &Stock) -> u64 {
+        let config = &self.shared.config;
+        (2 * stock.active_bytes)
+            .clamp(config.smallest_segment_bytes(), config.largest_segment_bytes())
+    }
+
+    /// Overwriting blocks that a file already has spares each sync a journal commit.
+    fn prepare_spare(&self) -> io::Result<()> {
+        let disk = &*self.shared.disk;
+        let mut catalog = self.catalog();
+        if catalog.stock.spare.is_some() {
+            return Ok(());
+        }
+        let planned_bytes = self.next_segment_bytes(&catalog.stock);
+        let recycled = catalog.free_segments().pop();
+        recycled.inspect(|id| _ = catalog.stock.used.remove(id));
+        let fill = !catalog.stock.writes_are_large;
+        drop(catalog);
+
+        let name = recycled.map_or(SCRATCH.into(), SegmentId::log_name);
+        let file = if recycled.is_some() { disk.open(&name)? } else { disk.create(&name)? };
+        let zeros = vec![0; STEP_BYTES];
+        for offset in (file.size()?..planned_bytes).step_by(STEP_BYTES).filter(|_| fill) {
+            let length = STEP_BYTES.min((planned_bytes - offset) as usize);
+            files::write_in_steps(&*file, offset, &zeros[..length]).inspect_err(|_| {
+                // Half a spare is no use, and the log may need the room.
+                let _ = disk.remove(&name);
+            })?;
+        }
+        let bytes = file.size()?.clamp(planned_bytes, self.shared.config.largest_segment_bytes());
+
+        let secret = disk.secret();
+        let id = next_id(&mut self.catalog().stock, secret);
+        disk.rename(&name, &id.log_name())?;
+        disk.sync_directory()?;
+        let stock = &mut self.catalog().stock;
+        if stock.active.is_some_and(|active| active > id) {
+            // The log could not wait, and segments must stay in order.
+            stock.used.insert(id);
+            self.ask_for_upkeep();
+        } else {
+            stock.spare = Some((id, file, bytes));
+        }
+        Ok(())
+    }
+
+    fn prune(&self, checkpoint: u64) {
+        let config = &self.shared.config;
+        // Leaves room for what the log writes before the next upkeep.
+        let target = config.history_bytes.saturating_sub(2 * config.largest_segment_bytes());
+        let mut catalog = self.catalog();
+        let (mut bytes, mut count) = (catalog.history_bytes(), 0);
+        for span in &catalog.history.spans {
+            let end = span.rounds.end.max(span.certificates.end);
+            let is_forgotten = end <= catalog.history.rounds.start;
+            let may_go = bytes > target && end <= checkpoint.saturating_add(1);
+            if catalog.stock.is_pinned(span.id) || !(is_forgotten || may_go) {
+                break;
+            }
+            bytes -= catalog.span_bytes(span).min(bytes);
+            count += 1;
+        }
+        catalog.history.drop_spans(count);
+    }
+
+    fn index_segments(&self) -> io::Result<()> {
+        let mut catalog = self.catalog();
+        let (active, spans) = (catalog.stock.active, catalog.history.spans.clone());
+        // The newest may still grow: also when the log has taken the next, but not yet opened it.
+        let left = &spans[..spans.len().saturating_sub(active.is_some().into())];
+        let readers: Vec<_> =
+            left.iter().map(|span| self.reader(&mut catalog, span.clone())).collect();
+        drop(catalog);
+        for reader in readers.iter().filter(|reader| reader.segment.index_bytes().is_none()) {
+            match reader.write_index() {
+                // The history is shorter now, and the next upkeep goes on from there.
+                Err(error) if is_damage(&error) => self.ask_for_upkeep(),
+                other => other?,
+            }
+        }
+        // A restart leaves a segment mostly empty.
+        for reader in readers {
+            if !self.catalog().stock.is_pinned(reader.span.id) && reader.segment.is_untrimmed() {
+                let end = u64::from(reader.span.bytes.end);
+                files::ignore_missing(self.shared.disk.open(&reader.span.id.log_name()).and_then(
+                    |file| match file.size()? > 2 * end {
+                        true => files::shrink_in_steps(&*file, end),
+                        false => Ok(()),
+                    },
+                ))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_unused(&self) -> io::Result<()> {
+        let disk = &*self.shared.disk;
+        let mut catalog = self.catalog();
+        let live: BTreeSet<_> = catalog.history.spans.iter().map(|span| span.id).collect();
+        let (kept, dropped) =
+            mem::take(&mut catalog.segments).into_iter().partition(|(id, _)| live.contains(id));
+        catalog.segments = kept;
+        let mut free = catalog.free_segments();
+        free.truncate(free.len().saturating_sub(KEPT_FREE));
+        free.iter().for_each(|id| _ = catalog.stock.used.remove(id));
+        drop(catalog);
+        drop::<std::collections::BTreeMap<_, _>>(dropped);
+
+        self.shared.open_logs.keep(|id| live.contains(&id));
+        self.shared.open_indexes.keep(|id| live.contains(&id));
+        let indexes: BTreeSet<_> = live.iter().map(|id| id.index_name()).collect();
+        let stale = |name: &String| name.starts_with("index-") && !indexes.contains(name);
+        let names = disk.list()?.into_iter().filter(stale);
+        for name in free.into_iter().map(SegmentId::log_name).chain(names) {
+            files::trash(disk, &name)?;
+        }
+        files::empty_trash(disk)
+    }
+}
+
+fn next_id(stock: &mut Stock, secret: u64) -> SegmentId {
+    stock.next_sequence += 1;
+    // Never zero, which is what an unused segment is full of.
+    SegmentId { sequence: stock.next_sequence - 1, tag: secret | 1 }
+}
