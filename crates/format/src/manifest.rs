@@ -136,6 +136,11 @@ impl Manifest {
         self.members.iter().position(|card| card.keys.head == *head_key)
     }
 
+    /// The member whose head key or funds key this is. Either can close the head.
+    pub fn member_closing_with(&self, key: &PublicKey) -> Option<usize> {
+        self.members.iter().position(|card| [card.keys.head, card.keys.funds].contains(key))
+    }
+
     pub fn check(&self) -> Result<(), BadManifest> {
         if self.version != VERSION {
             return Err(BadManifest::Version);

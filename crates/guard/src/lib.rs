@@ -106,10 +106,7 @@ struct Scene<'a> {
 impl Guard {
     /// `closer` is the member's head or funds key. A watchtower has none, and so cannot close.
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
-        let closer_key = closer.as_ref().map(SecretKey::public);
-        let seat = manifest.members.iter().position(|card| {
-            closer_key.is_some_and(|key| key == card.keys.head || key == card.keys.funds)
-        });
+        let seat = closer.as_ref().and_then(|key| manifest.member_closing_with(&key.public()));
         Self {
             head: manifest.head_id(),
             rota: seat.map(|seat| Rota::new(seat, manifest.members.len())),

@@ -1,0 +1,145 @@
+//! Leaving a head with no node: what an exit will do, and doing it.
+
+use std::ops::ControlFlow;
+
+use anyhow::{Context, Result, anyhow};
+use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
+use headwater_guard::Guard;
+use headwater_ledger_net::LedgerClient;
+use serde::Serialize;
+use serde_with::{DisplayFromStr, serde_as};
+use tokio::sync::watch;
+
+use crate::{Best, Follower, describe, keep_guard};
+
+const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
+    A deposit to it can be recovered after its deadline";
+
+pub struct Exit {
+    manifest: Manifest,
+    member: usize,
+    closer: SecretKey,
+    fuel: SecretKey,
+    follower: Follower,
+}
+
+/// What is left to do at one tip, if no higher certificate turns up.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Forecast {
+    pub head: HeadId,
+    pub member: usize,
+    pub phase: String,
+    pub snapshot: u64,
+    pub snapshot_time_ms: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub paid_to: Address,
+    /// The transactions still needed, each of which costs the dispute fee.
+    pub steps: Vec<Step>,
+    /// On an uncongested ledger.
+    pub blocks_until_paid: u64,
+    pub blocks_until_final: u64,
+    pub block_ms: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fees: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fuel: u64,
+    /// Whether the head can still end on a higher snapshot.
+    pub can_be_contested: bool,
+    /// Pages of other owners that nobody has paid yet. An exit kit does not have them.
+    pub pages_unpaid: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Close,
+    Contest,
+    Settle,
+}
+
+impl Exit {
+    /// `closer` is the member's head or funds key.
+    pub fn new(
+        ledger: LedgerClient,
+        manifest: Manifest,
+        closer: SecretKey,
+        fuel: SecretKey,
+    ) -> Result<Self> {
+        let key = closer.public();
+        let member = manifest.member_closing_with(&key);
+        let member = member.with_context(|| {
+            format!("{key} is not the head key or funds key of any member of this head")
+        })?;
+        let follower = Follower::new(ledger, &manifest, fuel.public());
+        Ok(Self { manifest, member, closer, fuel, follower })
+    }
+
+    pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
+        self.forecast_at(&self.follower.view().await?, best).context(NOT_OPENED)
+    }
+
+    /// Closes, contests and settles, through any rollbacks, until the payout is final. `best` must
+    /// hold a certificate, and may rise meanwhile. It is safe to stop and to run again.
+    pub async fn run(
+        &self,
+        best: watch::Receiver<Best>,
+        mut at_tip: impl FnMut(&Forecast),
+    ) -> Result<Forecast> {
+        let guard = Guard::new(self.manifest.clone(), self.fuel.clone(), Some(self.closer.clone()));
+        let until_final = |view: &HeadView, _: &Guard| {
+            let Some(forecast) =
+                best.borrow().as_deref().and_then(|best| self.forecast_at(view, best))
+            else {
+                return ControlFlow::Break(Err(anyhow!(NOT_OPENED)));
+            };
+            if view.final_certificate().is_some() {
+                return ControlFlow::Break(Ok(forecast));
+            }
+            at_tip(&forecast);
+            ControlFlow::Continue(())
+        };
+        keep_guard(&self.follower, guard, best.clone(), true, until_final).await?
+    }
+
+    fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
+        let (on_ledger, terms) = (view.head.as_ref()?, &self.manifest.terms);
+        let (theirs, ours) = (&on_ledger.certificate.header, &best.header);
+        let is_higher = ours.number > theirs.number;
+        let highest = if is_higher { ours } else { theirs };
+        let (header, steps, blocks_until_paid) = match on_ledger.phase {
+            Phase::Settled { .. } => (theirs, vec![], 0),
+            _ if highest.last => (highest, vec![Step::Settle], 1),
+            Phase::Open => (highest, vec![Step::Close, Step::Settle], terms.window_blocks + 2),
+            Phase::Closed { blocks_left, .. } if is_higher && blocks_left > 0 => {
+                (ours, vec![Step::Contest, Step::Settle], blocks_left + 1)
+            }
+            Phase::Closed { blocks_left, .. } => (theirs, vec![Step::Settle], blocks_left + 1),
+        };
+        let (blocks_until_final, pages_paid) = match &on_ledger.phase {
+            Phase::Settled { height, paid_pages } => {
+                (height.saturating_sub(view.last_final.height), paid_pages.len())
+            }
+            _ => (blocks_until_paid + FINALITY_BLOCKS, 0),
+        };
+        Some(Forecast {
+            head: header.head,
+            member: self.member,
+            phase: describe(view),
+            snapshot: header.number,
+            snapshot_time_ms: header.time_ms,
+            amount: *header.member_totals.get(self.member)?,
+            paid_to: Address::owner_only(self.manifest.members[self.member].keys.funds),
+            fees: terms.dispute_fee.max(view.min_fee).saturating_mul(steps.len() as u64),
+            fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),
+            steps,
+            blocks_until_paid,
+            blocks_until_final,
+            block_ms: view.block_ms,
+            can_be_contested: blocks_until_paid > 1,
+            pages_unpaid: header.other_owners.page_count().saturating_sub(pages_paid as u64),
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! The watchtower, the exit and the claim against a real ledger service. The head is scripted, and
+//! blocks are made only on command.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use headwater_files::ExitKit;
+use headwater_format::{Certificate, Entry, Operation, OwnerTotal, SecretKey, TransferId};
+use headwater_guard::fuel_plan;
+use headwater_http::TlsFiles;
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+use headwater_ledger_net::{
+    Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions,
+};
+use headwater_tower::{Exit, Follower, Step, Tower, TowerClient, TowerConfig, claim};
+use tempfile::TempDir;
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinHandle;
+
+const TOKEN: &str = "a-token-for-the-watchtower";
+const WINDOW: u64 = headwater_format::limits::MIN_WINDOW_BLOCKS;
+
+struct Stage {
+    folder: TempDir,
+    ledger: LedgerClient,
+    admin: LedgerAdmin,
+    head: TestHead,
+    /// Member 0 has 1000.
+    stale: Certificate,
+    /// It has paid 400 of that to member 1.
+    newest: Certificate,
+}
+
+impl Stage {
+    async fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut options = ServerOptions::new(folder.path().join("ledger"));
+        (options.id, options.config.block_ms) = (Some(LEDGER_ID), 3_600_000);
+        let server = LedgerServer::bind(options).await.unwrap();
+        let ledger = LedgerClient::new(&server.url(), None).unwrap();
+        let admin = ledger.admin(server.admin_token().clone());
+        tokio::spawn(server.run(std::future::pending()));
+
+        let mut head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
+        let first = head.certify();
+        let mut stage = Self { folder, ledger, admin, head, stale: first.clone(), newest: first };
+        stage.post(stage.head.open()).await;
+        let deposit = stage.post(stage.head.deposit(0, 1000, 100)).await;
+        let sync = stage.head.absorb(&[deposit]);
+        stage.post(sync).await;
+        stage.admin.mine(10).await.unwrap();
+        stage.head.credit(0, 1000);
+        stage.stale = stage.head.certify();
+        stage.head.pay(0, 1, 400);
+        stage.newest = stage.head.certify();
+        stage
+    }
+
+    /// Member 0 gets `operation` into the next block.
+    async fn post(&self, operation: Operation) -> TransferId {
+        let (key, fee) = (&self.head.members[0].head, testkit::terms().dispute_fee);
+        let amount = fee + operation.locked_value() as u64;
+        let inputs =
+            self.admin.faucet(&[Entry { amount, address: testkit::address(key) }]).await.unwrap();
+        let body = headwater_format::Body::new(inputs, Vec::new());
+        let transfer =
+            headwater_format::Body { fee, operation: Some(operation.into()), ..body }.sign([key]);
+        self.ledger.offer(&transfer).await.unwrap();
+        self.admin.mine(1).await.unwrap();
+        transfer.id()
+    }
+
+    async fn fuel(&self, label: &str) -> SecretKey {
+        let key = testkit::key(label, 0);
+        let entry = |amount| Entry { amount, address: testkit::address(&key) };
+        let entries: Vec<_> = fuel_plan(&testkit::terms()).into_iter().map(entry).collect();
+        self.admin.faucet(&entries).await.unwrap();
+        key
+    }
+
+    /// Waits for an offer, then makes this many blocks.
+    async fn mine_offer(&self, blocks: u64) {
+        until(async || self.ledger.info().await.unwrap().queued > 0).await;
+        self.admin.mine(blocks).await.unwrap();
+    }
+
+    async fn balance(&self, key: &SecretKey) -> u64 {
+        let entries = self.ledger.all_entries(&testkit::address(key)).await.unwrap();
+        entries.iter().map(|found| found.entry.amount).sum()
+    }
+
+    async fn start_tower(&self, tls: Option<TlsFiles>) -> RunningTower {
+        let config = TowerConfig {
+            manifest: self.head.manifest.clone(),
+            fuel_key: self.fuel("tower").await,
+            ledger: self.ledger.clone(),
+            data: self.folder.path().join("tower"),
+            listen: ([127, 0, 0, 1], 0).into(),
+            tls: tls.clone(),
+            token: TOKEN.parse().unwrap(),
+        };
+        let tower = Tower::bind(config).await.unwrap();
+        let (url, (stop, stopped)) = (tower.url(), oneshot::channel());
+        let client =
+            TowerClient::new(&url, TOKEN, tls.as_ref().map(|tls| &*tls.certificate)).unwrap();
+        RunningTower {
+            url,
+            client,
+            stop,
+            task: tokio::spawn(tower.run(async { _ = stopped.await })),
+        }
+    }
+}
+
+struct RunningTower {
+    url: String,
+    client: TowerClient,
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+impl RunningTower {
+    async fn stop(self) {
+        drop((self.client, self.stop));
+        self.task.await.unwrap().unwrap();
+    }
+}
+
+async fn until(is_done: impl AsyncFn() -> bool) {
+    let polling = async {
+        while !is_done().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), polling).await.expect("it never happened");
+}
+
+#[tokio::test]
+async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
+    let stage = Stage::new().await;
+    let path = |name| stage.folder.path().join(name);
+    let tls = TlsFiles { certificate: path("tower.pem"), key: path("tower.key") };
+    tls.create_self_signed(&["127.0.0.1".into()]).unwrap();
+    let tower = stage.start_tower(Some(tls.clone())).await;
+    assert_eq!(tower.client.best().await.unwrap(), None);
+
+    let stranger = TowerClient::new(&tower.url, "not-the-token", Some(&tls.certificate)).unwrap();
+    assert!(stranger.store(&stage.newest).await.unwrap_err().to_string().contains("401"));
+    assert!(stranger.best().await.unwrap_err().to_string().contains("401"));
+    let mut forged = stage.newest.clone();
+    forged.header.number += 1;
+    assert!(tower.client.store(&forged).await.unwrap_err().to_string().contains("signature"));
+    tower.client.store(&stage.newest).await.unwrap();
+    tower.client.store(&stage.stale).await.unwrap();
+    drop(stranger);
+    tower.stop().await;
+
+    assert_eq!(ExitKit::read(&path("tower/exit-kit.json")).unwrap().certificate, stage.newest);
+    let tower = stage.start_tower(None).await;
+    assert_eq!(tower.client.best().await.unwrap(), Some(stage.newest));
+}
+
+#[tokio::test]
+async fn a_watchtower_contests_as_soon_as_a_certificate_arrives_and_again_after_a_rollback() {
+    let stage = Stage::new().await;
+    let tower = stage.start_tower(None).await;
+    stage.post(stage.head.close(0, Some(stage.stale.clone()))).await;
+    tower.client.store(&stage.newest).await.unwrap();
+    stage.mine_offer(1).await;
+    stage.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap();
+    stage.mine_offer(WINDOW).await;
+    stage.mine_offer(1).await;
+    assert_eq!(stage.balance(&stage.head.members[1].funds).await, 400);
+}
+
+#[tokio::test]
+async fn an_exit_does_what_it_forecast_and_outlasts_rollbacks() {
+    let stage = Stage::new().await;
+    let (manifest, funds) = (&stage.head.manifest, &stage.head.members[1].funds);
+    let (ledger, fuel) = (&stage.ledger, stage.fuel("exit").await);
+    assert!(Exit::new(ledger.clone(), manifest.clone(), fuel.clone(), fuel.clone()).is_err());
+    let exit = Exit::new(ledger.clone(), manifest.clone(), funds.clone(), fuel).unwrap();
+    let forecast = exit.forecast(&stage.newest).await.unwrap();
+    assert_eq!((forecast.amount, forecast.blocks_until_paid), (400, WINDOW + 2));
+    assert_eq!(forecast.steps, [Step::Close, Step::Settle]);
+
+    let (_best, best) = watch::channel(Some(Arc::new(stage.newest.clone())));
+    let ledger_does = async {
+        for blocks in [WINDOW + 1, 10] {
+            stage.mine_offer(1).await;
+            stage.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap();
+            stage.mine_offer(blocks).await;
+        }
+        stage.admin.mine(1).await.unwrap();
+    };
+    let (paid, ()) = tokio::join!(exit.run(best, |_| {}), ledger_does);
+    let paid = paid.unwrap();
+    assert_eq!(
+        (paid.snapshot, paid.amount, paid.blocks_until_final),
+        (stage.newest.number(), 400, 0)
+    );
+    assert_eq!(stage.balance(funds).await, 400);
+}
+
+#[tokio::test]
+async fn an_owner_claims_its_page_through_a_flood() {
+    let mut stage = Stage::new().await;
+    let (owner, payer) = (testkit::key("owner", 0), stage.fuel("payer").await);
+    let page =
+        stage.head.set_owners(0, &[OwnerTotal { owner: owner.public(), total: 77 }]).remove(0);
+    stage.head.header.last = true;
+    let settle = Operation::Settle { head: stage.head.id, last: Some(stage.head.certify()) };
+    stage.post(settle).await;
+    stage.admin.flood(Flood { fee: 50, blocks: 100 }).await.unwrap();
+    stage.admin.mine(10).await.unwrap();
+
+    let follower = Follower::new(stage.ledger.clone(), &stage.head.manifest, payer.public());
+    let mut forged = page.clone();
+    forged.owners[0].total += 1;
+    assert!(claim(&follower, &forged, &payer, 100).await.is_err());
+    let ledger_does = async {
+        stage.mine_offer(1).await;
+        until(async || stage.admin.mine(1).await.is_err()).await;
+    };
+    tokio::select! { claimed = claim(&follower, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
+    assert_eq!(stage.balance(&owner).await, 77);
+}
