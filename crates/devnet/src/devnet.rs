@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use headwater_client::{Client, api::Condition};
+use headwater_ledger_net::{LedgerAdmin, LedgerClient};
 use tokio::time::Instant;
 
-use crate::{MemberId, MemberPlan, Plan, Process, layout};
+use crate::{MemberId, Plan, Process, layout};
 
 /// For each wait. Thousands of processes on a few cores start slowly.
-const START_PATIENCE: Duration = Duration::from_secs(300);
+const PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Dropping it kills every process, and leaves the folder.
@@ -19,7 +21,7 @@ pub struct Devnet {
     root: PathBuf,
     members: BTreeMap<MemberId, Process>,
     ledger: Option<Process>,
-    http: reqwest::Client,
+    ledger_client: LedgerClient,
 }
 
 impl Devnet {
@@ -48,8 +50,12 @@ impl Devnet {
             let arguments = layout::ledger(&folder, &plan)?;
             ledger = Some(Process::new(binary, arguments, folder.join("ledger.log")));
         }
-        let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build()?;
-        Ok(Self { plan, root, members, ledger, http })
+        let ca_file = plan.tls.as_ref().map(|_| root.join(layout::LEDGER_CA));
+        if let Some(tls) = &plan.tls {
+            layout::write(&root, layout::LEDGER_CA, &tls.certificate_pem)?;
+        }
+        let ledger_client = LedgerClient::new(&plan.ledger_url(), ca_file.as_deref())?;
+        Ok(Self { plan, root, members, ledger, ledger_client })
     }
 
     /// Starts the ledger if it is this host's, and waits until it answers.
@@ -57,8 +63,7 @@ impl Devnet {
         if let Some(ledger) = &self.ledger {
             ledger.start()?;
         }
-        let address = (self.plan.ledger_host.as_str(), self.plan.ledger_port);
-        let probe = || async { Ok(tokio::net::TcpStream::connect(address).await.map(drop)?) };
+        let probe = || async { Ok(self.ledger_client.info().await.map(drop)?) };
         wait_for(self.ledger.as_ref(), probe).await.context("the ledger did not start")
     }
 
@@ -75,16 +80,35 @@ impl Devnet {
     }
 
     pub async fn wait_until_saving(&self, id: MemberId) -> Result<()> {
-        let probe = || self.is_saving(self.plan.member(id));
+        let client = self.client(id)?;
+        let probe = || async {
+            let status = client.status().await?.member;
+            ensure!(status.condition == Condition::Saving, "its status is {status:?}");
+            Ok(())
+        };
         wait_for(self.members.get(&id), probe).await.with_context(|| format!("{id} is not saving"))
     }
 
-    async fn is_saving(&self, member: &MemberPlan) -> Result<()> {
-        let request = self.http.get(format!("{}/v1/status", member.api_url()));
-        let response = request.bearer_auth(&member.token).send().await?;
-        let status: serde_json::Value = response.json().await?;
-        anyhow::ensure!(status["condition"] == "saving", "its status is {status}");
-        Ok(())
+    /// A new client with every scope. For another host's member, its `tls` must be the plan's.
+    pub fn client(&self, id: MemberId) -> Result<Client> {
+        let member = self.plan.member(id);
+        let ca_file = member.tls.as_ref().map(|_| match member.is_local {
+            true => self.folder(id).join(layout::TLS_CERTIFICATE),
+            false => self.root.join(layout::LEDGER_CA),
+        });
+        Ok(Client::new(&member.api_url(), &member.token, ca_file.as_deref())?)
+    }
+
+    pub fn ledger_client(&self) -> &LedgerClient {
+        &self.ledger_client
+    }
+
+    pub fn ledger_admin(&self) -> Result<LedgerAdmin> {
+        Ok(self.ledger_client.admin(self.plan.admin_token.parse()?))
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
     }
 
     pub fn plan(&self) -> &Plan {
@@ -130,14 +154,17 @@ impl Drop for Devnet {
 }
 
 /// Repeats `probe` until it passes, and gives up at once if `process` ends.
-async fn wait_for<F>(process: Option<&Process>, probe: impl Fn() -> F) -> Result<()>
+pub async fn wait_for<T, F>(process: Option<&Process>, probe: impl Fn() -> F) -> Result<T>
 where
-    F: Future<Output = Result<()>>,
+    F: Future<Output = Result<T>>,
 {
-    let deadline = Instant::now() + START_PATIENCE;
+    let deadline = Instant::now() + PATIENCE;
     let log = || process.map(Process::log_tail).unwrap_or_default();
     loop {
-        let Err(error) = tokio::time::timeout_at(deadline, probe()).await? else { return Ok(()) };
+        let error = match probe().await {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
         if let Some(status) = process.and_then(Process::exit_status) {
             bail!("it ended ({status}). {}", log());
         }

@@ -9,10 +9,13 @@ use anyhow::{Context, Result};
 use headwater_files::{key_text, pretty_json};
 use toml::{Table, toml};
 
-use crate::{MemberId, MemberPlan, Plan};
+use crate::{ApiTls, MemberId, MemberPlan, Plan};
 
 pub const CONFIG: &str = "node.toml";
 pub const DATA: &str = "data";
+pub const LEDGER_CA: &str = "ledger-ca.pem";
+pub const TLS_CERTIFICATE: &str = "tls.pem";
+const TLS_KEY: &str = "tls.key";
 pub const SYNC_DELAY: &str = "sync-delay-ms";
 
 pub fn member_folder(root: &Path, id: MemberId) -> PathBuf {
@@ -21,8 +24,31 @@ pub fn member_folder(root: &Path, id: MemberId) -> PathBuf {
 
 /// Writes the ledger's files, and returns its arguments.
 pub fn ledger(folder: &Path, plan: &Plan) -> Result<Vec<OsString>> {
-    let _ = (folder, plan);
-    Ok(vec![])
+    write(folder, "genesis.json", &pretty_json(&plan.genesis()))?;
+    write(folder, "admin.token", &plan.admin_token)?;
+    let settings = plan.spec.ledger;
+    let mut options: Vec<(&str, OsString)> = vec![
+        ("--data", folder.into()),
+        ("--genesis", folder.join("genesis.json").into()),
+        ("--listen", listen_address(plan.tls.is_some(), plan.ledger_port).into()),
+        ("--id", plan.ledger_id.to_string().into()),
+        ("--block-ms", settings.block_ms.to_string().into()),
+        ("--tx-per-block", settings.tx_per_block.to_string().into()),
+        ("--background-tx", settings.background_tx.to_string().into()),
+        ("--max-tx-bytes", settings.max_tx_bytes.to_string().into()),
+    ];
+    if let Some(tls) = &plan.tls {
+        write_tls(folder, tls)?;
+        options.push(("--tls-certificate", folder.join(TLS_CERTIFICATE).into()));
+        options.push(("--tls-key", folder.join(TLS_KEY).into()));
+    }
+    let options = options.into_iter().flat_map(|(name, value)| [name.into(), value]);
+    Ok(std::iter::once("ledger".into()).chain(options).collect())
+}
+
+fn write_tls(folder: &Path, tls: &ApiTls) -> Result<()> {
+    write(folder, TLS_CERTIFICATE, &tls.certificate_pem)?;
+    write(folder, TLS_KEY, &tls.key_pem)
 }
 
 /// Writes a member's keys and configuration, and returns its arguments.
@@ -32,6 +58,12 @@ pub fn member(folder: &Path, plan: &Plan, member: &MemberPlan) -> Result<Vec<OsS
     write(folder, "fuel.key", &key_text(&member.fuel_key))?;
     write(folder, "funds.key", &key_text(&member.funds_key))?;
     write(folder, "token", &member.token)?;
+    if let Some(tls) = &member.tls {
+        write_tls(folder, tls)?;
+    }
+    if let Some((_, token)) = &member.tower {
+        write(folder, "tower.token", token)?;
+    }
     write(folder, CONFIG, &config(plan, member).to_string())?;
     Ok(vec!["node".into(), folder.join(CONFIG).into()])
 }
@@ -54,16 +86,26 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
         fuel_key = "fuel.key"
         data = DATA
         ledger = (plan.ledger_url())
-        listen = (listen_address(plan, member.peer_port))
+        listen = (listen_address(plan.spec.hosts.is_some(), member.peer_port))
         cores = (cores as i64)
         peers = peers
+        api = (api(member))
     };
+    if plan.tls.is_some() {
+        config.insert("ledger_ca_file".into(), format!("../../{LEDGER_CA}").into());
+    }
+    if let Some((url, _)) = &member.tower {
+        let tower = toml! {
+            url = (url.as_str())
+            token_file = "tower.token"
+        };
+        config.insert("tower".into(), tower.into());
+    }
     if let Some(history_mib) = plan.spec.history_mib {
         config.insert("history_mib".into(), (history_mib as i64).into());
     }
     if plan.spec.disk_faults {
         let testing = toml! {
-            lose_unsynced_writes = true
             sync_delay_file = SYNC_DELAY
         };
         config.insert("testing".into(), testing.into());
@@ -71,8 +113,19 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
     config
 }
 
-fn listen_address(plan: &Plan, port: u16) -> String {
-    let interface = if plan.spec.hosts.is_some() { "0.0.0.0" } else { "127.0.0.1" };
+fn api(member: &MemberPlan) -> Table {
+    let mut api = toml! {
+        listen = (listen_address(member.tls.is_some(), member.api_port))
+        tokens = [{ file = "token", scope = "admin" }]
+    };
+    if member.tls.is_some() {
+        api.extend(toml! { tls = { certificate = TLS_CERTIFICATE, key = TLS_KEY } });
+    }
+    api
+}
+
+fn listen_address(for_other_hosts: bool, port: u16) -> String {
+    let interface = if for_other_hosts { "0.0.0.0" } else { "127.0.0.1" };
     format!("{interface}:{port}")
 }
 

@@ -5,10 +5,11 @@
 
 mod devnet;
 mod layout;
+mod money;
 mod plan;
 mod ports;
 mod process;
 
-pub use devnet::Devnet;
+pub use devnet::{Devnet, wait_for};
 pub use plan::*;
 pub use process::{Process, die_with_parent};

@@ -10,10 +10,6 @@ use headwater_format::{
 
 use crate::ports::Ports;
 
-/// Several, so that routine operations never tie up the fuel kept for disputes.
-const FUEL_ENTRIES: usize = 4;
-const DISPUTE_FEES_PER_FUEL_ENTRY: u64 = 1000;
-
 #[derive(Debug, Clone)]
 pub struct Spec {
     /// Fixes every key and token, so anyone who knows it has them. None draws a secret one.
@@ -99,6 +95,8 @@ pub struct MemberPlan {
     /// On its host's loopback address, unless it has `tls`.
     pub api_port: u16,
     pub tls: Option<ApiTls>,
+    /// The URL and token of a watchtower that the caller runs.
+    pub tower: Option<(String, String)>,
     /// Has every scope.
     pub token: String,
     /// Where it dials a peer, if not at the peer's own address. For putting a proxy in between.
@@ -108,6 +106,11 @@ pub struct MemberPlan {
 impl MemberPlan {
     pub fn peer_address(&self) -> String {
         format!("{}:{}", self.host, self.peer_port)
+    }
+
+    /// The token is in the fragment, which browsers do not send.
+    pub fn status_page(&self) -> String {
+        format!("{}/#token={}", self.api_url(), self.token)
     }
 
     pub fn api_url(&self) -> String {
@@ -124,12 +127,25 @@ pub struct ApiTls {
     pub key_pem: String,
 }
 
+impl ApiTls {
+    /// Ed25519 signs deterministically, so every host makes the same certificate.
+    fn derive(secret: Hash, names: &[String]) -> Result<Self> {
+        const PKCS8_PREFIX: &[u8] =
+            b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        let key = rcgen::KeyPair::try_from([PKCS8_PREFIX, &secret.0].concat())?;
+        let certificate = rcgen::CertificateParams::new(names)?.self_signed(&key)?;
+        Ok(Self { certificate_pem: certificate.pem(), key_pem: key.serialize_pem() })
+    }
+}
+
 pub struct Plan {
     pub spec: Spec,
     pub ledger_id: LedgerId,
     pub ledger_host: String,
     pub ledger_port: u16,
     pub admin_token: String,
+    /// With several hosts, a certificate for all their names. The ledger uses it, and members can.
+    pub tls: Option<ApiTls>,
     /// One for each head.
     pub manifests: Vec<Manifest>,
     members: Vec<Vec<MemberPlan>>,
@@ -165,6 +181,7 @@ impl Plan {
                     peer_port,
                     api_port,
                     tls: None,
+                    tower: None,
                     token: derive("token", head, member).to_string(),
                     routes: BTreeMap::new(),
                 });
@@ -183,8 +200,11 @@ impl Plan {
         }
         ensure!(!members.is_empty(), "a devnet needs at least one head");
         let admin_token = derive("admin", 0, 0).to_string();
+        let names = spec.hosts.as_ref().map(|hosts| &hosts.names[..]);
+        let tls = names.map(|names| ApiTls::derive(derive("tls", 0, 0), names)).transpose()?;
         Ok(Self {
             spec,
+            tls,
             ledger_id,
             ledger_host,
             ledger_port,
@@ -196,7 +216,8 @@ impl Plan {
     }
 
     pub fn ledger_url(&self) -> String {
-        format!("http://{}:{}", self.ledger_host, self.ledger_port)
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}:{}", self.ledger_host, self.ledger_port)
     }
 
     pub fn ledger_is_local(&self) -> bool {
@@ -226,7 +247,7 @@ impl Plan {
     /// The money that the ledger starts with: `extra_genesis`, then each member's fuel and funds.
     /// Entry `i` has the id `EntryId::of_genesis(ledger_id, i)`.
     pub fn genesis(&self) -> Vec<Entry> {
-        let fuel = [self.spec.terms.dispute_fee * DISPUTE_FEES_PER_FUEL_ENTRY; FUEL_ENTRIES];
+        let fuel = headwater_guard::fuel_plan(&self.spec.terms);
         let mut entries = self.spec.extra_genesis.clone();
         for member in self.members() {
             let funds = &self.spec.member_funds[..];
