@@ -1,7 +1,33 @@
 //! A member of a head, with no sockets, clocks or threads: events in, effects out.
+//!
+//! [`Member::handle`] only records what happened. [`Member::poll`] then derives what to do from
+//! the member's state, so the order of events within a batch never matters.
 
+mod catch_up;
+mod checkpoints;
+mod intake;
+mod interface;
+mod job;
+mod lanes;
+mod ledger;
+mod links;
+mod load;
+mod member;
+mod message;
+mod outcomes;
+mod pacing;
+mod reads;
+mod recovery;
+mod report;
 mod request;
+mod sealing;
+mod sources;
 mod status;
+mod voting;
 
+pub use interface::*;
+pub use job::{Done, Job, JobKind};
+pub use member::Member;
+pub use message::*;
 pub use request::*;
 pub use status::*;

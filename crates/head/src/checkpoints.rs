@@ -1,0 +1,215 @@
+//! Writes checkpoints a few pieces at a time, and has the store cut history behind them.
+
+use std::io;
+
+use headwater_format::{CheckpointRef, Hash};
+use headwater_store::{Archive, Usage, piece_hash};
+
+use crate::Member;
+use crate::job::Task;
+
+/// A piece is written this often, or once this many transfers have run, whichever comes first.
+/// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
+const PIECE_GAP_US: u64 = 20_000;
+const TRANSFERS_PER_PIECE: usize = 400;
+const MAX_PIECES_PER_JOB: usize = 8;
+const UPKEEP_GAP_US: u64 = 50_000;
+
+#[derive(Default)]
+pub(crate) struct Checkpoints {
+    on_disk: Vec<CheckpointRef>,
+    /// The frozen image whose first pieces have been taken.
+    writing: Option<u64>,
+    pub is_job_running: bool,
+    wrote_us: u64,
+    transfers_since_write: usize,
+
+    is_upkeep_running: bool,
+    upkeep_wanted: bool,
+    upkeep_us: u64,
+    upkeep_records: u64,
+    pub history_from: u64,
+    /// History is over its limit and cannot be cut: first new transfers stop, and then rounds.
+    pub is_history_full: bool,
+    pub is_history_overfull: bool,
+}
+
+pub(crate) enum Progress {
+    Written,
+    Finished(CheckpointRef),
+    Downloading { number: u64, pieces_stored: usize },
+    Downloaded,
+    FalsePiece,
+}
+
+pub(crate) struct Upkeep {
+    usage: Usage,
+    history_from: u64,
+    has_more: bool,
+}
+
+impl Checkpoints {
+    pub fn on_loaded(&mut self, on_disk: Vec<CheckpointRef>, history_from: u64) {
+        (self.on_disk, self.history_from, self.writing) = (on_disk, history_from, None);
+        self.upkeep_wanted = true;
+    }
+
+    pub fn on_executed(&mut self, transfers: usize) {
+        self.transfers_since_write += transfers;
+    }
+
+    fn find(&self, number: u64) -> Option<CheckpointRef> {
+        self.on_disk.iter().copied().find(|checkpoint| checkpoint.number == number)
+    }
+}
+
+impl Member {
+    pub(crate) fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
+        self.checkpoints.find(self.state.as_ref()?.pending_checkpoint()?)
+    }
+
+    pub(crate) fn write_checkpoint(&mut self) {
+        let Some(number) = self.state.as_ref().and_then(|state| state.frozen()) else { return };
+        let is_blocked = self.checkpoints.is_job_running || self.catch_up.download.is_some();
+        // Waiting for the certificate to be logged means that every checkpoint on disk is true.
+        let mut unsynced = self.votes.unsaved.iter().filter(|(_, at)| *at > self.durable);
+        let is_certified = self.votes.certified >= number
+            && unsynced.next().is_none_or(|(certificate, _)| certificate.number() > number);
+        if is_blocked || !is_certified || self.halted.is_some() {
+            return;
+        }
+        let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;
+        if earned == 0 && !self.is_due(self.checkpoints.wrote_us + PIECE_GAP_US) {
+            return;
+        }
+        let Some(state) = &mut self.state else { return };
+        if self.checkpoints.find(number).is_some() {
+            return state.thaw();
+        }
+        let count = earned.clamp(1, MAX_PIECES_PER_JOB);
+        let pieces: Vec<_> = std::iter::from_fn(|| state.next_piece()).take(count).collect();
+        let is_last = state.frozen().is_none();
+        let is_first = self.checkpoints.writing.replace(number) != Some(number);
+        self.checkpoints.wrote_us = self.now.mono_us;
+        self.checkpoints.transfers_since_write = 0;
+        self.run_checkpoint_task(Task::WriteCheckpoint { number, is_first, pieces, is_last });
+    }
+
+    /// One at a time, because they all append to a partial checkpoint file.
+    pub(crate) fn run_checkpoint_task(&mut self, task: Task) {
+        self.checkpoints.is_job_running = true;
+        self.run(task);
+    }
+
+    pub(crate) fn on_checkpoint_progress(&mut self, progress: io::Result<Progress>) {
+        self.checkpoints.is_job_running = false;
+        match progress {
+            Ok(Progress::Written) => {}
+            Ok(Progress::Finished(checkpoint)) => {
+                let oldest_useful = self.votes.best.as_ref().map(|it| it.header.checkpoint.number);
+                self.checkpoints.on_disk.retain(|kept| Some(kept.number) >= oldest_useful);
+                self.checkpoints.on_disk.push(checkpoint);
+                self.checkpoints.upkeep_wanted = true;
+            }
+            Ok(Progress::Downloading { number, pieces_stored }) => {
+                self.on_download_progress(number, pieces_stored);
+            }
+            Ok(Progress::Downloaded) => {
+                self.catch_up.download = None;
+                self.reload(u64::MAX);
+            }
+            Ok(Progress::FalsePiece) => self.distrust_source("a checkpoint piece"),
+            Err(error) => {
+                self.catch_up.download = None;
+                self.halt(format!("a checkpoint cannot be written: {error}"));
+            }
+        }
+    }
+
+    pub(crate) fn keep_up_store(&mut self) {
+        let checkpoints = &self.checkpoints;
+        let is_wanted = checkpoints.upkeep_wanted || checkpoints.upkeep_records < self.durable;
+        if !is_wanted || checkpoints.is_upkeep_running || self.state.is_none() || self.log_failed {
+            return;
+        }
+        if !self.is_due(checkpoints.upkeep_us + UPKEEP_GAP_US) {
+            return;
+        }
+        let checkpoints = &mut self.checkpoints;
+        (checkpoints.is_upkeep_running, checkpoints.upkeep_wanted) = (true, false);
+        (checkpoints.upkeep_us, checkpoints.upkeep_records) = (self.now.mono_us, self.durable);
+        self.run(Task::Upkeep);
+    }
+
+    pub(crate) fn on_upkeep(&mut self, result: io::Result<Upkeep>) {
+        let checkpoints = &mut self.checkpoints;
+        checkpoints.is_upkeep_running = false;
+        match result {
+            Ok(Upkeep { usage, history_from, has_more }) => {
+                checkpoints.history_from = history_from;
+                checkpoints.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
+                checkpoints.is_history_overfull = !has_more && usage.bytes / 2 > usage.limit_bytes;
+                if has_more {
+                    (checkpoints.upkeep_wanted, checkpoints.upkeep_us) = (true, 0);
+                }
+            }
+            Err(error) => self.halt(format!("its history cannot be kept: {error}")),
+        }
+    }
+}
+
+pub(crate) fn write(
+    archive: &Archive,
+    number: u64,
+    is_first: bool,
+    pieces: &[Vec<u8>],
+    is_last: bool,
+) -> io::Result<Progress> {
+    if is_first {
+        archive.begin_checkpoint(number, &[])?;
+    }
+    pieces.iter().try_for_each(|piece| archive.put_piece(number, piece))?;
+    Ok(if is_last {
+        Progress::Finished(archive.finish_checkpoint(number)?)
+    } else {
+        Progress::Written
+    })
+}
+
+/// Keeps whatever an earlier attempt, even before a restart, stored of this checkpoint.
+pub(crate) fn resume_download(
+    archive: &Archive,
+    number: u64,
+    index: &[Hash],
+) -> io::Result<Progress> {
+    let stored = archive.begin_checkpoint(number, index)?;
+    store_download(archive, number, stored, &index[stored..], &[])
+}
+
+/// `wanted` has the hashes of all the pieces after the `stored` ones.
+pub(crate) fn store_download(
+    archive: &Archive,
+    number: u64,
+    stored: usize,
+    wanted: &[Hash],
+    pieces: &[Vec<u8>],
+) -> io::Result<Progress> {
+    let hashes: Vec<Hash> = pieces.iter().map(|piece| piece_hash(piece)).collect();
+    if !wanted.starts_with(&hashes) {
+        return Ok(Progress::FalsePiece);
+    }
+    Ok(match write(archive, number, false, pieces, pieces.len() == wanted.len())? {
+        Progress::Written => Progress::Downloading { number, pieces_stored: stored + pieces.len() },
+        _ => Progress::Downloaded,
+    })
+}
+
+pub(crate) fn upkeep(archive: &Archive) -> io::Result<Upkeep> {
+    // A peer catches up from the certified checkpoint, and this member restarts from one that it
+    // has itself, so history stays from the older of the two.
+    let newest = archive.certified().and_then(|number| archive.certificate(number).ok().flatten());
+    let certified = newest.map_or(0, |certificate| certificate.header.checkpoint.number);
+    let own = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    let usage = archive.upkeep(own.filter(|&number| number <= certified).max().unwrap_or(0))?;
+    Ok(Upkeep { usage, history_from: archive.rounds().start, has_more: archive.needs_upkeep() })
+}

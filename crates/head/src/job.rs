@@ -1,0 +1,225 @@
+//! Work that a member hands out, because it reads the disk or takes a processor for long.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use headwater_format::{
+    Answer, Chunk, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Transfer, TransferId,
+};
+use headwater_state::{Checked, check_transfers};
+use headwater_store::{Archive, Horizon};
+
+use crate::checkpoints::{self, Progress, Upkeep};
+use crate::lanes::{CheckedChunk, ChunkId};
+use crate::load::{Loaded, load};
+use crate::outcomes::Asker;
+use crate::reads::Read;
+use crate::{Fetch, FetchedRound, Found, LinkId, sources};
+
+/// Transfers checked in one job. Larger batches are barely cheaper, and keep a round waiting.
+pub(crate) const CHECK_BATCH: usize = 256;
+
+/// Jobs may run in any order, and at the same time.
+pub struct Job(pub(crate) Task);
+
+/// A job's result, for [`crate::Event::Done`].
+pub struct Done(pub(crate) Finished);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum JobKind {
+    /// Cheaper to run at once than to pass to another thread.
+    Quick,
+    Compute,
+    Disk,
+}
+
+pub(crate) enum Task {
+    CheckSubmissions {
+        batch: u64,
+        transfers: Vec<Bytes>,
+        is_light: bool,
+    },
+    CheckChunks {
+        chunks: Vec<(ChunkId, Chunk)>,
+        is_light: bool,
+    },
+    Judge {
+        asker: Asker,
+        cases: Vec<Case>,
+        at: Horizon,
+    },
+    /// With `holds`, a receipt is wanted.
+    Lookup {
+        read: Box<Read>,
+        id: TransferId,
+        bytes: Option<Bytes>,
+        at: Horizon,
+        holds: Option<Vec<Hold>>,
+    },
+    Load {
+        manifest: Arc<Manifest>,
+        hash_seed: u64,
+        through: u64,
+    },
+    Serve {
+        link: LinkId,
+        asked: Fetch,
+    },
+    VerifyRounds {
+        manifest: Arc<Manifest>,
+        rounds: Vec<FetchedRound>,
+    },
+    WriteCheckpoint {
+        number: u64,
+        is_first: bool,
+        pieces: Vec<Vec<u8>>,
+        is_last: bool,
+    },
+    ResumeDownload {
+        number: u64,
+        index: Vec<Hash>,
+    },
+    StoreDownload {
+        number: u64,
+        stored: usize,
+        wanted: Vec<Hash>,
+        pieces: Vec<Vec<u8>>,
+    },
+    Upkeep,
+}
+
+pub(crate) enum Finished {
+    Submissions {
+        batch: u64,
+        checked: Vec<Checked>,
+    },
+    Chunks(Vec<(ChunkId, CheckedChunk)>),
+    Verdicts {
+        asker: Asker,
+        verdicts: Vec<Answer>,
+    },
+    Lookup {
+        read: Box<Read>,
+        found: io::Result<Result<Box<Receipt>, Answer>>,
+    },
+    Loaded(Box<Loaded>),
+    Served {
+        link: LinkId,
+        asked: Fetch,
+        found: io::Result<Found>,
+    },
+    /// None if they were false.
+    VerifiedRounds(Option<Vec<FetchedRound>>),
+    Checkpoint(io::Result<Progress>),
+    Upkeep(io::Result<Upkeep>),
+}
+
+/// A transfer whose answer depends on history.
+pub(crate) struct Case {
+    bytes: Bytes,
+    skipped: Option<Invalid>,
+    /// Stands unless history has a final answer.
+    refusal: Option<Refusal>,
+}
+
+impl Case {
+    pub fn refused(bytes: Bytes, refusal: Refusal) -> Self {
+        Self { bytes, skipped: None, refusal: Some(refusal) }
+    }
+
+    pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
+        Self { bytes: Bytes::copy_from_slice(bytes), skipped, refusal: None }
+    }
+
+    fn judge(&self, archive: &Archive, at: Horizon) -> Answer {
+        let Ok((id, _)) = Transfer::decode_with_id(&self.bytes) else {
+            return Answer::for_invalid(headwater_format::Flaw::Undecodable.into());
+        };
+        // History that cannot be read proves nothing either way.
+        let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
+        match (verdict.unwrap_or(Answer::Unknown), self.refusal) {
+            (verdict, Some(refusal)) if !verdict.is_final() && !at.settled => {
+                Answer::Refused(refusal)
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}
+
+impl Job {
+    pub fn kind(&self) -> JobKind {
+        match self.0 {
+            Task::CheckSubmissions { is_light: true, .. }
+            | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
+            Task::CheckSubmissions { .. }
+            | Task::CheckChunks { .. }
+            | Task::VerifyRounds { .. } => JobKind::Compute,
+            _ => JobKind::Disk,
+        }
+    }
+
+    pub fn run(self, archive: &Archive) -> Done {
+        Done(match self.0 {
+            Task::CheckSubmissions { batch, transfers, .. } => {
+                let checked = check_transfers(transfers.iter().map(|bytes| &bytes[..]));
+                Finished::Submissions { batch, checked }
+            }
+            Task::CheckChunks { chunks, .. } => Finished::Chunks(check_chunks(&chunks)),
+            Task::Judge { asker, cases, at } => {
+                let verdicts = cases.iter().map(|case| case.judge(archive, at)).collect();
+                Finished::Verdicts { asker, verdicts }
+            }
+            Task::Lookup { read, id, bytes, at, holds } => {
+                Finished::Lookup { read, found: look_up(archive, id, bytes.as_deref(), at, holds) }
+            }
+            Task::Load { manifest, hash_seed, through } => {
+                Finished::Loaded(Box::new(load(archive, &manifest, hash_seed, through)))
+            }
+            Task::Serve { link, asked } => {
+                Finished::Served { link, asked, found: sources::find(archive, asked) }
+            }
+            Task::VerifyRounds { manifest, rounds } => Finished::VerifiedRounds(
+                sources::are_certified(&manifest, &rounds).then_some(rounds),
+            ),
+            Task::WriteCheckpoint { number, is_first, pieces, is_last } => Finished::Checkpoint(
+                checkpoints::write(archive, number, is_first, &pieces, is_last),
+            ),
+            Task::ResumeDownload { number, index } => {
+                Finished::Checkpoint(checkpoints::resume_download(archive, number, &index))
+            }
+            Task::StoreDownload { number, stored, wanted, pieces } => Finished::Checkpoint(
+                checkpoints::store_download(archive, number, stored, &wanted, &pieces),
+            ),
+            Task::Upkeep => Finished::Upkeep(checkpoints::upkeep(archive)),
+        })
+    }
+}
+
+fn check_chunks(chunks: &[(ChunkId, Chunk)]) -> Vec<(ChunkId, CheckedChunk)> {
+    let mut checked = check_transfers(chunks.iter().flat_map(|(_, it)| it.transfers())).into_iter();
+    let split = |(id, chunk): &(ChunkId, Chunk)| {
+        let transfers = checked.by_ref().take(chunk.count()).collect();
+        (*id, CheckedChunk { hash: chunk.hash(), transfers })
+    };
+    chunks.iter().map(split).collect()
+}
+
+fn look_up(
+    archive: &Archive,
+    id: TransferId,
+    bytes: Option<&[u8]>,
+    at: Horizon,
+    holds: Option<Vec<Hold>>,
+) -> io::Result<Result<Box<Receipt>, Answer>> {
+    if let Some(holds) = holds
+        && let Some(mut receipt) = archive.receipt(id, at, holds)?
+    {
+        let number = receipt.certificate.number();
+        if receipt.holds.iter().any(|hold| hold.number < number) {
+            receipt.holds.clear();
+        }
+        return Ok(Ok(Box::new(receipt)));
+    }
+    archive.verdict(id, bytes, None, at).map(Err)
+}

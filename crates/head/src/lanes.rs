@@ -1,0 +1,248 @@
+//! Every member's transfers on their way into a round: unsealed tails, and sealed parts.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use headwater_format::limits::MAX_PART_BYTES;
+use headwater_format::{Chunk, Hash, Part, Seal, Signature};
+use headwater_state::Checked;
+
+/// Twice what an honest member lets its clients have waiting.
+const MAX_TAIL_WEIGHT: usize = 2 * crate::intake::MAX_OPEN_WEIGHT;
+
+pub(crate) type ChunkId = u64;
+
+pub(crate) struct CheckedChunk {
+    pub hash: Hash,
+    pub transfers: Vec<Checked>,
+}
+
+/// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
+pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
+    bytes + 256 * transfers
+}
+
+fn chunk_weight(chunk: &Chunk) -> usize {
+    weight(chunk.byte_len(), chunk.count())
+}
+
+struct Stored {
+    chunk: Chunk,
+    checked: Option<CheckedChunk>,
+}
+
+#[derive(Default)]
+struct Tail {
+    chunks: VecDeque<ChunkId>,
+    weight: usize,
+}
+
+struct Sealed {
+    seal: Seal,
+    signature: Signature,
+    chunks: Vec<ChunkId>,
+}
+
+/// A round with all of its parts, ready to execute. All in the manifest's order.
+pub(crate) struct FullRound {
+    pub parts: Vec<Part>,
+    pub chunk_ids: Vec<Vec<ChunkId>>,
+    pub checked: Vec<Vec<CheckedChunk>>,
+}
+
+pub(crate) struct Lanes {
+    stored: BTreeMap<ChunkId, Stored>,
+    next_id: ChunkId,
+    tails: Vec<Tail>,
+    /// By round, then member. Only rounds that are not yet executed.
+    rounds: BTreeMap<u64, Vec<Option<Sealed>>>,
+    unchecked: Vec<ChunkId>,
+    /// Transfers not yet handed out for checking.
+    pub unchecked_transfers: usize,
+    /// Transfers in all lanes that are not yet executed.
+    pub backlog: usize,
+}
+
+impl Lanes {
+    pub fn new(members: usize) -> Self {
+        Self {
+            stored: BTreeMap::new(),
+            next_id: 0,
+            tails: (0..members).map(|_| Tail::default()).collect(),
+            rounds: BTreeMap::new(),
+            unchecked: Vec::new(),
+            unchecked_transfers: 0,
+            backlog: 0,
+        }
+    }
+
+    pub fn tail_has_room(&self, member: usize, chunk: &Chunk) -> bool {
+        self.tails[member].weight + chunk_weight(chunk) <= MAX_TAIL_WEIGHT
+    }
+
+    pub fn extend_tail(
+        &mut self,
+        member: usize,
+        chunk: Chunk,
+        checked: Option<CheckedChunk>,
+    ) -> ChunkId {
+        self.tails[member].weight += chunk_weight(&chunk);
+        let id = self.store(chunk, checked);
+        self.tails[member].chunks.push_back(id);
+        id
+    }
+
+    pub fn tail(&self, member: usize) -> impl Iterator<Item = &Chunk> {
+        self.tails[member].chunks.iter().map(|id| &self.stored[id].chunk)
+    }
+
+    pub fn drop_tail(&mut self, member: usize) {
+        let tail = std::mem::take(&mut self.tails[member]);
+        self.discard(tail.chunks);
+    }
+
+    /// The hashes of as many chunks from the front of `member`'s tail as fit one part.
+    pub fn next_part_hashes(&self, member: usize) -> Vec<Hash> {
+        let mut total = 0;
+        let chunks = self.tails[member].chunks.iter().map(|id| &self.stored[id]);
+        let fitting = chunks.take_while(|stored| {
+            total += chunk_weight(&stored.chunk);
+            total <= MAX_PART_BYTES
+        });
+        fitting.map(|it| it.checked.as_ref().map_or_else(|| it.chunk.hash(), |c| c.hash)).collect()
+    }
+
+    /// Makes a part of the front of `member`'s tail.
+    pub fn seal_tail(
+        &mut self,
+        member: usize,
+        seal: Seal,
+        signature: Signature,
+    ) -> Result<(), &'static str> {
+        let tail = &mut self.tails[member];
+        if seal.chunks.len() > tail.chunks.len() {
+            return Err("it sealed chunks that it never sent");
+        }
+        let chunks: Vec<ChunkId> = tail.chunks.drain(..seal.chunks.len()).collect();
+        tail.weight -= chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum::<usize>();
+        self.place(member, Sealed { seal, signature, chunks })
+    }
+
+    pub fn add_part(&mut self, member: usize, part: Part) -> Result<(), &'static str> {
+        if self.has_part(part.seal.round, member) {
+            return Ok(());
+        }
+        let Part { seal, signature, chunks } = part;
+        if chunks.len() != seal.chunks.len() {
+            return Err("it sent a part that does not match its seal");
+        }
+        let chunks = chunks.into_iter().map(|chunk| self.store(chunk, None)).collect();
+        self.place(member, Sealed { seal, signature, chunks })
+    }
+
+    pub fn has_part(&self, round: u64, member: usize) -> bool {
+        self.rounds.get(&round).is_some_and(|parts| parts[member].is_some())
+    }
+
+    pub fn parts_of(&self, member: usize) -> impl Iterator<Item = Part> {
+        self.rounds.values().filter_map(move |parts| parts[member].as_ref()).map(|sealed| Part {
+            seal: sealed.seal.clone(),
+            signature: sealed.signature,
+            chunks: sealed.chunks.iter().map(|id| self.stored[id].chunk.clone()).collect(),
+        })
+    }
+
+    /// The highest round that any member has sealed, among those not yet executed.
+    pub fn highest_round(&self) -> u64 {
+        self.rounds.last_key_value().map_or(0, |(round, _)| *round)
+    }
+
+    /// All the seals of `round`, once they are in.
+    pub fn seals(&self, round: u64) -> Option<impl Iterator<Item = &Seal>> {
+        let parts = self.rounds.get(&round).filter(|parts| parts.iter().all(Option::is_some))?;
+        Some(parts.iter().flatten().map(|sealed| &sealed.seal))
+    }
+
+    pub fn take_unchecked(&mut self) -> Vec<(ChunkId, Chunk)> {
+        self.unchecked_transfers = 0;
+        let ids = self.unchecked.drain(..);
+        ids.filter_map(|id| Some((id, self.stored.get(&id)?.chunk.clone()))).collect()
+    }
+
+    pub fn on_checked(&mut self, chunks: Vec<(ChunkId, CheckedChunk)>) {
+        for (id, checked) in chunks {
+            if let Some(stored) = self.stored.get_mut(&id) {
+                stored.checked = Some(checked);
+            }
+        }
+    }
+
+    /// Takes `round` out once all of it is in and checked. The error names a member whose chunks
+    /// are not those that it sealed; that part is dropped.
+    pub fn take_round(&mut self, round: u64) -> Result<Option<FullRound>, usize> {
+        let Some(parts) = self.rounds.get_mut(&round) else { return Ok(None) };
+        for (member, place) in parts.iter_mut().enumerate() {
+            let Some(sealed) = place else { return Ok(None) };
+            for (id, hash) in sealed.chunks.iter().zip(&sealed.seal.chunks) {
+                let Some(checked) = &self.stored[id].checked else { return Ok(None) };
+                if checked.hash != *hash {
+                    let false_part = place.take().map(|sealed| sealed.chunks);
+                    self.discard(false_part.into_iter().flatten());
+                    return Err(member);
+                }
+            }
+        }
+        let mut full = FullRound { parts: Vec::new(), chunk_ids: Vec::new(), checked: Vec::new() };
+        for sealed in self.rounds.remove(&round).into_iter().flatten().flatten() {
+            let stored = sealed.chunks.iter().filter_map(|&id| self.remove(id));
+            let (chunks, checked) = stored.filter_map(|it| Some((it.chunk, it.checked?))).unzip();
+            full.parts.push(Part { seal: sealed.seal, signature: sealed.signature, chunks });
+            full.checked.push(checked);
+            full.chunk_ids.push(sealed.chunks);
+        }
+        Ok(Some(full))
+    }
+
+    pub fn drop_rounds_through(&mut self, last: u64) {
+        while let Some(entry) = self.rounds.first_entry().filter(|entry| *entry.key() <= last) {
+            let parts = entry.remove();
+            self.discard(parts.into_iter().flatten().flat_map(|sealed| sealed.chunks));
+        }
+    }
+
+    /// The first version of a part stands.
+    fn place(&mut self, member: usize, sealed: Sealed) -> Result<(), &'static str> {
+        let total: usize =
+            sealed.chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum();
+        let round = sealed.seal.round;
+        if total > MAX_PART_BYTES || self.has_part(round, member) {
+            self.discard(sealed.chunks);
+            return if total > MAX_PART_BYTES { Err("it sealed too large a part") } else { Ok(()) };
+        }
+        let members = self.tails.len();
+        let parts =
+            self.rounds.entry(round).or_insert_with(|| (0..members).map(|_| None).collect());
+        parts[member] = Some(sealed);
+        Ok(())
+    }
+
+    fn store(&mut self, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
+        self.next_id += 1;
+        self.backlog += chunk.count();
+        if checked.is_none() {
+            self.unchecked.push(self.next_id);
+            self.unchecked_transfers += chunk.count();
+        }
+        self.stored.insert(self.next_id, Stored { chunk, checked });
+        self.next_id
+    }
+
+    fn remove(&mut self, id: ChunkId) -> Option<Stored> {
+        self.stored.remove(&id).inspect(|stored| self.backlog -= stored.chunk.count())
+    }
+
+    fn discard(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
+        for id in ids {
+            self.remove(id);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Rebuilds a member's state from its newest usable checkpoint and its log.
+
+use std::io;
+use std::sync::Arc;
+
+use headwater_format::{Certificate, CheckpointRef, DepositId, Entry, Manifest, Round};
+use headwater_state::State;
+use headwater_store::Archive;
+
+use crate::voting::MAX_LISTED_CERTIFICATES;
+
+pub(crate) struct Loaded {
+    pub state: State,
+    pub certified: u64,
+    /// The newest certificates up to `certified`, rising.
+    pub certificates: Vec<Arc<Certificate>>,
+    /// The approved list of the last of those.
+    pub approved: Option<Vec<DepositId>>,
+    /// The rounds above `certified`, each with its unpaid and approved lists.
+    pub uncertified: Vec<(Arc<Round>, Vec<Entry>, Vec<DepositId>)>,
+    /// The log does not lead up to the state, so it must start afresh from there.
+    pub needs_rebase: bool,
+    pub checkpoints: Vec<CheckpointRef>,
+    pub history_from: u64,
+    pub troubles: Vec<String>,
+}
+
+pub(crate) fn load(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
+    let mut troubles = Vec::new();
+    let mut state = newest_checkpoint(archive, manifest, hash_seed, through, &mut troubles);
+    // A checkpoint is only ever written for a certified round.
+    let base = state.header().number;
+    let logged_certified = archive.certified().unwrap_or(0).max(base);
+    let (mut approved, mut uncertified) = (state.approved(), Vec::new());
+    for number in (base + 1..archive.rounds().end).take_while(|&number| number <= through) {
+        let round = match replay(archive, &mut state, number) {
+            Ok(round) => round,
+            Err(error) => {
+                // A log with a hole could not be replayed at the next start either, so all that
+                // follows the checkpoint is fetched again.
+                drop(state);
+                let mut loaded = load(archive, manifest, hash_seed, base);
+                troubles.push(format!("rounds above {base} will be fetched from peers: {error}"));
+                loaded.troubles.extend(troubles);
+                let history_from = loaded.state.header().number + 1;
+                return Loaded { needs_rebase: true, history_from, ..loaded };
+            }
+        };
+        if number == logged_certified {
+            approved = state.approved();
+        } else if number > logged_certified {
+            uncertified.push((round, state.unpaid(), state.approved()));
+        }
+    }
+    let (number, logged) = (state.header().number, archive.rounds());
+    let certified = logged_certified.min(number);
+    let recent = certified.saturating_sub(MAX_LISTED_CERTIFICATES as u64 - 1).max(1)..=certified;
+    let certificates: Vec<_> =
+        recent.filter_map(|number| archive.certificate(number).ok().flatten()).collect();
+    let newest = certificates.last().map(|certificate| certificate.number());
+    let needs_rebase = !(logged.start..=logged.end).contains(&(number + 1));
+    Loaded {
+        state,
+        certified,
+        certificates,
+        approved: (newest == Some(logged_certified)).then_some(approved),
+        uncertified,
+        needs_rebase,
+        checkpoints: archive.checkpoints(),
+        history_from: if needs_rebase { number + 1 } else { logged.start },
+        troubles,
+    }
+}
+
+fn replay(archive: &Archive, state: &mut State, number: u64) -> io::Result<Arc<Round>> {
+    let missing = || io::Error::other(format!("round {number} is not in the log"));
+    let round = archive.round(number)?.ok_or_else(missing)?;
+    if state.replay(round.inputs.clone()).header != round.header {
+        return Err(io::Error::other(format!("round {number} of the log does not replay")));
+    }
+    Ok(round)
+}
+
+fn newest_checkpoint(
+    archive: &Archive,
+    manifest: &Manifest,
+    hash_seed: u64,
+    through: u64,
+    troubles: &mut Vec<String>,
+) -> State {
+    let numbers = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    for number in numbers.rev().filter(|&number| number <= through) {
+        match restore(archive, manifest, hash_seed, number) {
+            Ok(state) => return state,
+            Err(error) => {
+                troubles.push(format!("checkpoint {number} is damaged, and is dropped: {error}"));
+                if let Err(error) = archive.drop_checkpoint(number) {
+                    troubles.push(format!("checkpoint {number} cannot be dropped: {error}"));
+                }
+            }
+        }
+    }
+    State::new(manifest, hash_seed)
+}
+
+fn restore(archive: &Archive, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {
+    let missing = || io::Error::from(io::ErrorKind::NotFound);
+    let count = archive.checkpoint_index(number)?.ok_or_else(missing)?.len();
+    let pieces = (0..count).map(|index| archive.piece(number, index)?.ok_or_else(missing));
+    State::restore(manifest, seed, pieces)
+}

@@ -1,0 +1,71 @@
+//! What members send each other.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{
+    Certificate, Chunk, Hash, Header, Hold, Part, RoundInputs, Seal, Signature,
+};
+
+use crate::Incarnation;
+
+/// Room for a fetched round in which every member's part is full.
+pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Rising, and ending with the sender's best.
+    Certificates(Vec<Arc<Certificate>>),
+    /// Extends the unsealed tail of the sender's lane.
+    Chunk(Chunk),
+    /// Makes a part of the first `seal.chunks.len()` chunks of that tail.
+    Seal {
+        seal: Seal,
+        signature: Signature,
+    },
+    /// A part sent again on a new link: the sender's own, or the receiver's handed back.
+    Part {
+        member: u8,
+        part: Part,
+    },
+    /// The sender has sent all that it owes on a new link.
+    Synced,
+    Signature {
+        number: u64,
+        signature: Signature,
+    },
+    Hold(Hold),
+    /// Carries the sender's clock, which the `Pong` echoes.
+    Ping(u64),
+    Pong(u64),
+    /// Another process with the receiver's head key has taken this link's place.
+    Superseded(Incarnation),
+    Fetch(Fetch),
+    Fetched {
+        asked: Fetch,
+        found: Found,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fetch {
+    Rounds { from: u64 },
+    Index { checkpoint: u64 },
+    Pieces { checkpoint: u64, from: u32 },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Found {
+    /// The last has a certificate, and the header chain ties the others to it.
+    Rounds(Vec<FetchedRound>),
+    Index(Vec<Hash>),
+    Pieces(Vec<Vec<u8>>),
+    Nothing,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FetchedRound {
+    pub header: Header,
+    pub inputs: RoundInputs,
+    pub certificate: Option<Arc<Certificate>>,
+}

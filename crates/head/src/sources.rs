@@ -1,0 +1,95 @@
+//! Both ends of a fetch: reading history for a peer, and checking what a peer has sent.
+
+use std::io;
+
+use headwater_format::{Manifest, Part, all_true, encoded_len};
+use headwater_store::Archive;
+
+use crate::job::Task;
+use crate::{Fetch, FetchedRound, Found, LinkId, Member, Message};
+
+const REPLY_BYTES: usize = 4 * 1024 * 1024;
+/// An honest peer waits for each reply, but asks again after a time-out.
+const MAX_RUNNING_FETCHES: usize = 8;
+
+impl Member {
+    pub(crate) fn serve_fetch(&mut self, peer: usize, asked: Fetch) -> Result<(), &'static str> {
+        let Some(link) = &mut self.peers[peer].link else { return Ok(()) };
+        if link.fetches_running >= MAX_RUNNING_FETCHES {
+            return Err("it asked for too much history at once");
+        }
+        link.fetches_running += 1;
+        let link = link.id;
+        self.run(Task::Serve { link, asked });
+        Ok(())
+    }
+
+    pub(crate) fn on_served(&mut self, link: LinkId, asked: Fetch, found: io::Result<Found>) {
+        let found = found.unwrap_or_else(|error| {
+            self.warn(format!("history that a peer asked for cannot be read: {error}"));
+            Found::Nothing
+        });
+        let Some(peer) = self.peer_on(link) else { return };
+        if let Some(link) = &mut self.peers[peer].link {
+            link.fetches_running -= 1;
+        }
+        self.send(peer, Message::Fetched { asked, found });
+    }
+}
+
+pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
+    match asked {
+        Fetch::Rounds { from } => find_rounds(archive, from),
+        Fetch::Index { checkpoint } => {
+            Ok(archive.checkpoint_index(checkpoint)?.map_or(Found::Nothing, Found::Index))
+        }
+        Fetch::Pieces { checkpoint, from } => {
+            let (mut pieces, mut bytes) = (Vec::new(), 0);
+            while bytes < REPLY_BYTES
+                && let Some(piece) = archive.piece(checkpoint, from as usize + pieces.len())?
+            {
+                bytes += piece.len();
+                pieces.push(piece);
+            }
+            Ok(if pieces.is_empty() { Found::Nothing } else { Found::Pieces(pieces) })
+        }
+    }
+}
+
+fn find_rounds(archive: &Archive, from: u64) -> io::Result<Found> {
+    let (mut rounds, mut bytes) = (Vec::new(), 0);
+    for number in from..=archive.certified().unwrap_or(0) {
+        let Some(round) = archive.round(number)? else { break };
+        let certificate = archive.certificate(number)?;
+        let can_end = certificate.is_some();
+        let (header, inputs) = (round.header.clone(), round.inputs.clone());
+        let fetched = FetchedRound { header, inputs, certificate };
+        bytes += encoded_len(&fetched);
+        rounds.push(fetched);
+        if bytes >= REPLY_BYTES && can_end {
+            break;
+        }
+    }
+    while rounds.pop_if(|round| round.certificate.is_none()).is_some() {}
+    Ok(if rounds.is_empty() { Found::Nothing } else { Found::Rounds(rounds) })
+}
+
+/// Whether all members certified these rounds, with exactly these inputs.
+pub(crate) fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
+    let head = manifest.head_id();
+    let mut claims = Vec::new();
+    for FetchedRound { header, inputs, certificate } in rounds {
+        if inputs.digest() != header.inputs || !inputs.parts.iter().all(Part::matches_seal) {
+            return false;
+        }
+        if let Some(certificate) = certificate {
+            match certificate.claims(head, manifest) {
+                Ok(more) if certificate.header == *header => claims.extend(more),
+                _ => return false,
+            }
+        }
+    }
+    rounds.last().is_some_and(|last| last.certificate.is_some())
+        && rounds.windows(2).all(|pair| pair[0].header.hash() == pair[1].header.previous)
+        && all_true(&claims)
+}
