@@ -154,6 +154,11 @@ impl Member {
         self.wake_at_us
     }
 
+    /// Another process has taken this member's place, so this one must make no more links.
+    pub fn is_fenced(&self) -> bool {
+        self.recovery.is_fenced
+    }
+
     fn on_finished(&mut self, finished: Finished) {
         match finished {
             Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
