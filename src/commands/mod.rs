@@ -1,7 +1,16 @@
 //! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
 
+mod address;
+mod balance;
+mod client;
+mod close;
+mod deposit;
 mod keygen;
 mod ledger;
+mod pay;
+mod receipt;
+mod status;
+mod withdraw;
 
 use crate::output::Output;
 
@@ -24,6 +33,14 @@ macro_rules! commands {
 
 commands! {
     Keygen => keygen,
+    Address => address,
+    Status => status,
+    Balance => balance,
+    Pay => pay,
+    Deposit => deposit,
+    Withdraw => withdraw,
+    Receipt => receipt,
+    Close => close,
     Ledger => ledger,
 }
 

@@ -10,7 +10,7 @@ pub const BINARY: &str = "application/octet-stream";
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SavedRound {
     pub header: Header,
-    /// None only just before a head's last snapshot, whose certificate then covers this header.
+    /// Rarely None: the member then has a later certificate, whose header leads back to this one.
     pub certificate: Option<Certificate>,
     /// In the order applied.
     pub transfers: Vec<TransferId>,

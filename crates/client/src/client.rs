@@ -5,7 +5,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    Address, Answer, Certificate, HeadId, Manifest, PublicKey, Receipt, TransferId, decode,
+    Address, Answer, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt, TransferId,
+    decode,
 };
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
@@ -114,6 +115,34 @@ impl Client {
         let response = self.send(request.header(header::ACCEPT, BINARY)).await?;
         let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
         decode(&body).map_err(|error| Error::BadReply(error.to_string()))
+    }
+
+    /// The payments in and out of exactly this address.
+    pub async fn payments(
+        &self,
+        address: &Address,
+        query: &PaymentsQuery,
+    ) -> Result<Payments, Error> {
+        let request = self.get(&format!("/v1/addresses/{address}/payments"));
+        self.json(waiting(request, query.wait_ms).query(query)).await
+    }
+
+    /// The payments in and out of all of an owner's addresses.
+    pub async fn owner_payments(
+        &self,
+        owner: &PublicKey,
+        query: &PaymentsQuery,
+    ) -> Result<Payments, Error> {
+        let request = self.get(&format!("/v1/owners/{owner}/payments"));
+        self.json(waiting(request, query.wait_ms).query(query)).await
+    }
+
+    pub async fn deposit(&self, id: DepositId) -> Result<DepositProgress, Error> {
+        self.json(self.get(&format!("/v1/deposits/{id}"))).await
+    }
+
+    pub async fn withdrawal(&self, number: u64) -> Result<WithdrawalProgress, Error> {
+        self.json(self.get(&format!("/v1/withdrawals/{number}"))).await
     }
 
     /// Closes the head on the main ledger. `head` confirms it.

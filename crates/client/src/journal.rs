@@ -63,9 +63,11 @@ impl Journal {
 
     /// Call this once the user has been told a final outcome.
     pub fn finish(self) -> Result<()> {
-        if self.id.is_some() {
-            return Ok(());
-        }
+        if self.id.is_some() { Ok(()) } else { self.discard() }
+    }
+
+    /// Forgets a transfer that can never take effect, so that the next run starts afresh.
+    pub fn discard(self) -> Result<()> {
         // Synced: a record that came back after a crash would swallow the next such payment.
         fs::remove_file(&self.path)
             .and_then(|()| File::open(self.path.with_file_name("."))?.sync_all())

@@ -1,1 +1,65 @@
+//! A member's client API: HTTP with JSON, and a WebSocket for pipelined transfers.
 
+pub mod access;
+mod app;
+mod backend;
+mod config;
+pub mod extract;
+mod history;
+mod metrics;
+pub mod problem;
+mod routes;
+mod stream;
+
+use std::{net::SocketAddr, sync::Arc};
+
+pub use backend::{Backend, Call};
+pub use config::{Limits, Scope, ServerConfig, TokenConfig};
+use headwater_http::Listener;
+pub use headwater_http::TlsFiles;
+
+use crate::{access::Access, app::App};
+
+/// Listening, but not yet answering. Binding first shows a bad configuration before other work.
+pub struct Server {
+    listener: Listener,
+    access: Access,
+    limits: Limits,
+}
+
+impl Server {
+    pub async fn bind(config: &ServerConfig) -> anyhow::Result<Self> {
+        let access = Access::load(&config.tokens)?;
+        let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
+        Ok(Self { listener, access, limits: config.limits })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.listener.address()
+    }
+
+    pub fn url(&self) -> String {
+        self.listener.url()
+    }
+
+    pub async fn run(self, backend: Backend, shutdown: impl Future<Output = ()>) {
+        tracing::info!(url = self.url(), "the client API is listening");
+        let app = Arc::new(App::new(backend, self.limits));
+        let router = routes::router(&self.access).with_state(app.clone());
+        let shutdown = async {
+            shutdown.await;
+            app.stop();
+        };
+        self.listener.serve(router, self.limits.connections.get(), shutdown).await;
+    }
+}
+
+/// Binds, and then answers until `shutdown` completes.
+pub async fn serve(
+    config: ServerConfig,
+    backend: Backend,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    Server::bind(&config).await?.run(backend, shutdown).await;
+    Ok(())
+}

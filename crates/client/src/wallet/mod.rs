@@ -118,12 +118,28 @@ impl Wallet {
 /// Spends `coins` on `outputs`, with the rest to `change`, valid from now for [`VALID_BLOCKS`].
 pub fn payment_body(
     coins: &[Unspent],
-    mut outputs: Vec<Output>,
+    outputs: Vec<Output>,
     change: Address,
     status: &Status,
 ) -> Result<Body, Invalid> {
-    let paid = outputs.iter().map(|output| u128::from(output.amount)).sum();
-    let rest = total(coins).checked_sub(paid).and_then(|rest| u64::try_from(rest).ok());
+    // An idle head's own height may be far behind the ledger's.
+    let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
+    Ok(Body {
+        valid_from: Some(status.snapshot_height),
+        valid_until: Some(final_height.max(status.snapshot_height).saturating_add(VALID_BLOCKS)),
+        ..body_with_change(coins, outputs, 0, change)?
+    })
+}
+
+/// `kept_back` is for a fee or a deposit, which the caller adds.
+pub fn body_with_change(
+    coins: &[Unspent],
+    mut outputs: Vec<Output>,
+    kept_back: u128,
+    change: Address,
+) -> Result<Body, Invalid> {
+    let paid: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
+    let rest = total(coins).checked_sub(paid + kept_back).and_then(|rest| rest.try_into().ok());
     match rest.ok_or(Invalid::Unbalanced)? {
         0 => {}
         rest => outputs.push(Output::new(rest, change)),
@@ -133,11 +149,5 @@ pub fn payment_body(
     if let Some(last) = outputs.last_mut().filter(|last| last.reference.is_empty()) {
         last.reference = rand::random::<[u8; NONCE_BYTES]>().into();
     }
-    // An idle head's own height may be far behind the ledger's.
-    let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
-    Ok(Body {
-        valid_from: Some(status.snapshot_height),
-        valid_until: Some(final_height.max(status.snapshot_height).saturating_add(VALID_BLOCKS)),
-        ..Body::new(coins.iter().map(|coin| coin.id).collect(), outputs)
-    })
+    Ok(Body::new(coins.iter().map(|coin| coin.id).collect(), outputs))
 }

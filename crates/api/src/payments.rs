@@ -1,0 +1,74 @@
+//! The feed of payments in and out.
+
+use headwater_format::{Address, EntryId, Output, TransferId};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, hex::Hex, serde_as, skip_serializing_none};
+
+/// A `from` that skips all that is saved already.
+pub const FROM_NOW: &str = "now";
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentsQuery {
+    /// A cursor from any member, a snapshot number, or [`FROM_NOW`]. Without it, the head's start.
+    pub from: Option<String>,
+    pub limit: Option<usize>,
+    /// How long to wait if there is none yet.
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payments {
+    pub payments: Vec<Payment>,
+    /// The next request's `from`. It moves on even if nothing was found.
+    pub next: String,
+    /// Nothing that was saved before the request is left to read.
+    pub caught_up: bool,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    /// Unique to this item, and the `from` that goes on just after it.
+    pub cursor: String,
+    pub snapshot: u64,
+    pub time_ms: u64,
+    /// The transfer, or the deposit.
+    pub id: TransferId,
+    pub address: Address,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    #[serde(flatten)]
+    pub kind: PaymentKind,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum PaymentKind {
+    /// In, from the main ledger.
+    Deposit { number: u64, entry: EntryId },
+    /// In, from other addresses.
+    Received {
+        entry: EntryId,
+        #[serde_as(as = "Hex")]
+        reference: Vec<u8>,
+        from: Vec<Address>,
+    },
+    /// In, from this address alone: not new money.
+    Change {
+        entry: EntryId,
+        #[serde_as(as = "Hex")]
+        reference: Vec<u8>,
+    },
+    /// Out: all that the transfer took from the address. The lists are the whole transfer's.
+    Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
+    /// The main ledger pays `address`. It changes no balance: the payers' `Spent` covers it.
+    Withdrawal {
+        number: u64,
+        #[serde_as(as = "Hex")]
+        reference: Vec<u8>,
+        from: Vec<Address>,
+    },
+}

@@ -1,0 +1,154 @@
+//! What all routes share, and their ways to reach the member.
+
+use std::{sync::Arc, time::Duration};
+
+use headwater_api::{ErrorCode, Status};
+use headwater_format::{Certificate, HeadId};
+use headwater_head::{Failure, ReadValue, Reply, Request};
+use headwater_store::Archive;
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::metrics::Metrics;
+use crate::problem::{Problem, Result};
+use crate::{Backend, Call, Limits};
+
+/// The member fails a stalled read well before this.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Few, so that readers leave the disk and the cores to the head.
+const READER_THREADS: usize = 2;
+
+pub type Shared = axum::extract::State<Arc<App>>;
+pub type Routes = axum::Router<Arc<App>>;
+
+pub struct App {
+    pub backend: Backend,
+    pub head: HeadId,
+    pub limits: Limits,
+    pub metrics: Metrics,
+    pub stream_slots: Arc<Semaphore>,
+    reader_turns: Arc<Semaphore>,
+    stopping: watch::Sender<bool>,
+}
+
+impl App {
+    pub fn new(backend: Backend, limits: Limits) -> Self {
+        Self {
+            head: backend.manifest.head_id(),
+            backend,
+            limits,
+            metrics: Metrics::new(),
+            stream_slots: Arc::new(Semaphore::new(limits.streams.get().into())),
+            reader_turns: Arc::new(Semaphore::new(READER_THREADS)),
+            stopping: watch::Sender::new(false),
+        }
+    }
+
+    pub fn stop(&self) {
+        self.stopping.send_replace(true);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        *self.stopping.borrow() || self.backend.calls.is_closed()
+    }
+
+    pub async fn stopped(&self) {
+        let mut stopping = self.stopping.subscribe();
+        tokio::select! {
+            _ = stopping.wait_for(|stopping| *stopping) => {}
+            () = self.backend.calls.closed() => {}
+        }
+    }
+
+    pub fn saved(&self) -> u64 {
+        *self.backend.saved.borrow()
+    }
+
+    /// Returns once a snapshot above `number` is saved, `wait` is over, or the node stops.
+    pub async fn wait_past(&self, number: u64, wait: Duration) {
+        if wait.is_zero() {
+            return;
+        }
+        let mut saved = self.backend.saved.clone();
+        tokio::select! {
+            _ = saved.wait_for(|saved| *saved > number) => {}
+            () = sleep(wait) => {}
+            () = self.stopped() => {}
+        }
+    }
+
+    /// `pick` takes the kind of reply that `request` gets.
+    pub async fn ask<T>(
+        &self,
+        request: Request,
+        pick: impl FnOnce(Reply) -> Option<T>,
+    ) -> Result<T> {
+        let (reply, replied) = oneshot::channel();
+        let call = async {
+            self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
+            replied.await.ok()
+        };
+        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| Failure::Busy)? {
+            None => Err(Problem::stopping()),
+            Some(Reply::Failed(failure)) => Err(failure.into()),
+            Some(reply) => pick(reply).ok_or_else(|| {
+                Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
+            }),
+        }
+    }
+
+    /// A read behind the barrier. `pick` also gets the snapshot that it is true of.
+    pub async fn read<T>(
+        &self,
+        request: Request,
+        pick: impl FnOnce(u64, ReadValue) -> Option<T>,
+    ) -> Result<T> {
+        self.ask(request, |reply| match reply {
+            Reply::Read { snapshot, value } => pick(snapshot, value),
+            _ => None,
+        })
+        .await
+    }
+
+    pub async fn barrier(&self) -> Result<u64> {
+        self.read(Request::Barrier, |snapshot, _| Some(snapshot)).await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.ask(Request::Status, |reply| match reply {
+            Reply::Status(status) => Some(*status),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Saved or not.
+    pub async fn best_certificate(&self) -> Result<Option<Certificate>> {
+        self.ask(Request::Certificate, |reply| match reply {
+            Reply::Certificate(best) => Some(best.map(|best| *best)),
+            _ => None,
+        })
+        .await
+    }
+
+    pub async fn with_archive<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Archive) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let archive = self.backend.archive.clone();
+        self.off_thread(move || read(&archive)).await
+    }
+
+    /// Runs a reader's blocking or heavy work where it holds up no answer, in turn with others'.
+    pub async fn off_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.reader_turns.clone().acquire_owned().await;
+        let working = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            work()
+        });
+        working.await.map_err(|_| Problem::stopping())?
+    }
+}

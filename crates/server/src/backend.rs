@@ -1,0 +1,37 @@
+//! All that the server needs from its node.
+
+use std::{path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use headwater_format::{Answer, Manifest};
+use headwater_head::{Reply, Request};
+use headwater_ledger_net::LedgerClient;
+use headwater_store::Archive;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub enum Call {
+    /// Each transfer gets at most one `Pending`, then exactly one other answer, under its tag.
+    /// The server bounds the transfers that share an `answers` channel, and so the channel.
+    Submit {
+        transfers: Vec<(u64, Bytes)>,
+        answers: mpsc::UnboundedSender<Vec<(u64, Answer)>>,
+    },
+    Request {
+        request: Request,
+        reply: oneshot::Sender<Reply>,
+    },
+}
+
+#[derive(Clone)]
+pub struct Backend {
+    /// Taken in order.
+    pub calls: mpsc::Sender<Call>,
+    /// The newest saved snapshot's number.
+    pub saved: watch::Receiver<u64>,
+    pub archive: Archive,
+    pub manifest: Arc<Manifest>,
+    /// For following deposits and withdrawals.
+    pub ledger: LedgerClient,
+    /// For reporting free disk space.
+    pub data_dir: PathBuf,
+}

@@ -1,0 +1,101 @@
+//! The `[api]` table of a node's configuration.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroU32};
+use std::path::{Path, PathBuf};
+
+use headwater_http::TlsFiles;
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    /// Anything but loopback needs `tls`.
+    #[serde(default = "default_listen")]
+    pub listen: SocketAddr,
+    pub tls: Option<TlsFiles>,
+    /// At least one.
+    pub tokens: Vec<TokenConfig>,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// Each scope includes those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Pay,
+    Admin,
+}
+
+/// A token may use a second's worth of each rate at once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenConfig {
+    pub file: PathBuf,
+    pub scope: Scope,
+    #[serde(default = "default_requests_per_s")]
+    pub requests_per_s: NonZeroU32,
+    #[serde(default = "default_transfers_per_s")]
+    pub transfers_per_s: NonZeroU32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// HTTP connections. More wait to be accepted.
+    pub connections: NonZeroU16,
+    /// WebSockets. More are refused.
+    pub streams: NonZeroU16,
+    /// A WebSocket with this many unanswered transfers is not read until some are answered.
+    pub stream_transfers: NonZeroU32,
+}
+
+impl ServerConfig {
+    /// On the default loopback port.
+    pub fn new(tokens: Vec<TokenConfig>) -> Self {
+        Self { listen: default_listen(), tls: None, tokens, limits: Limits::default() }
+    }
+
+    /// Takes relative paths to start at `folder`.
+    pub fn resolve_paths(&mut self, folder: &Path) {
+        self.tls.iter_mut().for_each(|tls| tls.resolve_paths(folder));
+        self.tokens.iter_mut().for_each(|token| token.file = folder.join(&token.file));
+    }
+}
+
+impl TokenConfig {
+    pub fn new(file: impl Into<PathBuf>, scope: Scope) -> Self {
+        Self {
+            file: file.into(),
+            scope,
+            requests_per_s: default_requests_per_s(),
+            transfers_per_s: default_transfers_per_s(),
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: const { NonZeroU16::new(4096).unwrap() },
+            streams: const { NonZeroU16::new(256).unwrap() },
+            stream_transfers: const { NonZeroU32::new(1 << 18).unwrap() },
+        }
+    }
+}
+
+fn default_listen() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, DEFAULT_PORT).into()
+}
+
+fn default_requests_per_s() -> NonZeroU32 {
+    const { NonZeroU32::new(100_000).unwrap() }
+}
+
+fn default_transfers_per_s() -> NonZeroU32 {
+    const { NonZeroU32::new(1_000_000).unwrap() }
+}

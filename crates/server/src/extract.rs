@@ -1,0 +1,81 @@
+//! The parts of a request, with every failure as a [`Problem`].
+
+use std::{fmt::Display, str::FromStr, time::Duration};
+
+use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use bytes::Bytes;
+use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
+use serde::de::DeserializeOwned;
+
+use crate::problem::{Problem, Result};
+
+/// Holds the largest transfer, even as indented JSON.
+const MAX_BODY_BYTES: usize = 256 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_LIMIT: usize = 100;
+
+/// A route's one path parameter.
+pub struct Path<T>(pub T);
+pub struct Query<T>(pub T);
+pub struct Body(pub Bytes);
+
+impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Path<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let text = extract::Path::<String>::from_request_parts(parts, state).await;
+        let text = text.map_err(Problem::bad_request)?;
+        text.parse().map(Self).map_err(|why| Problem::bad_request(format!("in the path: {why}")))
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let query = extract::Query::try_from_uri(&parts.uri).map_err(Problem::bad_request)?;
+        Ok(Self(query.0))
+    }
+}
+
+impl<S: Send + Sync> FromRequest<S> for Body {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES);
+        match tokio::time::timeout(BODY_TIMEOUT, body).await {
+            Ok(Ok(bytes)) => Ok(Self(bytes)),
+            Ok(Err(why)) => {
+                let message = format!("send a whole body of at most {MAX_BODY_BYTES} bytes: {why}");
+                Err(Problem::new(ErrorCode::TooLarge, message))
+            }
+            Err(_) => {
+                let message = format!("the body took over {BODY_TIMEOUT:?}: send it again");
+                Err(Problem::new(ErrorCode::RequestTimeout, message))
+            }
+        }
+    }
+}
+
+impl Body {
+    /// Ignores the content type, so that a plain `curl -d` works. No body reads as `{}`.
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(if self.0.is_empty() { b"{}" } else { &self.0 })
+            .map_err(|why| Problem::bad_request(format!("in the JSON body: {why}")))
+    }
+}
+
+pub fn limit(asked: Option<usize>) -> Result<usize> {
+    match asked.unwrap_or(DEFAULT_LIMIT) {
+        limit @ 1..=MAX_LIMIT => Ok(limit),
+        _ => Err(Problem::bad_request(format!("limit must be from 1 to {MAX_LIMIT}"))),
+    }
+}
+
+pub fn wait(wait_ms: u64) -> Result<Duration> {
+    if wait_ms > MAX_WAIT_MS {
+        return Err(Problem::bad_request(format!("wait_ms must be at most {MAX_WAIT_MS}")));
+    }
+    Ok(Duration::from_millis(wait_ms))
+}

@@ -1,0 +1,89 @@
+//! Errors as HTTP responses.
+
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use headwater_api::{ApiError, ErrorBody, ErrorCode};
+use headwater_head::Failure;
+
+pub type Result<T> = std::result::Result<T, Problem>;
+
+#[derive(Debug)]
+pub struct Problem(pub ApiError);
+
+impl Problem {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self(ApiError::new(code, message))
+    }
+
+    pub fn bad_request(message: impl std::fmt::Display) -> Self {
+        Self::new(ErrorCode::BadRequest, format!("{message}; docs/api.md shows each request"))
+    }
+
+    pub fn stopping() -> Self {
+        Self::new(ErrorCode::Stopping, "the node is stopping: try again, here or at another member")
+    }
+
+    pub fn rate_limited(limit: &str) -> Self {
+        let message = format!("the token is over its {limit}: slow down, or raise that limit");
+        Self::new(ErrorCode::RateLimited, message)
+    }
+}
+
+impl From<ApiError> for Problem {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        let text = failure.to_string();
+        match failure {
+            Failure::Stalled { waiting_for } => Self(ApiError {
+                waiting_for: Some(waiting_for),
+                ..ApiError::new(ErrorCode::Stalled, text)
+            }),
+            Failure::Busy => Self::new(ErrorCode::Busy, text),
+            Failure::Disk(_) => {
+                Self::new(ErrorCode::DiskFailure, format!("{text}; ask another member"))
+            }
+        }
+    }
+}
+
+impl From<std::io::Error> for Problem {
+    fn from(error: std::io::Error) -> Self {
+        Failure::Disk(error.to_string()).into()
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        let status = StatusCode::from_u16(code.http_status());
+        let status = status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response = (status, Json(ErrorBody { error: self.0 })).into_response();
+        let headers = response.headers_mut();
+        if code == ErrorCode::Unauthorized {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        } else if code.is_transient() {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}
+
+/// Answers unknown paths and methods in JSON too. Call it once all routes are in.
+pub fn with_fallbacks<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
+    let no_path = async |uri: Uri| {
+        let message = format!("there is nothing at {}: docs/api.md lists the paths", uri.path());
+        Problem::new(ErrorCode::NotFound, message)
+    };
+    let no_method = async |method: Method| {
+        let message =
+            format!("this path does not take {method}: the Allow header says what it does");
+        Problem::new(ErrorCode::MethodNotAllowed, message)
+    };
+    router.fallback(no_path).method_not_allowed_fallback(no_method)
+}

@@ -1,0 +1,55 @@
+//! Ending the head.
+
+use axum::{Json, extract::State, routing::post};
+use headwater_api::{Accepted, Confirmation, ErrorCode, Postponement};
+use headwater_head::{Reply, Request};
+
+use crate::app::{App, Routes, Shared};
+use crate::extract::Body;
+use crate::problem::{Problem, Result};
+
+/// About eight months of 20-second blocks.
+const MAX_POSTPONE_BLOCKS: u64 = 1_000_000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/v1/head/close", post(close))
+        .route("/v1/head/end", post(end))
+        .route("/v1/head/postpone", post(postpone))
+}
+
+async fn close(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+    require_confirmation(&app, &body)?;
+    let window = app.backend.manifest.terms.window_blocks;
+    let message = format!("the head is closing; all are paid after the window of {window} blocks");
+    order(&app, Request::Close, message).await
+}
+
+async fn end(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+    require_confirmation(&app, &body)?;
+    let message = "this member proposes to end the head; it ends once every member does";
+    order(&app, Request::End, message.into()).await
+}
+
+async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+    let Postponement { blocks } = body.json()?;
+    if blocks > MAX_POSTPONE_BLOCKS {
+        return Err(Problem::bad_request(format!("blocks must be at most {MAX_POSTPONE_BLOCKS}")));
+    }
+    let message = format!("a stall will not make this member close in the next {blocks} blocks");
+    order(&app, Request::Postpone { blocks }, message).await
+}
+
+fn require_confirmation(app: &App, body: &Body) -> Result<()> {
+    if body.json::<Confirmation>()?.confirm == Some(app.head) {
+        return Ok(());
+    }
+    let message = "this ends the head for every member and cannot be undone: \
+                   to go ahead, send {\"confirm\": \"HEAD_ID\"} with the id from /v1/status";
+    Err(Problem::new(ErrorCode::ConfirmationNeeded, message))
+}
+
+async fn order(app: &App, request: Request, message: String) -> Result<Json<Accepted>> {
+    tracing::warn!(?request, "an admin gave an order");
+    app.ask(request, |reply| (reply == Reply::Accepted).then_some(Json(Accepted { message }))).await
+}

@@ -1,0 +1,78 @@
+//! Following a deposit or a withdrawal, across the main ledger and the head.
+
+use axum::{Json, extract::State, routing::get};
+use headwater_api::{DepositProgress, DepositStage, ErrorCode, WithdrawalProgress};
+use headwater_format::{DepositId, EntryId, Header};
+use headwater_ledger_net::{DepositState, LedgerError};
+
+use crate::app::{App, Routes, Shared};
+use crate::extract::Path;
+use crate::problem::{Problem, Result};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/v1/deposits/{id}", get(deposit))
+        .route("/v1/withdrawals/{number}", get(withdrawal))
+}
+
+async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<DepositProgress>> {
+    let found = app.backend.ledger.deposit(id).await?;
+    let Some(found) = found.filter(|found| found.state != DepositState::Dropped) else {
+        let stage = DepositStage::NotOnLedger;
+        return Ok(Json(DepositProgress { id, stage, is_final: false, deadline: None }));
+    };
+    if found.deposit.head != app.head {
+        let message =
+            format!("that deposit is for head {}: ask a member of it", found.deposit.head);
+        return Err(Problem::new(ErrorCode::NotFound, message));
+    }
+    let (stage, is_final) = match found.state {
+        DepositState::Absorbed { number }
+            if found.is_final && number < saved_header(&app).await?.deposits.count =>
+        {
+            (DepositStage::Credited, true)
+        }
+        DepositState::Absorbed { .. } => (DepositStage::Absorbed, false),
+        DepositState::Open | DepositState::Dropped => (DepositStage::Locked, false),
+        DepositState::Recovered | DepositState::Refunded { .. } => {
+            (DepositStage::Refunded, found.is_final)
+        }
+    };
+    Ok(Json(DepositProgress { id, stage, is_final, deadline: Some(found.deposit.deadline) }))
+}
+
+async fn withdrawal(
+    State(app): Shared,
+    Path(number): Path<u64>,
+) -> Result<Json<WithdrawalProgress>> {
+    let (ledger, entry) = (&app.backend.ledger, EntryId::of_withdrawal(app.head, number));
+    let progress = |paid, is_final| Ok(Json(WithdrawalProgress { number, entry, paid, is_final }));
+    let best = app.best_certificate().await?;
+    if best.is_some_and(|best| number < best.header.withdrawals.first_unpaid) {
+        return progress(true, true);
+    }
+    // Asked first: what is final by then cannot change under the next two questions.
+    let final_height = ledger.info().await?.final_height;
+    let head = ledger.head(app.head).await?;
+    if let Some(head) = head.filter(|head| number < head.certificate.header.withdrawals.count) {
+        // A stalled or closed head takes in no more events, so the ledger has to say.
+        let paid_by = ledger.entry(entry).await?.map(|entry| entry.height).or(head.settled_height);
+        return progress(true, paid_by.is_some_and(|height| height <= final_height));
+    }
+    if number < saved_header(&app).await?.withdrawals.count {
+        return progress(false, false);
+    }
+    let message =
+        format!("no saved snapshot has withdrawal {number}: take it from the payments feed");
+    Err(Problem::new(ErrorCode::NotSaved, message))
+}
+
+async fn saved_header(app: &App) -> Result<Header> {
+    Ok(app.certificate(app.barrier().await?).await?.header)
+}
+
+impl From<LedgerError> for Problem {
+    fn from(error: LedgerError) -> Self {
+        Self::new(ErrorCode::LedgerUnreachable, error.to_string())
+    }
+}

@@ -1,0 +1,108 @@
+//! The feed of payments. It is read from the archive, at the reader's own pace.
+
+use std::time::Duration;
+
+use axum::response::{IntoResponse, Response};
+use axum::{Json, extract::State, routing::get};
+use headwater_api::{ApiError, FROM_NOW, Payment, PaymentKind, Payments, PaymentsQuery};
+use headwater_store::{
+    self as store, Cursor, HistoryError, Horizon, Movement, MovementKind, Party,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::app::{App, Routes, Shared};
+use crate::extract::{self, Path, Query};
+use crate::problem::{Problem, Result};
+
+/// Past this, the head is stalled, and the feed serves what it has without claiming that it is all.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A waiting reader looks at a busy head's snapshots in batches, not one by one.
+const RESCAN_PAUSE: Duration = Duration::from_millis(5);
+/// A page stops growing once its items list this many addresses, inputs and outputs.
+const MAX_PAGE_PARTS: usize = 10_000;
+
+pub fn routes() -> Routes {
+    let of_address = async |State(app): Shared, Path(address), Query(query)| {
+        feed(&app, Party::Address(address), query).await
+    };
+    let of_owner = async |State(app): Shared, Path(owner), Query(query)| {
+        feed(&app, Party::Owner(owner), query).await
+    };
+    let of_all = async |State(app): Shared, Query(query)| feed(&app, Party::Everyone, query).await;
+    Routes::new()
+        .route("/v1/addresses/{address}/payments", get(of_address))
+        .route("/v1/owners/{owner}/payments", get(of_owner))
+        .route("/v1/payments", get(of_all))
+}
+
+async fn feed(app: &App, party: Party, query: PaymentsQuery) -> Result<Response> {
+    let limit = extract::limit(query.limit)?;
+    let deadline = Instant::now() + extract::wait(query.wait_ms.unwrap_or(0))?;
+    let mut from = match query.from.as_deref() {
+        None => Cursor::default(),
+        Some(FROM_NOW) => Cursor::start_of(app.barrier().await? + 1),
+        Some(text) => text.parse().map_err(Problem::bad_request)?,
+    };
+    let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
+    loop {
+        let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
+        let found = app.with_archive(move |archive| Ok(archive.payments(party, from, limit, at)?));
+        let mut found = found.await?;
+        let left = deadline.saturating_duration_since(Instant::now());
+        if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
+            found.caught_up &= barrier.is_some();
+            return app.off_thread(move || Ok(Json(page(found)).into_response())).await;
+        }
+        from = found.next;
+        if found.caught_up {
+            sleep(RESCAN_PAUSE).await;
+            app.wait_past(from.snapshot.saturating_sub(1), left).await;
+        }
+    }
+}
+
+fn page(mut found: store::Payments) -> Payments {
+    let mut parts = 0;
+    let fitting = found.movements.iter().take_while(|movement| {
+        parts += match &movement.kind {
+            MovementKind::Deposit { .. } => 1,
+            MovementKind::Spent { inputs, outputs } => inputs.len() + outputs.len(),
+            MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => {
+                from.len()
+            }
+        };
+        parts <= MAX_PAGE_PARTS
+    });
+    if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
+        (found.next, found.caught_up) = (left_out.cursor, false);
+    }
+    let payments = found.movements.into_iter().map(payment).collect();
+    Payments { payments, next: found.next.to_string(), caught_up: found.caught_up }
+}
+
+fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) -> Payment {
+    let kind = match kind {
+        MovementKind::Deposit { number, entry } => PaymentKind::Deposit { number, entry },
+        MovementKind::Received { entry, reference, from } if from == [address] => {
+            PaymentKind::Change { entry, reference }
+        }
+        MovementKind::Received { entry, reference, from } => {
+            PaymentKind::Received { entry, reference, from }
+        }
+        MovementKind::Spent { inputs, outputs } => PaymentKind::Spent { inputs, outputs },
+        MovementKind::Withdrawal { number, reference, from } => {
+            PaymentKind::Withdrawal { number, reference, from }
+        }
+    };
+    let (snapshot, cursor) = (cursor.snapshot, cursor.after().to_string());
+    Payment { cursor, snapshot, time_ms, id, address, amount, kind }
+}
+
+impl From<HistoryError> for Problem {
+    fn from(error: HistoryError) -> Self {
+        match error {
+            HistoryError::Pruned { first } => ApiError::pruned(first).into(),
+            HistoryError::Io(error) => error.into(),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! `/metrics`: the status as gauges, and the server's own counts.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use headwater_api::{Condition, ErrorCode, LedgerStatus, NodeStatus, Status};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::{encoding::text::encode, registry::Registry};
+
+use super::status::node_status;
+use crate::app::{Routes, Shared};
+use crate::problem::{Problem, Result};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const CONDITIONS: [Condition; 7] = [
+    Condition::Recovering,
+    Condition::Opening,
+    Condition::Saving,
+    Condition::Stalled,
+    Condition::Halted,
+    Condition::Closing,
+    Condition::Settled,
+];
+
+pub fn routes() -> Routes {
+    Routes::new().route("/metrics", get(metrics))
+}
+
+async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
+    let NodeStatus { member, disk, .. } = node_status(&app).await?;
+    let mut gauges = Gauges(Registry::with_prefix("headwater"));
+    gauges.of_member(&member);
+    member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
+    if let Some(disk) = disk {
+        gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);
+        gauges.add("disk_size_bytes", "Size of the data folder's file system", disk.total_bytes);
+    }
+    app.metrics.register(&mut gauges.0);
+    let mut text = String::new();
+    encode(&mut text, &gauges.0).map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+struct Gauges(Registry);
+
+impl Gauges {
+    fn of_member(&mut self, status: &Status) {
+        let conditions =
+            CONDITIONS.map(|one| (format!("{one:?}").to_lowercase(), one == status.condition));
+        self.flags("condition", "1 for the member's condition", "condition", conditions);
+        for (name, help, listed) in [
+            ("waiting_for", "1 for a member that the head waits for", &status.waiting_for),
+            ("unreachable", "1 for a peer with no link", &status.unreachable),
+        ] {
+            let members = (0..status.members).map(|one| (one.to_string(), listed.contains(&one)));
+            self.flags(name, help, "member", members);
+        }
+        self.seconds("stall", "Age of the oldest work", status.stall_ms);
+        self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);
+        self.add("saved_snapshot", "The newest saved snapshot", status.saved);
+        self.add("history_from_snapshot", "The oldest snapshot in history", status.history_from);
+        self.add("entries", "Unspent entries in the head", status.entries);
+        self.add("open_transfers", "Transfers with no outcome", status.open_transfers as u64);
+        self.add("exit_amount", "What its funds key would be paid now", status.exit_amount);
+        self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
+        let in_transit = status.withdrawals_in_transit;
+        self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
+    }
+
+    fn of_ledger(&mut self, ledger: &LedgerStatus) {
+        self.add("ledger_height", "The main ledger's tip", ledger.height);
+        self.add("ledger_final_height", "Its newest final block", ledger.final_height);
+        self.seconds("ledger_block", "Its block interval", ledger.block_ms);
+        self.seconds("ledger_lag", "Age of the member's newest view of it", ledger.lag_ms);
+        self.add("fuel", "What the fuel key owns", ledger.fuel);
+        self.add("dispute_reserve", "1 if the fuel covers a dispute", ledger.has_dispute_reserve);
+        self.add("deposits_waiting", "Amount locked and not absorbed", ledger.deposits_waiting);
+        self.add("deposits_uncredited", "Absorbed, not credited", ledger.deposits_uncredited);
+        if let Some(blocks) = ledger.window_blocks_left {
+            self.add("window_blocks_left", "What is left of the contest window", blocks);
+        }
+        if let Some(blocks) = ledger.closes_in_blocks {
+            self.add("closes_in_blocks", "Until the member closes the stalled head", blocks);
+        }
+    }
+
+    fn add(&mut self, name: &str, help: &str, value: impl Into<u128>) {
+        self.0.register(name, help, ConstGauge::new(value.into() as f64));
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, ms: u64) {
+        self.0.register(format!("{name}_seconds"), help, ConstGauge::new(ms as f64 / 1000.0));
+    }
+
+    fn flags(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        flags: impl IntoIterator<Item = (String, bool)>,
+    ) {
+        let family = Family::<_, Gauge>::default();
+        for (value, is_set) in flags {
+            family.get_or_create(&[(label, value)]).set(is_set.into());
+        }
+        self.0.register(name, help, family);
+    }
+}

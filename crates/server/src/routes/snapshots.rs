@@ -1,0 +1,65 @@
+//! Saved snapshots, one at a time or from a cursor.
+
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, extract::State, routing::get};
+use headwater_api::{BINARY, ErrorCode, SnapshotsQuery};
+use headwater_format::{Certificate, encode};
+
+use crate::app::{App, Routes, Shared};
+use crate::extract::{self, Path, Query};
+use crate::problem::{Problem, Result};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/v1/snapshots", get(list))
+        .route("/v1/snapshots/latest", get(latest))
+        .route("/v1/snapshots/{number}", get(by_number))
+        .route("/v1/history", get(history))
+}
+
+async fn latest(State(app): Shared) -> Result<Json<Certificate>> {
+    app.certificate(app.barrier().await?).await.map(Json)
+}
+
+async fn by_number(State(app): Shared, Path(number): Path<u64>) -> Result<Json<Certificate>> {
+    // Another member may have told the client of it a moment before this one knows it is saved.
+    if number > app.saved() && number > app.barrier().await? {
+        let message = format!("snapshot {number} is not saved yet: try again later");
+        return Err(Problem::new(ErrorCode::NotSaved, message));
+    }
+    app.certificate(number).await.map(Json)
+}
+
+async fn list(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result<Response> {
+    let limit = extract::limit(query.limit)?;
+    let (after, saved) = await_range(&app, query).await?;
+    let snapshots = app.certificates(after, saved, limit).await?;
+    app.off_thread(move || Ok(Json(snapshots).into_response())).await
+}
+
+async fn history(
+    State(app): Shared,
+    Query(query): Query<SnapshotsQuery>,
+    headers: HeaderMap,
+) -> Result<Response> {
+    let limit = extract::limit(query.limit)?;
+    let (after, saved) = await_range(&app, query).await?;
+    let history = app.history(after, saved, limit).await?;
+    let is_binary = headers.get(header::ACCEPT).is_some_and(|kind| kind == BINARY);
+    app.off_thread(move || {
+        Ok(if is_binary { encode(&history).into_response() } else { Json(history).into_response() })
+    })
+    .await
+}
+
+/// The number to start after, and the newest saved one.
+async fn await_range(app: &App, query: SnapshotsQuery) -> Result<(u64, u64)> {
+    let wait = extract::wait(query.wait_ms.unwrap_or(0))?;
+    let (after, known_saved) = match query.after {
+        Some(after) => (after, 0),
+        None => app.barrier().await.map(|newest| (newest.saturating_sub(1), newest))?,
+    };
+    app.wait_past(after, wait).await;
+    Ok((after, app.saved().max(known_saved)))
+}

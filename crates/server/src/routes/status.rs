@@ -1,0 +1,39 @@
+//! What a member can say with no help from its peers.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, routing::get};
+use headwater_api::{DiskSpace, ErrorCode, NodeStatus};
+use headwater_files::ExitKit;
+use headwater_format::Manifest;
+
+use crate::app::{App, Routes, Shared};
+use crate::problem::{Problem, Result};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/v1/status", get(async |State(app): Shared| node_status(&app).await.map(Json)))
+        .route("/v1/manifest", get(manifest))
+        .route("/v1/exit-kit", get(exit_kit))
+}
+
+pub async fn node_status(app: &App) -> Result<NodeStatus> {
+    let disk = rustix::fs::statvfs(&app.backend.data_dir).ok().map(|disk| DiskSpace {
+        free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
+        total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
+    });
+    let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
+    Ok(NodeStatus { member, version, recent: app.metrics.recent(), disk })
+}
+
+async fn manifest(State(app): Shared) -> Json<Arc<Manifest>> {
+    Json(app.backend.manifest.clone())
+}
+
+async fn exit_kit(State(app): Shared) -> Result<Json<ExitKit>> {
+    let certificate = app.best_certificate().await?.ok_or_else(|| {
+        let message = "this member has no certificate yet: wait until it has met all its peers";
+        Problem::new(ErrorCode::NotSaved, message)
+    })?;
+    Ok(Json(ExitKit { manifest: Manifest::clone(&app.backend.manifest), certificate }))
+}

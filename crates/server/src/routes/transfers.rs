@@ -1,0 +1,116 @@
+//! Submitting one transfer, and asking what became of it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use axum::routing::{get, post};
+use axum::{Extension, Json, extract::State};
+use bytes::Bytes;
+use headwater_api::{ApiError, BINARY, ErrorCode, HexTransfer, TransferAnswer, WaitQuery, explain};
+use headwater_format::{Answer, Receipt, Refusal, Transfer, TransferId, encode};
+use headwater_head::{Reply, Request};
+use serde::{Deserialize, de::IgnoredAny};
+use tokio::sync::mpsc::{self, error::SendTimeoutError};
+
+use crate::app::{App, Routes, Shared};
+use crate::extract::{self, Body, Path, Query};
+use crate::problem::{Problem, Result};
+use crate::{Call, access::Grant, stream::refuse_size};
+
+const DEFAULT_WAIT_MS: u64 = 10_000;
+/// For room in the member's queue.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn pay_routes() -> Routes {
+    Routes::new().route("/v1/transfers", post(submit))
+}
+
+pub fn read_routes() -> Routes {
+    Routes::new()
+        .route("/v1/transfers/{id}", get(lookup))
+        .route("/v1/transfers/{id}/receipt", get(receipt))
+}
+
+/// Every answer is a 200, so that no HTTP status can be mistaken for a failed payment.
+async fn submit(
+    State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+    Query(query): Query<WaitQuery>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<TransferAnswer>> {
+    let (arrived, wait) =
+        (Instant::now(), extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?);
+    let transfer = encoded_transfer(&headers, body)?;
+    if grant.allow_transfers(1) == 0 {
+        return Err(Problem::rate_limited("transfers_per_s"));
+    }
+    let id = Transfer::decode_with_id(&transfer).ok().map(|(id, _)| id);
+    let answer = match refuse_size(&transfer) {
+        Some(refusal) => Answer::Refused(refusal),
+        None => await_answer(&app, transfer, wait).await?,
+    };
+    app.metrics.record([(answer, arrived)]);
+    Ok(Json(TransferAnswer::new(id, answer)))
+}
+
+fn encoded_transfer(headers: &HeaderMap, body: Body) -> Result<Bytes> {
+    #[derive(Deserialize)]
+    struct Form {
+        hex: Option<IgnoredAny>,
+    }
+    if headers.get(CONTENT_TYPE).is_some_and(|kind| kind == BINARY) {
+        Ok(body.0)
+    } else if body.json::<Form>()?.hex.is_some() {
+        Ok(body.json::<HexTransfer>()?.hex.into())
+    } else {
+        Ok(encode(&body.json::<Transfer>()?).into())
+    }
+}
+
+async fn await_answer(app: &App, transfer: Bytes, wait: Duration) -> Result<Answer> {
+    let (answers, mut answered) = mpsc::unbounded_channel();
+    let call = Call::Submit { transfers: vec![(0, transfer)], answers };
+    match app.backend.calls.send_timeout(call, QUEUE_TIMEOUT).await {
+        Ok(()) => {}
+        Err(SendTimeoutError::Timeout(_)) => return Ok(Answer::Refused(Refusal::Busy)),
+        Err(SendTimeoutError::Closed(_)) => return Err(Problem::stopping()),
+    }
+    // Only the member may say `pending`: it promises that the transfer is on its disk.
+    let mut newest = Answer::Unknown;
+    let outcome = async {
+        while let Some(batch) = answered.recv().await {
+            newest = batch.last().map_or(newest, |(_, answer)| *answer);
+            if newest != Answer::Pending {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = tokio::time::timeout(wait, outcome) => {}
+        () = app.stopped() => {}
+    }
+    Ok(newest)
+}
+
+async fn lookup(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<TransferAnswer>> {
+    app.ask(Request::Lookup { id }, |reply| match reply {
+        Reply::Lookup(answer) => Some(Json(TransferAnswer::new(Some(id), answer))),
+        _ => None,
+    })
+    .await
+}
+
+async fn receipt(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<Box<Receipt>>> {
+    let found = app.ask(Request::Receipt { id }, |reply| match reply {
+        Reply::Receipt(found) => Some(found),
+        _ => None,
+    });
+    found.await?.map(Json).map_err(|answer| {
+        let message = format!("this member has no receipt for that transfer: {}", explain(answer));
+        let answer = Some(Box::new(TransferAnswer::new(Some(id), answer)));
+        Problem(ApiError { answer, ..ApiError::new(ErrorCode::NotSaved, message) })
+    })
+}

@@ -1,0 +1,86 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use headwater_client::Client;
+use headwater_client::api::{MAX_LIMIT, PageQuery};
+use headwater_files::read_key;
+use headwater_format::{Address, PublicKey};
+use headwater_ledger_net::LedgerClient;
+use serde_json::json;
+
+use super::client::{LedgerArgs, NodeArgs};
+use crate::output::Output;
+
+/// Show what an address holds, or all that an owner does.
+#[derive(clap::Args)]
+pub struct Args {
+    /// [default: the address of --key]
+    address: Option<Address>,
+    /// Instead, show this public key's total, and each of its accounts.
+    #[arg(long, value_name = "PUBLIC_KEY", conflicts_with_all = ["address", "on_ledger"])]
+    owner: Option<PublicKey>,
+    /// Look on the main ledger, not in the head.
+    #[arg(long)]
+    on_ledger: bool,
+    /// A key file, only to work out its address.
+    #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    if let Some(owner) = args.owner {
+        return super::block_on(of_owner(args.node.client()?, owner, out));
+    }
+    let address = match args.address {
+        Some(address) => address,
+        None => {
+            let key = args.key.context("say whose: give an address, --owner or --key")?;
+            Address::owner_only(read_key(&key)?.public())
+        }
+    };
+    if args.on_ledger {
+        return super::block_on(on_ledger(args.ledger.client()?, address, out));
+    }
+    let client = args.node.client()?;
+    let balance = super::block_on(async { Ok(client.balance(&address).await?) })?;
+    let (amount, entries, snapshot) = (balance.amount, balance.entries, balance.snapshot);
+    out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
+    Ok(())
+}
+
+async fn of_owner(client: Client, owner: PublicKey, out: Output) -> Result<()> {
+    let total = client.owner_balance(&owner).await?;
+    let (mut accounts, mut after) = (Vec::new(), None);
+    loop {
+        let page = client.accounts(&owner, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
+        accounts.extend(page.accounts);
+        after = page.next;
+        if after.is_none() {
+            break;
+        }
+    }
+    let mut text = String::new();
+    for account in &accounts {
+        writeln!(text, "{:>20}  {}", account.amount, account.address)?;
+    }
+    write!(text, "{:>20}  in all, at snapshot {}", total.amount, total.snapshot)?;
+    let mut report = json!(total);
+    report["accounts"] = json!(accounts);
+    out.result(&report, text);
+    Ok(())
+}
+
+async fn on_ledger(ledger: LedgerClient, address: Address, out: Output) -> Result<()> {
+    let found = ledger.all_entries(&address).await?;
+    let amount: u128 = found.iter().map(|found| u128::from(found.entry.amount)).sum();
+    out.result(
+        &json!({ "address": address, "amount": amount.to_string(), "entries": found.len() }),
+        format_args!("{amount} (entries: {}, on the main ledger)", found.len()),
+    );
+    Ok(())
+}

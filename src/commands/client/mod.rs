@@ -1,0 +1,55 @@
+//! What the commands that talk to a member's API have in common.
+
+mod payer;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use headwater_client::Client;
+use headwater_http::Token;
+use headwater_ledger_net::LedgerClient;
+
+pub use payer::{PayerArgs, Payment, amount};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct NodeArgs {
+    /// The member's client API.
+    #[arg(long, env = "HEADWATER_URL", default_value = "http://127.0.0.1:7400")]
+    url: String,
+    /// A file with one of the node's API tokens.
+    #[arg(long, env = "HEADWATER_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// For an https URL: the PEM certificate to trust, instead of the system's.
+    #[arg(long, env = "HEADWATER_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct LedgerArgs {
+    /// The main ledger.
+    #[arg(long, env = "HEADWATER_LEDGER_URL", value_name = "URL")]
+    ledger: Option<String>,
+    /// For an https ledger: the PEM certificate to trust, instead of the system's.
+    #[arg(long, env = "HEADWATER_LEDGER_CA_FILE", value_name = "FILE")]
+    ledger_ca_file: Option<PathBuf>,
+}
+
+impl NodeArgs {
+    pub fn client(&self) -> Result<Client> {
+        let file = self.token_file.as_ref();
+        let file =
+            file.context("the node needs a token: set --token-file or HEADWATER_TOKEN_FILE")?;
+        Ok(Client::new(&self.url, Token::read(file)?.secret(), self.ca_file.as_deref())?)
+    }
+}
+
+impl LedgerArgs {
+    pub fn client(&self) -> Result<LedgerClient> {
+        let url = self.ledger.as_ref();
+        let url =
+            url.context("this needs the main ledger: set --ledger or HEADWATER_LEDGER_URL")?;
+        LedgerClient::new(url, self.ledger_ca_file.as_deref())
+    }
+}

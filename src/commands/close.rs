@@ -1,0 +1,85 @@
+use std::io::{IsTerminal, stdin};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use headwater_client::Client;
+use headwater_client::api::{Condition, Status};
+use headwater_files::fingerprint;
+use serde_json::json;
+
+use super::client::NodeArgs;
+use crate::output::Output;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// End the head for every member, and have the main ledger pay everyone. It needs an admin token.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only propose to end. Once every member has, all are paid with no contest window.
+    #[arg(long)]
+    cooperative: bool,
+    /// Do not ask for confirmation.
+    #[arg(long)]
+    yes: bool,
+    /// Wait until the payout is final.
+    #[arg(long)]
+    wait: bool,
+    /// Close nothing: put off this member's own close after a stall, by this many blocks from now.
+    #[arg(long, value_name = "BLOCKS", conflicts_with_all = ["cooperative", "wait"])]
+    postpone: Option<u64>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    super::block_on(close(args, out))
+}
+
+async fn close(args: Args, out: Output) -> Result<()> {
+    let client = args.node.client()?;
+    let status = client.status().await?.member;
+    if args.postpone.is_none() && !args.yes {
+        confirm(&status, out)?;
+    }
+    let accepted = match args.postpone {
+        Some(blocks) => client.postpone(blocks).await?,
+        None if args.cooperative => client.end(status.head).await?,
+        None => client.close(status.head).await?,
+    };
+    if !args.wait {
+        out.result(&accepted, &accepted.message);
+        return Ok(());
+    }
+    out.progress(&accepted.message);
+    let Status { saved, exit_amount, .. } = await_settlement(&client).await?;
+    out.result(
+        &json!({ "snapshot": saved, "amount": exit_amount.to_string() }),
+        format_args!("settled on snapshot {saved}: this member's funds key was paid {exit_amount}"),
+    );
+    Ok(())
+}
+
+fn confirm(status: &Status, out: Output) -> Result<()> {
+    let stakes = format!(
+        "this ends head {} for all {} members, and cannot be undone; this member would get {}",
+        fingerprint(status.head),
+        status.members,
+        status.exit_amount
+    );
+    ensure!(stdin().is_terminal(), "{stakes}: add --yes to go ahead");
+    out.progress(format_args!("{stakes}\ntype `close` to go ahead:"));
+    let mut typed = String::new();
+    stdin().read_line(&mut typed)?;
+    ensure!(typed.trim() == "close", "not confirmed: the head is left as it is");
+    Ok(())
+}
+
+async fn await_settlement(client: &Client) -> Result<Status> {
+    loop {
+        match client.status().await {
+            Ok(status) if status.member.condition == Condition::Settled => return Ok(status.member),
+            Err(error) if !error.is_transient() => return Err(error.into()),
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+}

@@ -1,0 +1,247 @@
+use anyhow::{Context, Result, bail, ensure};
+use headwater_client::api::{DepositStage, Unspent};
+use headwater_client::wallet::{body_with_change, select_coins, total};
+use headwater_client::{Client, Journal};
+use headwater_format::{
+    Address, Body, Deposit, DepositId, Entry, Manifest, Operation, SecretKey, Transfer, Venue,
+    check_shape,
+};
+use headwater_ledger_net::{DepositState, Info, LedgerClient, LedgerError};
+use serde_json::json;
+use tokio::time::{Duration, sleep, timeout_at};
+
+use super::client::{LedgerArgs, NodeArgs, PayerArgs, amount};
+use crate::output::Output;
+
+/// Long enough to outlast the deepest rollback, and short enough to prove a lost transfer dead.
+const VALID_BLOCKS: u64 = 30;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Move money from the main ledger into the head, and wait until it is spendable or refunded.
+///
+/// If it times out or is interrupted, run the same command again: that cannot deposit twice.
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_parser = amount, required_unless_present = "recover")]
+    amount: Option<u64>,
+    /// The address in the head to credit [default: the one that pays].
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<Address>,
+    /// The main ledger's fee [default: what the last block needed].
+    #[arg(long)]
+    fee: Option<u64>,
+    /// The head must take it within this many blocks. After that it is refunded.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
+    deadline_blocks: u32,
+    /// Instead, take back a deposit that the head never took. It needs no node.
+    #[arg(long, value_name = "DEPOSIT", conflicts_with_all = ["amount", "to", "id"])]
+    recover: Option<DepositId>,
+    #[command(flatten)]
+    payer: PayerArgs,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+/// One address's money on the main ledger.
+struct Purse {
+    ledger: LedgerClient,
+    key: SecretKey,
+    address: Address,
+    fee: Option<u64>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (key, address) = args.payer.signer()?;
+    let purse = Purse { ledger: args.ledger.client()?, key, address, fee: args.fee };
+    super::block_on(async {
+        match args.recover {
+            Some(id) => recover(&args, &purse, id, out).await,
+            None => deposit(&args, &purse, out).await,
+        }
+    })
+}
+
+async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
+    let amount = args.amount.context("give an amount")?;
+    let entry = Entry { amount, address: args.to.unwrap_or(purse.address) };
+    let client = args.node.client()?;
+    let (manifest, info) = (client.manifest().await?, purse.ledger.info().await?);
+    ensure!(info.ledger == manifest.ledger, "the head is on another main ledger: check --ledger");
+    let what = format!("deposit {amount} to {}", entry.address);
+    let journal = args.payer.journal(manifest.head_id(), &what)?;
+    let (transfer, journal) = match journal.recall()? {
+        Some(transfer) => {
+            out.progress("an earlier run signed this deposit: following that one");
+            (transfer, journal)
+        }
+        None => {
+            let deadline = info.height + u64::from(args.deadline_blocks);
+            let made = purse.lock(&manifest, entry, deadline, &info, journal).await;
+            made.context("nothing was deposited")?
+        }
+    };
+    let id = transfer.id();
+    out.progress(format_args!("deposit {id}"));
+    let following = purse.follow(id, Some((&transfer, &client)), out);
+    let stage = timeout_at(args.payer.ledger_deadline(), following).await.ok().context(
+        "the deposit is still under way; run the same command again, which cannot deposit twice",
+    )?;
+    let report =
+        json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": entry.address });
+    if stage == DepositStage::Credited {
+        out.result(&report, format_args!("{amount} is spendable at {}", entry.address));
+        return journal.finish();
+    }
+    out.result(&report, describe(stage));
+    journal.discard()?;
+    bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
+}
+
+async fn recover(args: &Args, purse: &Purse, id: DepositId, out: Output) -> Result<()> {
+    let found = purse.ledger.deposit(id).await?;
+    match found.context("the main ledger has no such deposit: check the id")?.state {
+        DepositState::Open => purse.offer_recovery(id, &purse.ledger.info().await?).await?,
+        DepositState::Recovered | DepositState::Refunded { .. } => {}
+        DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),
+        DepositState::Dropped => bail!("a rollback erased that deposit: it locks nothing"),
+    }
+    let stage = timeout_at(args.payer.ledger_deadline(), purse.follow(id, None, out)).await;
+    let stage = stage.ok().context("the refund is not final yet: run the same command again")?;
+    out.result(&json!({ "id": id, "stage": stage }), describe(stage));
+    Ok(())
+}
+
+impl Purse {
+    /// Signs, journals and offers a new deposit.
+    async fn lock(
+        &self,
+        manifest: &Manifest,
+        entry: Entry,
+        deadline: u64,
+        info: &Info,
+        journal: Journal,
+    ) -> Result<(Transfer, Journal)> {
+        let (head, least) = (manifest.head_id(), manifest.terms.min_deposit);
+        ensure!(entry.amount >= least, "this head takes no deposit below {least}");
+        let on_ledger = self.ledger.head(head).await?;
+        let on_ledger = on_ledger.context("the head is not open yet: see `headwater status`")?;
+        let is_open = on_ledger.blocks_left.is_none() && on_ledger.settled_height.is_none();
+        ensure!(is_open, "the head has closed");
+        let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
+        let transfer = self.sign(Operation::Deposit(deposit), info).await?;
+        journal.record(&transfer)?;
+        // Any other error leaves open whether the ledger has it.
+        if let Err(refusal @ LedgerError::Refused(_)) = self.ledger.offer(&transfer).await {
+            journal.discard()?;
+            return Err(refusal.into());
+        }
+        Ok((transfer, journal))
+    }
+
+    async fn sign(&self, operation: Operation, info: &Info) -> Result<Transfer> {
+        let tip = self.ledger.blocks(info.height).await?.pop();
+        let left_out = tip.map_or(0, |block| block.crowded_out_fee);
+        let fee = self.fee.unwrap_or(info.config.min_fee.max(left_out.saturating_add(1)));
+        let needs = operation.locked_value() + u128::from(fee);
+        let entries = self.ledger.all_entries(&self.address).await?.into_iter();
+        let coins: Vec<_> =
+            entries.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect();
+        let (address, has) = (self.address, total(&coins));
+        let coins = select_coins(coins, needs).with_context(|| {
+            format!("{address} has {has} on the main ledger, and needs {needs} with the fee")
+        })?;
+        let body = Body {
+            fee,
+            valid_from: Some(info.final_height),
+            valid_until: Some(info.height + VALID_BLOCKS),
+            operation: Some(operation.into()),
+            ..body_with_change(&coins, Vec::new(), needs, address)?
+        };
+        let transfer = body.sign([&self.key]);
+        check_shape(&transfer, Venue::MainLedger).context("try a smaller amount")?;
+        Ok(transfer)
+    }
+
+    async fn offer_recovery(&self, deposit: DepositId, info: &Info) -> Result<()> {
+        let transfer = self.sign(Operation::Recover { deposit }, info).await?;
+        match self.ledger.offer(&transfer).await {
+            // A member, or this command a block ago, was first.
+            Err(LedgerError::Refused(why)) if why.is_competition() => Ok(()),
+            offered => Ok(offered.map(drop)?),
+        }
+    }
+
+    /// Looks once a block until the deposit's stage is final, through rollbacks and outages.
+    async fn follow(
+        &self,
+        id: DepositId,
+        own: Option<(&Transfer, &Client)>,
+        out: Output,
+    ) -> DepositStage {
+        let (mut tip, mut last_note) = (Default::default(), String::new());
+        loop {
+            let step = async {
+                let info = self.ledger.info_past(tip).await?;
+                tip = info.tip();
+                self.step(id, own, &info).await
+            };
+            let note = match step.await {
+                Ok((stage, true)) => return stage,
+                Ok((stage, false)) => describe(stage).to_owned(),
+                Err(error) => {
+                    sleep(RETRY_PAUSE).await;
+                    format!("still trying: {error:#}")
+                }
+            };
+            if note != last_note {
+                out.progress(&note);
+                last_note = note;
+            }
+        }
+    }
+
+    /// Does what the deposit needs next. Returns its stage, and whether that is final.
+    async fn step(
+        &self,
+        id: DepositId,
+        own: Option<(&Transfer, &Client)>,
+        info: &Info,
+    ) -> Result<(DepositStage, bool)> {
+        let found = self.ledger.deposit(id).await?;
+        let Some(found) = found.filter(|found| found.state != DepositState::Dropped) else {
+            let Some((transfer, _)) = own else { return Ok((DepositStage::NotOnLedger, false)) };
+            let is_dead = transfer.body.valid_until.is_some_and(|last| last <= info.final_height);
+            if !is_dead {
+                self.ledger.offer(transfer).await?;
+            }
+            return Ok((DepositStage::NotOnLedger, is_dead));
+        };
+        Ok(match (found.state, own) {
+            (DepositState::Absorbed { .. }, Some((_, client))) if found.is_final => {
+                client.deposit(id).await.map(|progress| (progress.stage, progress.is_final))?
+            }
+            (DepositState::Absorbed { .. }, _) => (DepositStage::Absorbed, false),
+            (DepositState::Open | DepositState::Dropped, _) => {
+                if own.is_none() || info.height > found.deposit.deadline {
+                    self.offer_recovery(id, info).await?;
+                }
+                (DepositStage::Locked, false)
+            }
+            (DepositState::Recovered | DepositState::Refunded { .. }, _) => {
+                (DepositStage::Refunded, found.is_final)
+            }
+        })
+    }
+}
+
+fn describe(stage: DepositStage) -> &'static str {
+    match stage {
+        DepositStage::NotOnLedger => "not in a block of the main ledger",
+        DepositStage::Locked => "locked on the main ledger",
+        DepositStage::Absorbed => "taken by the head; spendable once that block is final",
+        DepositStage::Credited => "spendable in the head",
+        DepositStage::Refunded => "refunded on the main ledger",
+    }
+}

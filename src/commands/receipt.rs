@@ -1,0 +1,107 @@
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
+use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId};
+use serde_json::json;
+
+use super::client::{LedgerArgs, NodeArgs};
+use crate::output::Output;
+
+/// Fetch or check the proof that a transfer was saved.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Fetch a saved transfer's receipt from a member, as JSON.
+    Get {
+        id: TransferId,
+        /// Write it to this new file, instead of printing it.
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+        #[command(flatten)]
+        node: NodeArgs,
+    },
+    /// Check a receipt. It needs no node, and the main ledger only if the receipt has no holds.
+    Verify {
+        receipt: PathBuf,
+        /// The head's manifest, from a source that you trust.
+        #[arg(long, value_name = "FILE")]
+        manifest: PathBuf,
+        /// The transfer as JSON: checks that the receipt is for it, and shows what it paid.
+        #[arg(long, value_name = "FILE")]
+        transfer: Option<PathBuf>,
+        #[command(flatten)]
+        ledger: LedgerArgs,
+    },
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    match args.action {
+        Action::Get { id, out: file, node } => get(id, file.as_deref(), &node, out),
+        Action::Verify { receipt, manifest, transfer, ledger } => {
+            let transfer = transfer.as_deref().map(read_json).transpose()?;
+            verify(&read_json(&receipt)?, &read_manifest(&manifest)?, transfer, &ledger, out)
+        }
+    }
+}
+
+fn get(id: TransferId, file: Option<&Path>, node: &NodeArgs, out: Output) -> Result<()> {
+    let client = node.client()?;
+    let receipt = super::block_on(async { Ok(client.receipt(id).await?) })?;
+    match file {
+        None => out.result(&receipt, pretty_json(&receipt).trim_end()),
+        Some(file) => {
+            write_new(file, pretty_json(&receipt), Readers::Anyone)?;
+            let file = file.display().to_string();
+            out.result(&json!({ "id": id, "file": file }), format_args!("wrote {file}"));
+        }
+    }
+    Ok(())
+}
+
+fn verify(
+    receipt: &Receipt,
+    manifest: &Manifest,
+    transfer: Option<Transfer>,
+    ledger: &LedgerArgs,
+    out: Output,
+) -> Result<()> {
+    let verdict = match receipt.verify(manifest, None) {
+        Err(BadReceipt::NeedsSettlement) => {
+            let settled = super::block_on(settled_number(manifest, ledger));
+            receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?)
+        }
+        verdict => verdict,
+    };
+    let snapshot = verdict.context("the receipt is NOT valid")?;
+    let (id, head) = (receipt.id, manifest.head_id());
+    let is_other = transfer.as_ref().is_some_and(|transfer| transfer.id() != id);
+    ensure!(!is_other, "the receipt is NOT for that transfer, but for {id}");
+    let outputs = transfer.map(|transfer| transfer.body.outputs);
+    let mut text = format!(
+        "valid: transfer {id} was saved in snapshot {snapshot} of head {}",
+        fingerprint(head)
+    );
+    for output in outputs.iter().flatten() {
+        write!(text, "\n{:>20}  to {}", output.amount, output.address)?;
+    }
+    let report =
+        json!({ "valid": true, "id": id, "head": head, "snapshot": snapshot, "outputs": outputs });
+    out.result(&report, text);
+    Ok(())
+}
+
+/// The snapshot that the head settled on, if that is final.
+async fn settled_number(manifest: &Manifest, ledger: &LedgerArgs) -> Result<Option<u64>> {
+    let ledger = ledger.client()?;
+    let final_height = ledger.info().await?.final_height;
+    let head = ledger.head(manifest.head_id()).await?;
+    let settled = head.filter(|head| head.settled_height.is_some_and(|at| at <= final_height));
+    Ok(settled.map(|head| head.certificate.number()))
+}

@@ -1,0 +1,118 @@
+use anyhow::Result;
+use headwater_client::api::{Condition, LedgerStatus, NodeStatus, Recent, Status};
+use headwater_files::fingerprint;
+
+use super::client::NodeArgs;
+use crate::output::Output;
+
+const GIB: f64 = (1 << 30) as f64;
+
+/// Show whether the head is saving, whom it waits for, and what this member would get if it left.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+type Row = (&'static str, String);
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let client = args.node.client()?;
+    let status = super::block_on(async { Ok(client.status().await?) })?;
+    let lines: Vec<_> =
+        rows(&status).iter().map(|(name, text)| format!("{name:<12}{text}")).collect();
+    out.result(&status, lines.join("\n"));
+    Ok(())
+}
+
+fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row> {
+    let (member, members) = (status.member, status.members);
+    let mut rows = vec![
+        ("head", format!("{} (member {member} of {members})", fingerprint(status.head))),
+        ("condition", condition(status)),
+    ];
+    rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
+    // Under load some member is always a moment behind.
+    if status.condition != Condition::Saving {
+        rows.extend(list(&status.waiting_for).map(|members| ("waiting for", members)));
+    }
+    rows.extend(list(&status.unreachable).map(|members| ("no link to", members)));
+    if status.proposes_end {
+        rows.push(("ending", "this member has proposed it; all must".into()));
+    }
+    let Status { saved, signed, history_from, entries, open_transfers, .. } = status;
+    rows.push(("snapshot", format!("{saved} saved, {signed} signed, history from {history_from}")));
+    rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
+    rows.push(("entries", entries.to_string()));
+    match &status.ledger {
+        Some(ledger) => rows.extend(ledger_rows(status, ledger)),
+        None => rows.push(("ledger", "NO ANSWER YET: check the node's `ledger` setting".into())),
+    }
+    rows.extend(disk.map(|disk| {
+        let (free, size) = (disk.free_bytes as f64 / GIB, disk.total_bytes as f64 / GIB);
+        ("disk", format!("{free:.1} GiB free of {size:.1}"))
+    }));
+    let (amount, pages) = (status.exit_amount, status.fanout_pages);
+    let payout = format!("{amount} to this member's funds key; other owners take {pages} pages");
+    rows.push((
+        if status.condition == Condition::Settled { "paid out" } else { "on exit" },
+        payout,
+    ));
+    rows
+}
+
+fn condition(status: &Status) -> String {
+    match status.condition {
+        Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),
+        Condition::Opening => "opening: waiting for the main ledger".into(),
+        Condition::Saving => "saving".into(),
+        Condition::Stalled => format!("STALLED for {}", duration(status.stall_ms)),
+        Condition::Halted => {
+            format!("HALTED: {}", status.halted.as_deref().unwrap_or("see its log"))
+        }
+        Condition::Closing => "closing".into(),
+        Condition::Settled => "settled: the head has ended".into(),
+    }
+}
+
+fn traffic(recent: &Recent) -> String {
+    let Some((p50, p99)) = recent.p50_ms.zip(recent.p99_ms) else { return "idle".into() };
+    format!("{:.1} saved/s, p50 {p50:.1} ms, p99 {p99:.1} ms", recent.saved_per_s)
+}
+
+fn ledger_rows(status: &Status, ledger: &LedgerStatus) -> Vec<Row> {
+    let LedgerStatus { height, final_height, fuel, deposits_waiting, deposits_uncredited, .. } =
+        ledger;
+    let lag = duration(ledger.lag_ms);
+    let reserve = if ledger.has_dispute_reserve { "enough" } else { "TOO LITTLE" };
+    let in_transit = format!(
+        "{deposits_waiting} in deposits not yet taken, {deposits_uncredited} deposits taken and \
+         not yet final, {} in withdrawals",
+        status.withdrawals_in_transit
+    );
+    let blocks = |count: u64| {
+        format!("{count} blocks (about {})", duration(count.saturating_mul(ledger.block_ms)))
+    };
+    let mut rows = vec![
+        ("ledger", format!("height {height}, final {final_height}, as of {lag} ago")),
+        ("fuel", format!("{fuel}: {reserve} for a dispute")),
+        ("in transit", in_transit),
+    ];
+    rows.extend(ledger.window_blocks_left.map(|left| ("window", format!("{} left", blocks(left)))));
+    rows.extend(ledger.closes_in_blocks.map(|left| {
+        ("closes in", format!("{}, unless you run `headwater close --postpone`", blocks(left)))
+    }));
+    rows
+}
+
+fn list(members: &[usize]) -> Option<String> {
+    let names: Vec<_> = members.iter().map(|member| format!("member {member}")).collect();
+    (!names.is_empty()).then(|| names.join(", "))
+}
+
+fn duration(ms: u64) -> String {
+    match ms {
+        ..120_000 => format!("{:.1} s", ms as f64 / 1000.0),
+        _ => format!("{} min", ms / 60_000),
+    }
+}

@@ -1,0 +1,106 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use headwater_client::Client;
+use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress};
+use headwater_format::{self as format, Address};
+use serde::Serialize;
+use tokio::time::{sleep, timeout_at};
+
+use super::client::{NodeArgs, PayerArgs, Payment, amount};
+use crate::output::Output;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const FEED_WAIT_MS: u64 = 1000;
+
+/// Move money from the head to the main ledger, and wait until its payment is final.
+///
+/// If it times out or is interrupted, run the same command again: that cannot withdraw twice.
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_parser = amount)]
+    amount: u64,
+    /// The main-ledger address to pay [default: the owner of --from, with no account key].
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<Address>,
+    /// Return once it is saved in the head. The members see to its payment.
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    payer: PayerArgs,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    payment: Payment,
+    withdrawal: WithdrawalProgress,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    super::block_on(withdraw(args, out))
+}
+
+async fn withdraw(args: Args, out: Output) -> Result<()> {
+    let (client, amount, from) = (args.node.client()?, args.amount, args.payer.signer()?.1);
+    // An account key is hot. It should not be able to spend what has left the head.
+    let to = args.to.unwrap_or(Address::owner_only(from.owner));
+    let output = format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
+    let (payment, journal) = args.payer.pay(&client, output, out).await?;
+    out.progress(&payment.answer.message);
+    let following = async {
+        let number = number_of(&client, &payment, from).await?;
+        follow(&client, number, args.no_wait, out).await
+    };
+    let followed = timeout_at(args.payer.ledger_deadline(), following).await;
+    let withdrawal = followed.context("it is not final yet").flatten().context(
+        "the withdrawal is saved, and will be paid; run the same command again to follow it",
+    )?;
+    let stage = if withdrawal.is_final { "final on" } else { "on its way to" };
+    let text = format!(
+        "withdrew {amount} to {to}\nwithdrawal {} is {stage} the main ledger\ntransfer {}",
+        withdrawal.number,
+        payment.transfer.id()
+    );
+    out.result(&Report { payment, withdrawal }, text);
+    journal.finish()
+}
+
+/// Finds the withdrawal in the payer's feed.
+async fn number_of(client: &Client, payment: &Payment, payer: Address) -> Result<u64> {
+    let (id, mut from) = (payment.answer.id, payment.answer.snapshot.map(|at| at.to_string()));
+    loop {
+        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: Some(FEED_WAIT_MS) };
+        let page = client.payments(&payer, &query).await?;
+        for item in page.payments.iter().filter(|item| Some(item.id) == id) {
+            if let PaymentKind::Withdrawal { number, .. } = item.kind {
+                return Ok(number);
+            }
+        }
+        from = Some(page.next);
+    }
+}
+
+async fn follow(
+    client: &Client,
+    number: u64,
+    no_wait: bool,
+    out: Output,
+) -> Result<WithdrawalProgress> {
+    let mut was_paid = None;
+    loop {
+        match client.withdrawal(number).await {
+            Ok(progress) if progress.is_final || no_wait => return Ok(progress),
+            Ok(progress) if was_paid.replace(progress.paid) == Some(progress.paid) => {}
+            Ok(progress) if progress.paid => {
+                out.progress("paid; waiting until that block is final")
+            }
+            Ok(_) => out.progress("waiting for the main ledger to pay it"),
+            Err(error) if error.is_transient() => {}
+            Err(error) => return Err(error.into()),
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
