@@ -2,14 +2,17 @@
 
 mod address;
 mod balance;
+mod claim;
 mod client;
 mod close;
 mod deposit;
+mod exit;
 mod keygen;
 mod ledger;
 mod pay;
 mod receipt;
 mod status;
+mod watch;
 mod withdraw;
 
 use crate::output::Output;
@@ -41,6 +44,9 @@ commands! {
     Withdraw => withdraw,
     Receipt => receipt,
     Close => close,
+    Exit => exit,
+    Claim => claim,
+    Watch => watch,
     Ledger => ledger,
 }
 

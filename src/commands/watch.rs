@@ -1,0 +1,83 @@
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use headwater_files::{read_key, read_manifest, read_secret};
+use headwater_http::{TlsFiles, Token};
+use headwater_tower::{Tower, TowerConfig};
+use serde_json::json;
+
+use super::client::LedgerArgs;
+use crate::output::Output;
+
+/// Run a watchtower: it keeps a member's newest certificate, and contests and settles alone.
+///
+/// Run it on another machine than the member's node. It needs no key of the member's.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The head's manifest.
+    #[arg(long, value_name = "FILE")]
+    manifest: PathBuf,
+    /// A key of the watchtower's own, with money on the main ledger for fees.
+    #[arg(long, value_name = "FILE")]
+    fuel_key: PathBuf,
+    /// Where it keeps the certificate, and writes exit-kit.json.
+    #[arg(long, value_name = "FOLDER")]
+    data: PathBuf,
+    /// Any address but loopback needs TLS.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7402")]
+    listen: SocketAddr,
+    /// The token that the member must send. [default: `token` in the data folder, made if missing]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// In PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// In PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    out.start_logging();
+    let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
+    let token_file = args.token_file.map_or_else(|| default_token_file(&args.data), Ok)?;
+    let token =
+        read_secret(&token_file)?.parse().with_context(|| token_file.display().to_string())?;
+    let tls = args
+        .tls_certificate
+        .zip(args.tls_key)
+        .map(|(certificate, key)| TlsFiles { certificate, key });
+    let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
+    let config = TowerConfig {
+        manifest,
+        fuel_key,
+        ledger,
+        data: args.data,
+        listen: args.listen,
+        tls,
+        token,
+    };
+    super::block_on(async {
+        let shutdown = super::stop_signal()?;
+        let tower = Tower::bind(config).await?;
+        let (url, token_file) = (tower.url(), token_file.display().to_string());
+        out.result(
+            &json!({ "head": head, "url": url, "token_file": token_file }),
+            format_args!("watching head {head}\nurl         {url}\ntoken file  {token_file}"),
+        );
+        tower.run(shutdown).await
+    })
+}
+
+fn default_token_file(data: &Path) -> Result<PathBuf> {
+    let path = data.join("token");
+    if !path.exists() {
+        std::fs::create_dir_all(data)
+            .with_context(|| format!("cannot create {}", data.display()))?;
+        Token::create(&path)?;
+    }
+    Ok(path)
+}
