@@ -1,0 +1,810 @@
+openapi: 3.1.0
+info:
+  title: Headwater client API
+  version: "1"
+  description: >-
+    One member's API. docs/api.md is the manual, and has the WebSocket's frames. Amounts are decimal
+    strings. Ignore fields that you do not know. `x-scope` is the least scope that a token needs.
+  license: { name: MIT, identifier: MIT }
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: []
+
+paths:
+  /v1/transfers:
+    post:
+      operationId: submit
+      summary: Submit a transfer and wait for its outcome
+      description: Every answer is a 200. Sending the same bytes again is always safe, at any member.
+      x-scope: pay
+      parameters:
+        - name: wait_ms
+          in: query
+          description: With no outcome by then, the answer is `pending` or `unknown`.
+          schema: { type: integer, minimum: 0, maximum: 60000, default: 10000 }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Transfer"
+                - type: object
+                  required: [hex]
+                  additionalProperties: false
+                  properties:
+                    hex: { $ref: "#/components/schemas/Hex" }
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The answer
+          content: { application/json: { schema: { $ref: "#/components/schemas/Answer" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/{id}:
+    get:
+      operationId: lookup
+      summary: Ask what became of a transfer
+      x-scope: read
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      responses:
+        "200":
+          description: The answer
+          content: { application/json: { schema: { $ref: "#/components/schemas/Answer" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers/{id}/receipt:
+    get:
+      operationId: receipt
+      summary: Get the proof that a transfer was saved
+      x-scope: read
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      responses:
+        "200":
+          description: The receipt
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/barrier:
+    get:
+      operationId: barrier
+      summary: Pass the read barrier
+      x-scope: read
+      responses:
+        "200":
+          description: A saved snapshot at or past all that the member had signed
+          content: { application/json: { schema: { $ref: "#/components/schemas/Barrier" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/balance:
+    get:
+      operationId: balance
+      summary: Get the balance of exactly this address
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+      responses:
+        "200":
+          description: The balance
+          content: { application/json: { schema: { $ref: "#/components/schemas/Balance" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/entries:
+    get:
+      operationId: entries
+      summary: List an address's unspent entries, oldest first
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - $ref: "#/components/parameters/pageAfter"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Entries" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/payments:
+    get:
+      operationId: addressPayments
+      summary: Follow the payments of exactly this address
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payments" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/owners/{owner}/balance:
+    get:
+      operationId: ownerBalance
+      summary: Get what an owner would be paid if the head ended now
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/owner"
+      responses:
+        "200":
+          description: The total
+          content: { application/json: { schema: { $ref: "#/components/schemas/OwnerBalance" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/owners/{owner}/accounts:
+    get:
+      operationId: accounts
+      summary: List the balances of an owner's addresses
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/pageAfter"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accounts" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/owners/{owner}/payments:
+    get:
+      operationId: ownerPayments
+      summary: Follow the payments of all of an owner's addresses
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payments" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/owners/{owner}/page:
+    get:
+      operationId: fanoutPage
+      summary: Get the page that pays an owner who is not a member
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/owner"
+      responses:
+        "200":
+          description: The page, if the owner is on one
+          content: { application/json: { schema: { $ref: "#/components/schemas/FanoutPage" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments:
+    get:
+      operationId: payments
+      summary: Follow all payments in the head
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payments" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/deposits/{id}:
+    get:
+      operationId: deposit
+      summary: Follow a deposit
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200":
+          description: How far it has got
+          content: { application/json: { schema: { $ref: "#/components/schemas/DepositProgress" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/withdrawals/{number}:
+    get:
+      operationId: withdrawal
+      summary: Follow a withdrawal
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/number"
+      responses:
+        "200":
+          description: How far it has got
+          content: { application/json: { schema: { $ref: "#/components/schemas/WithdrawalProgress" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots:
+    get:
+      operationId: snapshots
+      summary: List saved snapshots' certificates from a cursor
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/snapshotAfter"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Snapshots" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots/latest:
+    get:
+      operationId: latestSnapshot
+      summary: Get the newest saved snapshot, behind the read barrier
+      x-scope: read
+      responses:
+        "200":
+          description: Its certificate
+          content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots/{number}:
+    get:
+      operationId: snapshot
+      summary: Get a saved snapshot
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/number"
+      responses:
+        "200":
+          description: Its certificate
+          content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/history:
+    get:
+      operationId: history
+      summary: List saved snapshots with the transfers that they applied
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/snapshotAfter"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page, in Borsh if that is the one type accepted
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/History" } }
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Get the member's status
+      x-scope: read
+      responses:
+        "200":
+          description: The status
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/manifest:
+    get:
+      operationId: manifest
+      summary: Get the head's manifest
+      x-scope: read
+      responses:
+        "200":
+          description: The manifest
+          content: { application/json: { schema: { $ref: "#/components/schemas/Manifest" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/exit-kit:
+    get:
+      operationId: exitKit
+      summary: Get the file that `headwater exit` takes
+      x-scope: read
+      responses:
+        "200":
+          description: The manifest and the member's best certificate, saved or not
+          content: { application/json: { schema: { $ref: "#/components/schemas/ExitKit" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/close:
+    post:
+      operationId: close
+      summary: Close the head on the main ledger
+      x-scope: admin
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
+      responses:
+        "200":
+          description: The order is on the member's disk
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/end:
+    post:
+      operationId: end
+      summary: Propose to end the head with no contest window
+      x-scope: admin
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Confirmation" } } }
+      responses:
+        "200":
+          description: The member proposes it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/postpone:
+    post:
+      operationId: postpone
+      summary: Put off this member's own close after a stall
+      x-scope: admin
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Postponement" } } }
+      responses:
+        "200":
+          description: It is put off
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stream:
+    get:
+      operationId: stream
+      summary: Open a WebSocket for transfers and saved snapshots
+      description: Submitting over it needs the `pay` scope.
+      x-scope: read
+      responses:
+        "101": { description: The WebSocket is open }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Get metrics for Prometheus
+      x-scope: read
+      responses:
+        "200":
+          description: OpenMetrics text
+          content: { application/openmetrics-text: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /healthz:
+    get:
+      operationId: healthy
+      summary: Check that the member answers
+      security: []
+      responses:
+        "200":
+          description: It does
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ok" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /readyz:
+    get:
+      operationId: ready
+      summary: Check that the head is saving
+      security: []
+      responses:
+        "200":
+          description: It is
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ok" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Bytes32" } }
+    owner: { name: owner, in: path, required: true, schema: { $ref: "#/components/schemas/Bytes32" } }
+    address: { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
+    number: { name: number, in: path, required: true, schema: { $ref: "#/components/schemas/Count" } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+    wait:
+      name: wait_ms
+      in: query
+      description: How long to wait if there is nothing yet.
+      schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+    pageAfter:
+      name: after
+      in: query
+      description: The previous page's `next`.
+      schema: { type: string, pattern: "^[0-9]+$" }
+    snapshotAfter:
+      name: after
+      in: query
+      description: A snapshot number. Without it, the list starts at the newest saved snapshot.
+      schema: { $ref: "#/components/schemas/Count" }
+    from:
+      name: from
+      in: query
+      description: A cursor from any member, a snapshot number, or `now`. Without it, the head's start.
+      schema: { type: string, pattern: "^(now|[0-9]+([.][0-9]+)?)$" }
+
+  responses:
+    Error:
+      description: The request failed. That says nothing about a transfer's outcome.
+      content: { application/json: { schema: { $ref: "#/components/schemas/ErrorBody" } } }
+
+  schemas:
+    Count: { type: integer, minimum: 0 }
+    Amount: { type: string, pattern: "^[0-9]+$" }
+    Hex: { type: string, pattern: "^([0-9a-fA-F]{2})*$" }
+    Bytes32: { description: "A hash, an id or a public key.", type: string, pattern: "^[0-9a-fA-F]{64}$" }
+    Signature: { type: string, pattern: "^[0-9a-fA-F]{128}$" }
+    Address: { description: "Bech32m, with a checksum.", type: string, pattern: "^hw1[02-9ac-hj-np-z]+$" }
+    Transfer:
+      type: object
+      required: [body, witnesses]
+      additionalProperties: false
+      properties:
+        body: { $ref: "#/components/schemas/Body" }
+        witnesses: { type: array, items: { $ref: "#/components/schemas/Witness" } }
+    Body:
+      type: object
+      required: [version, inputs, outputs, fee]
+      additionalProperties: false
+      properties:
+        version: { const: 1 }
+        inputs: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
+        fee: { $ref: "#/components/schemas/Amount" }
+        valid_from: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        valid_until: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+    Output:
+      type: object
+      required: [amount, address]
+      additionalProperties: false
+      properties:
+        amount: { $ref: "#/components/schemas/Amount" }
+        address: { $ref: "#/components/schemas/Address" }
+        reference: { $ref: "#/components/schemas/Hex" }
+        to_main_ledger: { type: boolean }
+    Witness:
+      type: object
+      required: [key, signature]
+      additionalProperties: false
+      properties:
+        key: { $ref: "#/components/schemas/Bytes32" }
+        signature: { $ref: "#/components/schemas/Signature" }
+    Answer:
+      description: Only `saved` and `rejected` are final. After any other, the transfer may yet be saved.
+      type: object
+      required: [outcome, final, message]
+      properties:
+        id: { $ref: "#/components/schemas/Bytes32" }
+        outcome: { type: string, enum: [saved, rejected, refused, pending, unknown] }
+        final: { type: boolean }
+        snapshot: { $ref: "#/components/schemas/Count" }
+        code: { $ref: "#/components/schemas/AnswerCode" }
+        can_retry: { type: boolean }
+        spent_by: { $ref: "#/components/schemas/Bytes32" }
+        message: { type: string }
+    AnswerCode:
+      description: Why a transfer was rejected or refused.
+      type: string
+      enum:
+        [undecodable, wrong_version, input_count, repeated_input, output_count, zero_amount,
+         amount_overflow, small_order_key, long_reference, empty_interval, not_for_head,
+         not_for_main_ledger, too_many_withdrawals, unbalanced, input_spent, expired,
+         head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
+         input_missing, not_yet_valid, unpaid_list_full, too_many_entries]
+    ErrorBody:
+      type: object
+      required: [error]
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: { $ref: "#/components/schemas/ErrorCode" }
+        message: { type: string }
+        waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        history_from: { $ref: "#/components/schemas/Count" }
+        answer: { $ref: "#/components/schemas/Answer" }
+    ErrorCode:
+      description: Why a request failed.
+      type: string
+      enum:
+        [bad_request, confirmation_needed, unauthorized, forbidden, not_found, not_saved,
+         method_not_allowed, request_timeout, conflict, pruned, too_large, rate_limited,
+         disk_failure, ledger_unreachable, busy, stalled, not_ready, stopping, other]
+    Barrier:
+      type: object
+      required: [snapshot]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+    Balance:
+      type: object
+      required: [snapshot, address, amount, entries]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        address: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        entries: { $ref: "#/components/schemas/Count" }
+    OwnerBalance:
+      type: object
+      required: [snapshot, owner, amount]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        owner: { $ref: "#/components/schemas/Bytes32" }
+        amount: { $ref: "#/components/schemas/Amount" }
+    Entry:
+      type: object
+      required: [amount, address]
+      properties:
+        amount: { $ref: "#/components/schemas/Amount" }
+        address: { $ref: "#/components/schemas/Address" }
+    Unspent:
+      type: object
+      required: [id, amount]
+      properties:
+        id: { $ref: "#/components/schemas/Bytes32" }
+        amount: { $ref: "#/components/schemas/Amount" }
+    Entries:
+      type: object
+      required: [snapshot, entries, next]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        entries: { type: array, items: { $ref: "#/components/schemas/Unspent" } }
+        next: { type: [string, "null"] }
+    Accounts:
+      type: object
+      required: [snapshot, accounts, next]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        accounts: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+        next: { type: [string, "null"] }
+    FanoutPage:
+      type: object
+      required: [snapshot, page]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        page: { oneOf: [{ $ref: "#/components/schemas/Page" }, { type: "null" }] }
+    Page:
+      type: object
+      required: [index, owners, proof]
+      properties:
+        index: { $ref: "#/components/schemas/Count" }
+        owners: { type: array, items: { $ref: "#/components/schemas/OwnerTotal" } }
+        proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+    OwnerTotal:
+      type: object
+      required: [owner, total]
+      properties:
+        owner: { $ref: "#/components/schemas/Bytes32" }
+        total: { $ref: "#/components/schemas/Amount" }
+    Payments:
+      type: object
+      required: [payments, next, caught_up]
+      properties:
+        payments: { type: array, items: { $ref: "#/components/schemas/Payment" } }
+        next: { type: string }
+        caught_up: { type: boolean }
+    Payment:
+      description: The optional fields depend on `kind`, as docs/api.md lists.
+      type: object
+      required: [cursor, snapshot, time_ms, id, address, amount, kind]
+      properties:
+        cursor: { type: string }
+        snapshot: { $ref: "#/components/schemas/Count" }
+        time_ms: { $ref: "#/components/schemas/Count" }
+        id: { $ref: "#/components/schemas/Bytes32" }
+        address: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        kind: { type: string, enum: [deposit, received, change, spent, withdrawal] }
+        number: { $ref: "#/components/schemas/Count" }
+        entry: { $ref: "#/components/schemas/Bytes32" }
+        reference: { $ref: "#/components/schemas/Hex" }
+        from: { type: array, items: { $ref: "#/components/schemas/Address" } }
+        inputs: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
+    DepositProgress:
+      type: object
+      required: [id, stage, final, deadline]
+      properties:
+        id: { $ref: "#/components/schemas/Bytes32" }
+        stage: { type: string, enum: [not_on_ledger, locked, absorbed, credited, refunded] }
+        final: { type: boolean }
+        deadline: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+    WithdrawalProgress:
+      type: object
+      required: [number, entry, paid, final]
+      properties:
+        number: { $ref: "#/components/schemas/Count" }
+        entry: { $ref: "#/components/schemas/Bytes32" }
+        paid: { type: boolean }
+        final: { type: boolean }
+    Snapshots:
+      type: object
+      required: [certificates, next]
+      properties:
+        certificates: { type: array, items: { $ref: "#/components/schemas/Certificate" } }
+        next: { $ref: "#/components/schemas/Count" }
+    History:
+      type: object
+      required: [rounds, next]
+      properties:
+        rounds: { type: array, items: { $ref: "#/components/schemas/SavedRound" } }
+        next: { $ref: "#/components/schemas/Count" }
+    SavedRound:
+      type: object
+      required: [header, certificate, transfers]
+      properties:
+        header: { $ref: "#/components/schemas/Header" }
+        certificate: { oneOf: [{ $ref: "#/components/schemas/Certificate" }, { type: "null" }] }
+        transfers: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+    Certificate:
+      type: object
+      required: [header, signatures, unpaid]
+      properties:
+        header: { $ref: "#/components/schemas/Header" }
+        signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+        unpaid: { type: array, items: { $ref: "#/components/schemas/Entry" } }
+    Header:
+      type: object
+      required:
+        [version, head, number, previous, inputs, transfer_count, transfers_root, ledger_height,
+         time_ms, member_totals, other_owners, deposits, withdrawals, checkpoint, last]
+      properties:
+        version: { $ref: "#/components/schemas/Count" }
+        head: { $ref: "#/components/schemas/Bytes32" }
+        number: { $ref: "#/components/schemas/Count" }
+        previous: { $ref: "#/components/schemas/Bytes32" }
+        inputs: { $ref: "#/components/schemas/Bytes32" }
+        transfer_count: { $ref: "#/components/schemas/Count" }
+        transfers_root: { $ref: "#/components/schemas/Bytes32" }
+        ledger_height: { $ref: "#/components/schemas/Count" }
+        time_ms: { $ref: "#/components/schemas/Count" }
+        member_totals: { type: array, items: { $ref: "#/components/schemas/Amount" } }
+        other_owners: { $ref: "#/components/schemas/OtherOwners" }
+        deposits: { $ref: "#/components/schemas/Deposits" }
+        withdrawals: { $ref: "#/components/schemas/Withdrawals" }
+        checkpoint: { $ref: "#/components/schemas/Checkpoint" }
+        last: { type: boolean }
+    OtherOwners:
+      type: object
+      required: [total, count, root]
+      properties:
+        total: { $ref: "#/components/schemas/Amount" }
+        count: { $ref: "#/components/schemas/Count" }
+        root: { $ref: "#/components/schemas/Bytes32" }
+    Deposits:
+      type: object
+      required: [count, total, approved]
+      properties:
+        count: { $ref: "#/components/schemas/Count" }
+        total: { $ref: "#/components/schemas/Amount" }
+        approved: { $ref: "#/components/schemas/Bytes32" }
+    Withdrawals:
+      type: object
+      required: [count, total, first_unpaid, unpaid]
+      properties:
+        count: { $ref: "#/components/schemas/Count" }
+        total: { $ref: "#/components/schemas/Amount" }
+        first_unpaid: { $ref: "#/components/schemas/Count" }
+        unpaid: { $ref: "#/components/schemas/Bytes32" }
+    Checkpoint:
+      type: object
+      required: [number, digest]
+      properties:
+        number: { $ref: "#/components/schemas/Count" }
+        digest: { $ref: "#/components/schemas/Bytes32" }
+    Receipt:
+      type: object
+      required: [id, index, proof, links, certificate, holds]
+      properties:
+        id: { $ref: "#/components/schemas/Bytes32" }
+        index: { $ref: "#/components/schemas/Count" }
+        proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        links: { type: array, items: { $ref: "#/components/schemas/Header" } }
+        certificate: { $ref: "#/components/schemas/Certificate" }
+        holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+    Hold:
+      type: object
+      required: [number, signature]
+      properties:
+        number: { $ref: "#/components/schemas/Count" }
+        signature: { $ref: "#/components/schemas/Signature" }
+    ExitKit:
+      type: object
+      required: [manifest, certificate]
+      properties:
+        manifest: { $ref: "#/components/schemas/Manifest" }
+        certificate: { $ref: "#/components/schemas/Certificate" }
+    Manifest:
+      type: object
+      required: [version, ledger, nonce, terms, members]
+      properties:
+        version: { $ref: "#/components/schemas/Count" }
+        ledger: { $ref: "#/components/schemas/Bytes32" }
+        nonce: { $ref: "#/components/schemas/Bytes32" }
+        terms: { $ref: "#/components/schemas/Terms" }
+        members: { type: array, items: { $ref: "#/components/schemas/MemberCard" } }
+    Terms:
+      type: object
+      required:
+        [window_blocks, dispute_fee, stall_limit_blocks, min_deposit, max_entries,
+         checkpoint_transfers]
+      properties:
+        window_blocks: { $ref: "#/components/schemas/Count" }
+        dispute_fee: { $ref: "#/components/schemas/Amount" }
+        stall_limit_blocks: { $ref: "#/components/schemas/Count" }
+        min_deposit: { $ref: "#/components/schemas/Amount" }
+        max_entries: { $ref: "#/components/schemas/Count" }
+        checkpoint_transfers: { $ref: "#/components/schemas/Count" }
+    MemberCard:
+      type: object
+      required: [keys, proofs]
+      properties:
+        keys: { $ref: "#/components/schemas/MemberKeys" }
+        proofs: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+    MemberKeys:
+      type: object
+      required: [head, fuel, funds]
+      properties:
+        head: { $ref: "#/components/schemas/Bytes32" }
+        fuel: { $ref: "#/components/schemas/Bytes32" }
+        funds: { $ref: "#/components/schemas/Bytes32" }
+    Status:
+      type: object
+      required:
+        [head, member, members, condition, halted, obstacle, waiting_for, unreachable, stall_ms,
+         signed, certified, saved, history_from, snapshot_height, ledger, entries,
+         open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
+         version, recent, disk]
+      properties:
+        head: { $ref: "#/components/schemas/Bytes32" }
+        member: { $ref: "#/components/schemas/Count" }
+        members: { $ref: "#/components/schemas/Count" }
+        condition: { type: string, enum: [recovering, opening, saving, stalled, halted, closing, settled] }
+        halted: { type: [string, "null"] }
+        obstacle: { type: [string, "null"] }
+        waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        unreachable: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        stall_ms: { $ref: "#/components/schemas/Count" }
+        signed: { $ref: "#/components/schemas/Count" }
+        certified: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        saved: { $ref: "#/components/schemas/Count" }
+        history_from: { $ref: "#/components/schemas/Count" }
+        snapshot_height: { $ref: "#/components/schemas/Count" }
+        ledger: { oneOf: [{ $ref: "#/components/schemas/LedgerStatus" }, { type: "null" }] }
+        entries: { $ref: "#/components/schemas/Count" }
+        open_transfers: { $ref: "#/components/schemas/Count" }
+        exit_amount: { $ref: "#/components/schemas/Amount" }
+        fanout_pages: { $ref: "#/components/schemas/Count" }
+        withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
+        proposes_end: { type: boolean }
+        version: { type: string }
+        recent: { $ref: "#/components/schemas/Recent" }
+        disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
+    LedgerStatus:
+      type: object
+      required:
+        [height, final_height, block_ms, lag_ms, fuel, has_dispute_reserve, deposits_waiting,
+         deposits_uncredited, window_blocks_left, closes_in_blocks]
+      properties:
+        height: { $ref: "#/components/schemas/Count" }
+        final_height: { $ref: "#/components/schemas/Count" }
+        block_ms: { $ref: "#/components/schemas/Count" }
+        lag_ms: { $ref: "#/components/schemas/Count" }
+        fuel: { $ref: "#/components/schemas/Amount" }
+        has_dispute_reserve: { type: boolean }
+        deposits_waiting: { $ref: "#/components/schemas/Amount" }
+        deposits_uncredited: { $ref: "#/components/schemas/Count" }
+        window_blocks_left: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        closes_in_blocks: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+    Recent:
+      description: This member's own clients' transfers, over the last 5 to 10 seconds.
+      type: object
+      required: [saved_per_s, p50_ms, p99_ms]
+      properties:
+        saved_per_s: { type: number }
+        p50_ms: { type: [number, "null"] }
+        p99_ms: { type: [number, "null"] }
+    DiskSpace:
+      type: object
+      required: [free_bytes, total_bytes]
+      properties:
+        free_bytes: { $ref: "#/components/schemas/Count" }
+        total_bytes: { $ref: "#/components/schemas/Count" }
+    Confirmation:
+      description: The value is the head's id.
+      type: object
+      required: [confirm]
+      additionalProperties: false
+      properties:
+        confirm: { $ref: "#/components/schemas/Bytes32" }
+    Postponement:
+      type: object
+      required: [blocks]
+      additionalProperties: false
+      properties:
+        blocks: { type: integer, minimum: 0, maximum: 1000000 }
+    Accepted:
+      type: object
+      required: [message]
+      properties:
+        message: { type: string }
+    Ok:
+      type: object
+      required: [ok]
+      properties:
+        ok: { const: true }
