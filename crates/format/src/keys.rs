@@ -1,16 +1,9 @@
-//! Ed25519 by ZIP-215 rules, so that batch and single checks agree.
+//! Ed25519 keys, and signing.
 
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 
 use crate::{Hash, PublicKey, Signature};
-
-/// Below this many signatures, single checks are cheaper than a batch.
-const SMALLEST_BATCH: usize = 6;
-/// Checked together again after a larger batch fails.
-const RETRY_BATCH: usize = 16;
 
 /// What a signature is for. One made for one purpose is useless for every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -102,59 +95,7 @@ const SMALL_ORDER_Y: [[u8; 32]; 7] = [
     *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
 ];
 
-/// The claim that `key` signed `hash` for `domain`.
-#[derive(Debug, Clone, Copy)]
-pub struct Claim {
-    pub domain: Domain,
-    pub hash: Hash,
-    pub key: PublicKey,
-    pub signature: Signature,
-}
-
-impl Claim {
-    pub fn is_true(&self) -> bool {
-        let (key, signature) = self.parsed();
-        key.verify(self.domain.text().as_bytes(), &self.hash.0, &signature)
-    }
-
-    fn parsed(&self) -> (signing::VerifyingKey, signing::Signature) {
-        (from_array(&self.key.0), from_array(&self.signature.0))
-    }
-}
-
-/// Checks all the claims at once, which costs a fraction of checking each.
-pub fn all_true(claims: &[Claim]) -> bool {
-    if claims.len() < SMALLEST_BATCH {
-        return claims.iter().all(Claim::is_true);
-    }
-    let parsed: Vec<_> = claims.iter().map(|claim| (claim, claim.parsed())).collect();
-    signing::VerifyingKey::verify_batch(
-        &mut rand::rng(),
-        &parsed,
-        |_, (claim, (public_key, signature))| BatchEntry {
-            namespace: claim.domain.text().as_bytes(),
-            message: &claim.hash.0,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
-}
-
-/// The positions of the false claims, in order.
-pub fn false_claims(claims: &[Claim]) -> Vec<usize> {
-    if all_true(claims) {
-        return Vec::new();
-    }
-    let groups = claims.chunks(RETRY_BATCH).zip((0..).step_by(RETRY_BATCH));
-    groups
-        .filter(|(group, _)| claims.len() <= RETRY_BATCH || !all_true(group))
-        .flat_map(|(group, start)| group.iter().zip(start..))
-        .filter_map(|(claim, position)| (!claim.is_true()).then_some(position))
-        .collect()
-}
-
-fn from_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+pub(crate) fn from_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
     T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
 }
 

@@ -1,0 +1,144 @@
+//! Checking signatures by ZIP-215 rules, under which single checks, batches and both libraries agree.
+//!
+//! `journal/signatures.md` has the measurements behind the choice of library and the batch sizes.
+
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+
+use crate::keys::from_array;
+use crate::{Domain, Hash, PublicKey, Signature};
+
+/// How many claims are checked together again after a larger batch fails.
+const RETRY_BATCH: usize = 16;
+
+/// The claim that `key` signed `hash` for `domain`.
+#[derive(Debug, Clone, Copy)]
+pub struct Claim {
+    pub domain: Domain,
+    pub hash: Hash,
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl Claim {
+    pub fn is_true(&self) -> bool {
+        Verifier::fastest().is_true(self)
+    }
+
+    /// The bytes that Ed25519 signs: the domain's length, the domain, and the hash.
+    pub fn message(&self) -> Vec<u8> {
+        let domain = self.domain.text().as_bytes();
+        [&[domain.len() as u8], domain, &self.hash.0].concat()
+    }
+
+    fn for_commonware(&self) -> (signing::VerifyingKey, signing::Signature) {
+        (from_array(&self.key.0), from_array(&self.signature.0))
+    }
+
+    fn for_zebra(&self) -> ed25519_zebra::batch::Item {
+        let signature = ed25519_zebra::Signature::from_bytes(&self.signature.0);
+        (self.key.0.into(), signature, &self.message()).into()
+    }
+}
+
+/// Checks all the claims at once, which costs a fraction of checking each.
+pub fn all_true(claims: &[Claim]) -> bool {
+    Verifier::fastest().all_true(claims)
+}
+
+/// The positions of the false claims, in order.
+pub fn false_claims(claims: &[Claim]) -> Vec<usize> {
+    Verifier::fastest().false_claims(claims)
+}
+
+/// A library that checks signatures. Each works on every processor, and they differ only in speed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verifier {
+    /// Has AVX-512 and NEON code, but none for AVX2.
+    Commonware,
+    /// Has AVX2 code.
+    Zebra,
+}
+
+impl Verifier {
+    pub fn fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !(is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl")) {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
+
+    pub fn is_true(self, claim: &Claim) -> bool {
+        match self {
+            Self::Commonware => {
+                let (key, signature) = claim.for_commonware();
+                key.verify(claim.domain.text().as_bytes(), &claim.hash.0, &signature)
+            }
+            Self::Zebra => claim.for_zebra().verify_single().is_ok(),
+        }
+    }
+
+    pub fn all_true(self, claims: &[Claim]) -> bool {
+        if claims.len() < self.smallest_batch() {
+            return claims.iter().all(|claim| self.is_true(claim));
+        }
+        match self {
+            Self::Commonware => commonware_batch(claims),
+            Self::Zebra => zebra_batch(claims),
+        }
+    }
+
+    /// However many are false, this costs little more than one batch and one check of each.
+    pub fn false_claims(self, claims: &[Claim]) -> Vec<usize> {
+        let is_batch = |claims: &[Claim]| claims.len() >= self.smallest_batch();
+        let mut positions = Vec::new();
+        if is_batch(claims) && self.all_true(claims) {
+            return positions;
+        }
+        let (mut passed, mut failed) = (0, 0);
+        for (group, start) in claims.chunks(RETRY_BATCH).zip((0..).step_by(RETRY_BATCH)) {
+            // Smaller batches pay only while at least one in three passes.
+            if group.len() < claims.len() && is_batch(group) && failed < 2 * (passed + 1) {
+                if self.all_true(group) {
+                    passed += 1;
+                    continue;
+                }
+                failed += 1;
+            }
+            let false_ones = (start..).zip(group).filter(|(_, claim)| !self.is_true(claim));
+            positions.extend(false_ones.map(|(position, _)| position));
+        }
+        positions
+    }
+
+    /// Below this many signatures, single checks are cheaper than a batch.
+    fn smallest_batch(self) -> usize {
+        match self {
+            Self::Commonware => 6,
+            Self::Zebra => 2,
+        }
+    }
+}
+
+fn commonware_batch(claims: &[Claim]) -> bool {
+    let parsed: Vec<_> = claims.iter().map(|claim| (claim, claim.for_commonware())).collect();
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &parsed,
+        |_, (claim, (public_key, signature))| BatchEntry {
+            namespace: claim.domain.text().as_bytes(),
+            message: &claim.hash.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+fn zebra_batch(claims: &[Claim]) -> bool {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    claims.iter().for_each(|claim| batch.queue(claim.for_zebra()));
+    batch.verify(rand::rng()).is_ok()
+}

@@ -1,0 +1,100 @@
+//! Keys and a small head that every test shares.
+
+use headwater_format::*;
+
+/// A value under test, and what checking it must give.
+pub struct Case<T, E> {
+    pub name: &'static str,
+    pub value: T,
+    pub expected: Result<(), E>,
+}
+
+impl<T, E> Case<T, E> {
+    pub fn new(
+        name: &'static str,
+        mut value: T,
+        expected: Result<(), E>,
+        change: fn(&mut T),
+    ) -> Self {
+        change(&mut value);
+        Self { name, value, expected }
+    }
+}
+
+pub fn key(seed_byte: u8) -> SecretKey {
+    SecretKey::from_seed([seed_byte; 32])
+}
+
+pub fn address(owner: u8, account: Option<u8>) -> Address {
+    Address { owner: key(owner).public(), account: account.map(|seed| key(seed).public()) }
+}
+
+pub fn head_keys() -> [SecretKey; 3] {
+    [10, 11, 12].map(key)
+}
+
+pub fn manifest() -> Manifest {
+    let card =
+        |member: u8| MemberCard::new(&key(10 + member), &key(20 + member), &key(30 + member));
+    Manifest {
+        version: VERSION,
+        ledger: LedgerId([0xaa; 32]),
+        nonce: Hash([0xbb; 32]),
+        terms: Terms::default(),
+        members: (0..3).map(card).collect(),
+    }
+}
+
+pub fn leaves(count: u8) -> Vec<Hash> {
+    (1..=count).map(|byte| Hash([byte; 32])).collect()
+}
+
+pub fn unpaid() -> Vec<Entry> {
+    vec![Entry { amount: 30, address: address(1, None) }]
+}
+
+pub fn approved() -> Vec<DepositId> {
+    vec![TransferId([0xdd; 32])]
+}
+
+pub fn other_owners() -> Vec<OwnerTotal> {
+    [(1, 70), (2, 5), (3, 25)]
+        .map(|(seed, total)| OwnerTotal { owner: key(seed).public(), total })
+        .into()
+}
+
+/// Snapshot 7, which applied the five transfers whose ids are `leaves(5)`.
+pub fn header() -> Header {
+    let owners_root = merkle::root(other_owners().iter().map(OwnerTotal::leaf).collect());
+    Header {
+        version: VERSION,
+        head: manifest().head_id(),
+        number: 7,
+        previous: Hash([0x66; 32]),
+        inputs: Hash([0x77; 32]),
+        transfer_count: 5,
+        transfers_root: merkle::root(leaves(5)),
+        ledger_height: 42,
+        time_ms: 1_800_000_000_000,
+        member_totals: vec![u64::MAX - 1_000, 0, 900],
+        other_owners: OtherOwners { total: 100, count: 3, root: owners_root },
+        deposits: Deposits {
+            count: 4,
+            total: (1 << 64) + 49,
+            approved: approved_hash(&approved()),
+        },
+        withdrawals: Withdrawals {
+            count: 2,
+            total: 50,
+            first_unpaid: 1,
+            unpaid: unpaid_hash(&unpaid()),
+        },
+        checkpoint: CheckpointRef { number: 4, digest: Hash([0x88; 32]) },
+        last: false,
+    }
+}
+
+pub fn certify(header: Header) -> Certificate {
+    let signatures = head_keys().map(|key| key.sign(Domain::Header, &header.hash())).into();
+    Certificate { header, signatures, unpaid: unpaid() }
+}

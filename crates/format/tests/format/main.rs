@@ -1,0 +1,9 @@
+//! The format through its public interface. Most tables of cases are also written to `vectors/`.
+
+mod addresses;
+mod fixture;
+mod heads;
+mod merkle_trees;
+mod signatures;
+mod transfers;
+mod vectors;

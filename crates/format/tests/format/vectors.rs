@@ -1,0 +1,193 @@
+//! Pins every encoding: the files in `vectors/` must be what the code gives today.
+
+use std::fmt::Debug;
+use std::path::Path;
+
+use headwater_format::*;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+use crate::{addresses, heads, signatures, transfers};
+
+/// Cases at the size limits would swamp the files.
+const LARGEST_CASE_BYTES: usize = 1024;
+
+fn pin(name: &str, vectors: Value) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"));
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
+    }
+    let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert!(committed == vectors, "vectors/{name}.json differs; see vectors/README.md");
+}
+
+fn bytes<T: borsh::BorshSerialize>(value: &T) -> String {
+    hex::encode(encode(value))
+}
+
+fn error<E: Debug>(expected: &Result<(), E>) -> Option<String> {
+    expected.as_ref().err().map(|error| format!("{error:?}"))
+}
+
+fn array(items: impl IntoIterator<Item = Value>) -> Value {
+    items.into_iter().collect()
+}
+
+fn key_pair(key: SecretKey) -> Value {
+    json!({ "seed": hex::encode(key.seed()), "key": key.public() })
+}
+
+#[test]
+fn addresses() {
+    let valid = addresses::valid().map(|address| {
+        json!({ "owner": address.owner, "account": address.account, "bytes": bytes(&address), "text": address })
+    });
+    let invalid = addresses::invalid()
+        .into_iter()
+        .map(|(name, text, why)| json!({ "name": name, "text": text, "error": error(&Err(why)) }));
+    pin("addresses", json!({ "valid": valid, "invalid": array(invalid) }));
+}
+
+fn transfer(name: &str, transfer: &Transfer) -> Value {
+    let outputs = 0..transfer.body.outputs.len();
+    json!({
+        "name": name,
+        "transfer": transfer,
+        "body_bytes": bytes(&transfer.body),
+        "bytes": bytes(transfer),
+        "id": transfer.id(),
+        "output_ids": array(outputs.map(|index| json!(EntryId::of_output(transfer.id(), index)))),
+    })
+}
+
+#[test]
+fn transfers() {
+    let mut cases = transfers::cases();
+    cases.retain(|case| encoded_len(&case.value) <= LARGEST_CASE_BYTES);
+    let valid = cases.iter().filter(|case| case.expected.is_ok());
+    let invalid = cases.iter().filter_map(|Case { name, value, expected }| {
+        Some(json!({ "name": name, "bytes": bytes(value), "id": value.id(), "error": error(expected)? }))
+    });
+    let unspent = transfers::unspent().map(|(id, entry)| json!({ "id": id, "entry": entry }));
+    let undecodable = transfers::undecodable().into_iter();
+    let undecodable =
+        undecodable.map(|(name, raw)| json!({ "name": name, "bytes": hex::encode(raw) }));
+    let vectors = json!({
+        "keys": transfers::SIGNERS.map(key).map(key_pair),
+        "height": transfers::HEIGHT,
+        "unspent": unspent,
+        "valid": array(valid.map(|case| transfer(case.name, &case.value))),
+        "invalid": array(invalid),
+        "undecodable": array(undecodable),
+        "main_ledger": [transfer("a deposit", &transfers::deposit())],
+    });
+    pin("transfers", vectors);
+}
+
+#[test]
+fn entry_ids() {
+    let ids = [0, 258].into_iter().flat_map(|index| {
+        let ids = transfers::entry_ids([5; 32], index).into_iter().enumerate();
+        ids.filter(move |(_, (kind, _))| index == 0 || *kind != "refund").map(move |(tag, (kind, id))| {
+            json!({ "kind": kind, "tag": tag, "source": Hash([5; 32]), "index": index, "id": id })
+        })
+    });
+    pin("entry_ids", array(ids));
+}
+
+#[test]
+fn merkle_trees() {
+    let trees = [0, 1, 2, 3, 5, 6, 8].map(leaves).map(|leaves| {
+        let proofs = (0..leaves.len()).map(|index| json!(merkle::proof(leaves.clone(), index)));
+        json!({ "leaves": leaves, "root": merkle::root(leaves.clone()), "proofs": array(proofs) })
+    });
+    pin("merkle", array(trees));
+}
+
+#[test]
+fn head() {
+    let manifests = heads::manifests().into_iter().map(|Case { name, value, expected }| {
+        json!({
+            "name": name, "manifest": value, "bytes": bytes(&value), "head_id": value.head_id(),
+            "error": error(&expected),
+        })
+    });
+    let headers = [Header::first(&manifest()), header()]
+        .map(|header| json!({ "header": header, "bytes": bytes(&header), "hash": header.hash() }));
+    let certificates = heads::certificates().into_iter().map(|Case { name, value, expected }| {
+        json!({ "name": name, "certificate": value, "bytes": bytes(&value), "error": error(&expected) })
+    });
+    let hold = Hold::new(header().head, 7, &head_keys()[0]);
+    let vectors = json!({
+        "manifest": manifest(),
+        "head_id": manifest().head_id(),
+        "head_keys": head_keys().map(key_pair),
+        "manifests": array(manifests),
+        "headers": headers,
+        "approved": approved(),
+        "other_owners": other_owners(),
+        "hold": { "hold": hold, "hash": hold.claim(header().head, head_keys()[0].public()).hash },
+        "certificates": array(certificates),
+    });
+    pin("head", vectors);
+}
+
+#[test]
+fn receipts() {
+    let receipts =
+        heads::receipts().into_iter().map(|(Case { name, value, expected }, settled)| {
+            json!({
+                "name": name, "receipt": value, "settled": settled, "error": error(&expected),
+                "snapshot": expected.is_ok().then_some(header().number),
+            })
+        });
+    pin("receipts", json!({ "manifest": manifest(), "receipts": array(receipts) }));
+}
+
+#[test]
+fn round() {
+    let mut inputs =
+        RoundInputs { number: 7, parts: Vec::new(), events: Vec::new(), forged: vec![1] };
+    for (key, case) in head_keys().iter().zip(transfers::cases()) {
+        let chunks = Chunk::pack([&encode(&case.value)[..]]);
+        let seal = Seal {
+            round: 7,
+            chunks: chunks.iter().map(Chunk::hash).collect(),
+            clock_ms: header().time_ms,
+            final_height: 42,
+            proposals: Proposals {
+                deposits: approved(),
+                checkpoint: Some(header().checkpoint),
+                end: true,
+            },
+        };
+        let signature = key.sign(Domain::Seal, &seal.digest(header().head));
+        inputs.parts.push(Part { seal, signature, chunks });
+    }
+    let absorbed = EventKind::Absorbed { number: 3, id: approved()[0], entries: unpaid() };
+    inputs.events = [absorbed, EventKind::WithdrawalsPaid { count: 1 }]
+        .map(|kind| HeadEvent { height: 42, kind })
+        .into();
+    pin(
+        "round",
+        json!({ "head_id": header().head, "bytes": bytes(&inputs), "digest": inputs.digest() }),
+    );
+}
+
+#[test]
+fn signatures() {
+    let claim = |claim: &Claim| json!({ "domain": claim.domain.text(), "hash": claim.hash, "key": claim.key, "signature": claim.signature });
+    let signed = signatures::DOMAINS.map(|domain| {
+        let claim_made = signatures::honest(1, domain, Hash([0x42; 32]));
+        let message = hex::encode(claim_made.message());
+        json!({ "seed": hex::encode(key(1).seed()), "message": message, "claim": claim(&claim_made) })
+    });
+    let edges = signatures::edge_cases().into_iter().map(|Case { name, value, expected }| {
+        json!({ "name": name, "claim": claim(&value), "valid": expected.is_ok() })
+    });
+    let small_order_keys = signatures::small_order_encodings();
+    pin(
+        "signatures",
+        json!({ "signed": signed, "zip215": array(edges), "small_order_keys": small_order_keys }),
+    );
+}
