@@ -3,12 +3,18 @@
 mod address;
 mod balance;
 mod claim;
+mod card;
 mod client;
 mod close;
+mod configure;
+mod demo;
 mod deposit;
 mod exit;
+mod devnet;
 mod keygen;
 mod ledger;
+mod manifest;
+mod node;
 mod pay;
 mod receipt;
 mod status;
@@ -35,7 +41,13 @@ macro_rules! commands {
 }
 
 commands! {
+    Demo => demo,
+    Devnet => devnet,
     Keygen => keygen,
+    Card => card,
+    Manifest => manifest,
+    Configure => configure,
+    Node => node,
     Address => address,
     Status => status,
     Balance => balance,

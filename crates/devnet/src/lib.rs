@@ -13,3 +13,4 @@ mod process;
 pub use devnet::{Devnet, wait_for};
 pub use plan::*;
 pub use process::{Process, die_with_parent};
+pub use rustix::process::Signal;

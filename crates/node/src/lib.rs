@@ -1,1 +1,18 @@
+//! One member as a process: the sockets, clocks, disks and threads around [`headwater_head::Member`].
 
+mod clock;
+mod config;
+mod driver;
+mod exit_kit;
+mod ledger;
+mod link;
+mod node;
+mod retry;
+mod storage;
+mod threads;
+mod tickets;
+mod tower;
+
+pub use config::*;
+pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC};
+pub use node::run;

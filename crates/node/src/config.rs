@@ -1,0 +1,143 @@
+//! A node's one TOML file. `docs/configuration.md` describes every field.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_files::{read_key, read_manifest, read_toml};
+use headwater_format::{Manifest, SecretKey};
+use headwater_server::ServerConfig;
+use serde::Deserialize;
+
+use crate::link::Addresses;
+
+const MAX_CORES: usize = 256;
+const MAX_DEFAULT_CORES: usize = 8;
+const HISTORY_MIB: std::ops::RangeInclusive<u64> = 16..=1 << 30;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub manifest: PathBuf,
+    pub head_key: PathBuf,
+    pub fuel_key: PathBuf,
+    pub data: PathBuf,
+    /// The main ledger's URL.
+    pub ledger: String,
+    pub ledger_ca_file: Option<PathBuf>,
+    /// For links from peers.
+    pub listen: SocketAddr,
+    #[serde(default = "default_cores")]
+    pub cores: usize,
+    pub history_mib: Option<u64>,
+    /// `host:port` by member number.
+    pub peers: BTreeMap<String, String>,
+    pub api: ServerConfig,
+    pub tower: Option<TowerConfig>,
+    pub testing: Option<Testing>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TowerConfig {
+    pub url: String,
+    pub token_file: PathBuf,
+    pub ca_file: Option<PathBuf>,
+}
+
+/// With this table, writes stay in memory until synced, so that a kill acts as a power cut.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Testing {
+    /// Holds the milliseconds to add to each sync. Read again and again.
+    pub sync_delay_file: Option<PathBuf>,
+}
+
+fn default_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_DEFAULT_CORES)
+}
+
+/// A configuration, and the files that it names, checked against each other.
+pub struct Setup {
+    pub config: Config,
+    pub manifest: Manifest,
+    pub member: usize,
+    pub head_key: SecretKey,
+    pub fuel_key: SecretKey,
+    pub addresses: Addresses,
+}
+
+impl Setup {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Config = read_toml(path)?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Self::check(config).with_context(|| path.display().to_string())
+    }
+
+    fn check(config: Config) -> Result<Self> {
+        ensure!((1..=MAX_CORES).contains(&config.cores), "`cores` must be from 1 to {MAX_CORES}");
+        ensure!(
+            config.history_mib.is_none_or(|mib| HISTORY_MIB.contains(&mib)),
+            "`history_mib` must be from {} to {}",
+            HISTORY_MIB.start(),
+            HISTORY_MIB.end()
+        );
+        let manifest = read_manifest(&config.manifest).context("`manifest`")?;
+        let head_key = read_key(&config.head_key).context("`head_key`")?;
+        let fuel_key = read_key(&config.fuel_key).context("`fuel_key`")?;
+        let member = member_of(&manifest, &head_key, &fuel_key)?;
+        let addresses = config.peers.iter().map(|(number, address)| {
+            let peer = check_peer(number, address, manifest.members.len());
+            Ok((peer.with_context(|| format!("`peers.{number}`"))?, address.clone()))
+        });
+        let addresses = addresses.collect::<Result<_>>()?;
+        Ok(Self { config, manifest, member, head_key, fuel_key, addresses })
+    }
+}
+
+impl Config {
+    fn resolve_paths(&mut self, folder: &Path) {
+        let mut paths =
+            vec![&mut self.manifest, &mut self.head_key, &mut self.fuel_key, &mut self.data];
+        paths.extend(&mut self.ledger_ca_file);
+        if let Some(tower) = &mut self.tower {
+            paths.push(&mut tower.token_file);
+            paths.extend(&mut tower.ca_file);
+        }
+        paths.extend(self.testing.as_mut().and_then(|testing| testing.sync_delay_file.as_mut()));
+        paths.into_iter().for_each(|path| *path = folder.join(&path));
+        self.api.resolve_paths(folder);
+    }
+}
+
+/// The number of the member that holds these keys.
+pub fn member_of(manifest: &Manifest, head_key: &SecretKey, fuel_key: &SecretKey) -> Result<usize> {
+    let head = head_key.public();
+    let member = manifest.member_of(&head).with_context(|| {
+        format!("`head_key`: no member in the manifest has the head key {head}")
+    })?;
+    let listed = manifest.members[member].keys.fuel;
+    ensure!(
+        listed == fuel_key.public(),
+        "`fuel_key`: the manifest gives member {member} another fuel key, {listed}"
+    );
+    Ok(member)
+}
+
+fn check_peer(number: &str, address: &str, members: usize) -> Result<usize> {
+    let peer = number.parse().ok().filter(|&peer| peer < members);
+    let peer = peer.with_context(|| format!("members are numbered from 0 to {}", members - 1))?;
+    check_peer_address(address)?;
+    Ok(peer)
+}
+
+/// Returns the port.
+pub fn check_peer_address(address: &str) -> Result<u16> {
+    let is_host = |host: &str| {
+        !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]%".contains(c))
+    };
+    let port = address.rsplit_once(':').filter(|(host, _)| is_host(host));
+    let port = port.and_then(|(_, port)| port.parse().ok()).filter(|&port| port != 0);
+    port.with_context(|| format!("{address:?} is not a host and port like node.example.com:7401"))
+}

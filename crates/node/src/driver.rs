@@ -1,0 +1,240 @@
+//! The loop around the core: gathers events, polls once, and carries out the effects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use headwater_format::{Certificate, Transfer, ViewQuery};
+use headwater_head::{Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message};
+use headwater_server::Call;
+use headwater_store::{Archive, Record};
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
+use tokio::task::JoinSet;
+use tracing::{info, warn};
+
+use crate::clock::{self, Timer};
+use crate::link::{Outbox, frame};
+use crate::storage::LogWriter;
+use crate::threads::Pools;
+use crate::tickets::Tickets;
+
+/// When these are full, links stop reading, and TCP slows the peers down.
+pub const INPUT_CAPACITY: usize = 256;
+pub const CALL_CAPACITY: usize = 256;
+
+pub type Inputs = mpsc::Sender<Input>;
+
+pub enum Input {
+    Event(Event),
+    LinkUp { link: LinkId, incarnation: Incarnation, outbox: Outbox },
+    Message { link: LinkId, message: Message, _room: OwnedSemaphorePermit },
+    LinkDown { link: LinkId, why: String },
+}
+
+impl From<Event> for Input {
+    fn from(event: Event) -> Self {
+        Self::Event(event)
+    }
+}
+
+/// Where effects go.
+pub struct Outlets {
+    pub inputs: Inputs,
+    /// The tasks that dial and accept.
+    pub mesh: JoinSet<()>,
+    pub log: LogWriter,
+    pub archive: Archive,
+    pub pools: Pools,
+    pub saved: watch::Sender<u64>,
+    pub queries: watch::Sender<Option<ViewQuery>>,
+    pub offers: broadcast::Sender<Arc<Transfer>>,
+    pub to_tower: watch::Sender<Option<Arc<Certificate>>>,
+}
+
+pub struct Driver {
+    member: Member,
+    inputs: mpsc::Receiver<Input>,
+    calls: mpsc::Receiver<Call>,
+    outlets: Outlets,
+    timer: Timer,
+    tickets: Tickets,
+    links: BTreeMap<LinkId, Outbox>,
+    records: Vec<Record>,
+}
+
+impl Driver {
+    pub fn new(
+        member: Member,
+        inputs: mpsc::Receiver<Input>,
+        calls: mpsc::Receiver<Call>,
+        outlets: Outlets,
+    ) -> Result<Self> {
+        let (tickets, links, records) = Default::default();
+        Ok(Self { member, inputs, calls, outlets, timer: Timer::new()?, tickets, links, records })
+    }
+
+    /// Runs until `other` completes.
+    pub async fn run_while(&mut self, other: impl Future) -> Result<()> {
+        tokio::select! { result = self.run_until(|_| false) => result, _ = other => Ok(()) }
+    }
+
+    /// Can be cancelled at any await, and then called again.
+    pub async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        loop {
+            self.drain();
+            self.poll();
+            if self.member.is_fenced() {
+                // Each new link would displace the process that has taken this member's place.
+                self.outlets.mesh.abort_all();
+            }
+            if is_done(self) {
+                return Ok(());
+            }
+            let wake_at_us = self.member.wake_at_us();
+            let due = wake_at_us <= clock::mono_us();
+            if due || !self.inputs.is_empty() || !self.calls.is_empty() {
+                // Links may share this thread, and must write what was just sent.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(input) = self.inputs.recv() => self.take(input),
+                Some(call) = self.calls.recv() => self.admit(call),
+                woken = self.timer.wake_by(wake_at_us) => woken?,
+            }
+        }
+    }
+
+    pub fn owes_no_answer(&self) -> bool {
+        self.tickets.is_empty() && self.calls.is_empty()
+    }
+
+    /// Returns once all that the core appended is on disk.
+    pub async fn finish(self) {
+        let log = self.outlets.log;
+        // The log's thread must not wait to report to a driver that has stopped.
+        drop(self.inputs);
+        log.finish().await;
+    }
+
+    /// Takes only what is there already, so that a stream of events cannot put off the poll.
+    fn drain(&mut self) {
+        for _ in 0..self.inputs.len() {
+            let Ok(input) = self.inputs.try_recv() else { break };
+            self.take(input);
+        }
+        for _ in 0..self.calls.len() {
+            let Ok(call) = self.calls.try_recv() else { break };
+            self.admit(call);
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Message { link, message, .. } => self.handle(Event::Message { link, message }),
+            Input::Event(event) => self.handle(event),
+            Input::LinkUp { link, incarnation, outbox } => {
+                let peer = outbox.peer;
+                info!(peer, link, "link up");
+                self.links.insert(link, outbox);
+                self.handle(Event::LinkUp { link, peer, incarnation });
+            }
+            Input::LinkDown { link, why } => self.lose(link, &why),
+        }
+    }
+
+    fn admit(&mut self, call: Call) {
+        let event = self.tickets.admit(call);
+        self.handle(event);
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.member.handle(clock::now(), event);
+    }
+
+    fn lose(&mut self, link: LinkId, why: &str) {
+        if let Some(outbox) = self.links.remove(&link) {
+            info!(peer = outbox.peer, link, why, "link down");
+            self.handle(Event::LinkDown { link });
+        }
+    }
+
+    /// Polls until the core has nothing more to do. Each peer then gets one write.
+    fn poll(&mut self) {
+        loop {
+            let mut quick = Vec::new();
+            for effect in self.member.poll(clock::now()) {
+                self.apply(effect, &mut quick);
+            }
+            if !self.records.is_empty() {
+                self.outlets.log.append(std::mem::take(&mut self.records));
+            }
+            if quick.is_empty() && self.flush_links() {
+                return;
+            }
+            for job in quick {
+                self.handle(Event::Done(job.run(&self.outlets.archive)));
+            }
+        }
+    }
+
+    /// False if a link was lost.
+    fn flush_links(&mut self) -> bool {
+        let flushed = self.links.iter_mut().map(|(&link, outbox)| (link, outbox.flush()));
+        let full: Vec<_> = flushed.filter(|(_, fits)| !fits).collect();
+        for &(link, _) in &full {
+            self.lose(link, "the peer is too far behind in reading");
+        }
+        full.is_empty()
+    }
+
+    fn apply(&mut self, effect: Effect, quick: &mut Vec<Job>) {
+        let outlets = &self.outlets;
+        match effect {
+            Effect::Send { links, message } => {
+                let frame = frame(&message);
+                for link in links {
+                    if let Some(outbox) = self.links.get_mut(&link) {
+                        outbox.stage(frame.clone());
+                    }
+                }
+            }
+            Effect::Disconnect { link, why } => {
+                if let Some(mut outbox) = self.links.remove(&link) {
+                    info!(peer = outbox.peer, link, why, "link dropped");
+                    outbox.flush();
+                }
+            }
+            Effect::Append(record) => self.records.push(record),
+            Effect::Run(job) => match job.kind() {
+                JobKind::Quick => quick.push(job),
+                JobKind::Compute => outlets.run_on(&outlets.pools.compute, job),
+                JobKind::Disk => outlets.run_on(&outlets.pools.disk, job),
+            },
+            Effect::Answers(answers) => self.tickets.answer(answers),
+            Effect::Reply { ticket, reply } => self.tickets.reply(ticket, reply),
+            Effect::Saved(number) => _ = outlets.saved.send_replace(number),
+            Effect::Offer(transfer) => _ = outlets.offers.send(Arc::new(transfer)),
+            Effect::Follow(query) => _ = outlets.queries.send_replace(Some(query)),
+            Effect::ToTower(certificate) => _ = outlets.to_tower.send_replace(Some(certificate)),
+            Effect::Notice { serious: true, text } => warn!("{}", escaped(&text)),
+            Effect::Notice { serious: false, text } => info!("{}", escaped(&text)),
+        }
+    }
+}
+
+impl Outlets {
+    fn run_on(&self, pool: &tokio::runtime::Handle, job: Job) {
+        let (archive, inputs) = (self.archive.clone(), self.inputs.clone());
+        pool.spawn_blocking(move || {
+            _ = inputs.blocking_send(Event::Done(job.run(&archive)).into())
+        });
+    }
+}
+
+/// A notice may quote a peer, who must not be able to forge log lines.
+fn escaped(text: &str) -> String {
+    let plain = |c: char| if c.is_control() { c.escape_default().collect() } else { c.to_string() };
+    text.chars().map(plain).collect()
+}

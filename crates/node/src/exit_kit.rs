@@ -1,0 +1,74 @@
+//! Keeps a recent exit kit in the data folder, for `headwater exit` and for backups.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use headwater_files::ExitKit;
+use headwater_format::{Certificate, Manifest};
+use headwater_head::{Reply, Request};
+use headwater_server::Call;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tracing::warn;
+
+use crate::retry::{Retry, jittered};
+
+const FILE: &str = "exit-kit.json";
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct KitFile {
+    path: PathBuf,
+    manifest: Arc<Manifest>,
+    number: Option<u64>,
+}
+
+impl KitFile {
+    /// Also returns the file's certificate, which outlives any damage to the log.
+    pub fn open(data: &Path, manifest: Arc<Manifest>) -> Result<(Self, Option<Certificate>)> {
+        let path = data.join(FILE);
+        let kit = path.exists().then(|| ExitKit::read(&path)).transpose();
+        let kit =
+            kit.inspect_err(|error| warn!(why = format!("{error:#}"), "replacing the exit kit"));
+        let kit = kit.unwrap_or_default();
+        anyhow::ensure!(
+            kit.as_ref().is_none_or(|kit| kit.manifest == *manifest),
+            "`data`: {} belongs to another head; give each head its own folder",
+            data.display()
+        );
+        let certificate = kit.map(|kit| kit.certificate);
+        let number = certificate.as_ref().map(Certificate::number);
+        Ok((Self { path, manifest, number }, certificate))
+    }
+
+    /// Refreshes the file until `stop`, and once more then.
+    pub async fn keep_fresh(mut self, calls: mpsc::Sender<Call>, mut stop: oneshot::Receiver<()>) {
+        let mut retry = Retry::new("the exit kit's file", FIRST_KIT_INTERVAL);
+        loop {
+            let interval = self.number.map_or(FIRST_KIT_INTERVAL, |_| REFRESH_INTERVAL);
+            let is_last =
+                tokio::select! { _ = &mut stop => true, () = sleep(jittered(interval)) => false };
+            retry.check(self.refresh(&calls).await).await;
+            if is_last {
+                return;
+            }
+        }
+    }
+
+    async fn refresh(&mut self, calls: &mpsc::Sender<Call>) -> Result<()> {
+        let (reply, replied) = oneshot::channel();
+        let _ = calls.send(Call::Request { request: Request::Certificate, reply }).await;
+        if let Ok(Reply::Certificate(Some(certificate))) = replied.await
+            && let number = Some(certificate.number())
+            && number > self.number
+        {
+            let kit = ExitKit { manifest: (*self.manifest).clone(), certificate: *certificate };
+            let path = self.path.clone();
+            tokio::task::spawn_blocking(move || kit.write(&path)).await??;
+            self.number = number;
+        }
+        Ok(())
+    }
+}

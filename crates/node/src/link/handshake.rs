@@ -1,0 +1,239 @@
+//! Turns a TCP connection into a link with a proven member.
+//!
+//! 1. Both sides send `headwater-link` and their version, in the clear.
+//! 2. They set up TLS.
+//! 3. The dialler sends a [`Hello`]. The listener answers with its own, or with why it refuses.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Claim, Domain, Hash, HeadId, Manifest, SecretKey, Signature, hash_of};
+use headwater_head::Incarnation;
+use rustls::ConnectionCommon;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::frame::{frame, read_frame};
+
+pub const MAGIC: &[u8; 14] = b"headwater-link";
+/// Covers the handshake and every peer message.
+pub const LINK_VERSION: u16 = 1;
+const MAX_HELLO_BYTES: usize = 1024;
+const TIME_LIMIT: Duration = Duration::from_secs(10);
+/// Rustls by itself would read 4 KiB with each system call.
+const READ_BUFFER_BYTES: usize = 64 * 1024;
+
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+
+pub struct Session {
+    pub stream: Stream,
+    pub peer: usize,
+    pub incarnation: Incarnation,
+}
+
+/// Who this process is to its peers.
+pub struct Identity {
+    manifest: Arc<Manifest>,
+    head: HeadId,
+    member: usize,
+    key: SecretKey,
+    incarnation: Incarnation,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    introduction: Introduction,
+    signature: Signature,
+}
+
+/// `from` and `to` differ, so a hello cannot be reflected.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Introduction {
+    head: HeadId,
+    from: u8,
+    to: u8,
+    incarnation: Incarnation,
+}
+
+impl Introduction {
+    fn digest(&self, binding: &[u8; 32]) -> Hash {
+        hash_of("link", &(LINK_VERSION, binding, self))
+    }
+}
+
+impl Identity {
+    pub fn new(
+        manifest: Arc<Manifest>,
+        member: usize,
+        key: SecretKey,
+        incarnation: Incarnation,
+    ) -> Result<Self> {
+        let (head, (connector, acceptor)) = (manifest.head_id(), super::tls::endpoints()?);
+        Ok(Self { manifest, head, member, key, incarnation, connector, acceptor })
+    }
+
+    pub fn member(&self) -> usize {
+        self.member
+    }
+
+    pub async fn dial(&self, socket: TcpStream, peer: usize) -> Result<Session> {
+        in_time(async {
+            let socket = exchange_versions(socket).await?;
+            // With an address for a name, TLS sends no name.
+            let mut tls = self.connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?;
+            let binding = binding(tls.get_ref().1)?;
+            tls.write_all(&frame(&self.hello(peer, &binding))).await?;
+            tls.flush().await?;
+            let reply: Result<Hello, String> = read_frame(&mut tls, MAX_HELLO_BYTES).await?;
+            let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
+            let (from, incarnation) = self.check(hello, &binding)?;
+            ensure!(from == peer, "member {from} answered, not member {peer}");
+            Ok(Session { stream: tls.into(), peer, incarnation })
+        })
+        .await
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> Result<Session> {
+        in_time(async {
+            let mut tls = self.acceptor.accept(exchange_versions(socket).await?).await?;
+            let binding = binding(tls.get_ref().1)?;
+            let checked = self.check(read_frame(&mut tls, MAX_HELLO_BYTES).await?, &binding);
+            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &binding));
+            tls.write_all(&frame(&reply.map_err(ToString::to_string))).await?;
+            tls.flush().await?;
+            let (peer, incarnation) = checked?;
+            Ok(Session { stream: tls.into(), peer, incarnation })
+        })
+        .await
+    }
+
+    fn hello(&self, peer: usize, binding: &[u8; 32]) -> Hello {
+        let (from, to) = (self.member as u8, peer as u8);
+        let introduction =
+            Introduction { head: self.head, from, to, incarnation: self.incarnation };
+        Hello {
+            signature: self.key.sign(Domain::Link, &introduction.digest(binding)),
+            introduction,
+        }
+    }
+
+    fn check(&self, hello: Hello, binding: &[u8; 32]) -> Result<(usize, Incarnation)> {
+        let Hello { introduction, signature } = hello;
+        let (from, to) = (usize::from(introduction.from), usize::from(introduction.to));
+        let same_head = introduction.head == self.head;
+        ensure!(same_head, "the two manifests differ: compare their fingerprints");
+        let card = self.manifest.members.get(from).context("the head has no such member")?;
+        let (hash, key) = (introduction.digest(binding), card.keys.head);
+        let proven = Claim { domain: Domain::Link, hash, key, signature }.is_true();
+        ensure!(proven, "the signature is not by member {from}'s head key");
+        let me = self.member;
+        ensure!(to == me && from != me, "member {me} is at this address: check [peers]");
+        Ok((from, introduction.incarnation))
+    }
+}
+
+async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await?;
+    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    let mut magic = [0; MAGIC.len()];
+    socket.read_exact(&mut magic).await?;
+    ensure!(magic == *MAGIC, "it does not speak Headwater's peer protocol");
+    let version = socket.read_u16_le().await?;
+    ensure!(
+        version == LINK_VERSION,
+        "it speaks version {version} of the peer protocol, and this node version {LINK_VERSION}: \
+         upgrade the older of the two"
+    );
+    Ok(socket)
+}
+
+/// A secret that only the two ends of this TLS session share (RFC 9266).
+fn binding<Side>(connection: &ConnectionCommon<Side>) -> Result<[u8; 32]> {
+    Ok(connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)?)
+}
+
+async fn in_time(handshake: impl Future<Output = Result<Session>>) -> Result<Session> {
+    tokio::time::timeout(TIME_LIMIT, handshake).await.context("the handshake took too long")?
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{MemberCard, Terms, VERSION};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    fn key(seed: usize) -> SecretKey {
+        SecretKey::from_seed([seed as u8; 32])
+    }
+
+    /// Claims to be `member` of the head with this `nonce`, holding `holder`'s key.
+    fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
+        let card = |member| MemberCard::new(&key(member), &key(member + 10), &key(member + 20));
+        let manifest = Manifest {
+            version: VERSION,
+            ledger: Default::default(),
+            nonce: Hash([nonce; 32]),
+            terms: Terms::default(),
+            members: (0..3).map(card).collect(),
+        };
+        let incarnation = Incarnation { started_ms: 1, nonce: member as u64 };
+        Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
+    }
+
+    async fn sockets() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        (near, listener.accept().await.unwrap().0)
+    }
+
+    async fn meet(dialler: Identity, listener: Identity) -> (Result<Session>, Result<Session>) {
+        let (near, far) = sockets().await;
+        tokio::join!(dialler.dial(near, 1), listener.accept(far))
+    }
+
+    fn complaint(result: Result<Session>) -> String {
+        format!("{:#}", result.err().expect("the link must be refused"))
+    }
+
+    #[tokio::test]
+    async fn members_learn_who_the_other_is() {
+        let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
+        let (near, far) = (near.unwrap(), far.unwrap());
+        assert_eq!((near.peer, near.incarnation.nonce), (1, 1));
+        assert_eq!((far.peer, far.incarnation.nonce), (0, 0));
+    }
+
+    #[tokio::test]
+    async fn both_sides_learn_why_a_link_is_refused() {
+        for (dialler, listener, why) in [
+            (identity(0, 0, 2), identity(0, 1, 1), "not by member 0's head key"),
+            (identity(9, 0, 0), identity(0, 1, 1), "manifests differ"),
+            (identity(0, 0, 0), identity(0, 2, 2), "member 2 is at this address"),
+            (identity(0, 7, 7), identity(0, 1, 1), "no such member"),
+        ] {
+            let (near, far) = meet(dialler, listener).await;
+            assert!(complaint(near).contains(why) && complaint(far).contains(why), "{why}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_listener_without_the_key_is_refused() {
+        let (near, _) = meet(identity(0, 0, 0), identity(0, 1, 2)).await;
+        assert!(complaint(near).contains("not by member 1's head key"));
+    }
+
+    #[test]
+    fn a_hello_is_useless_in_another_session() {
+        let (sender, receiver) = (identity(0, 0, 0), identity(0, 1, 1));
+        assert!(receiver.check(sender.hello(1, &[1; 32]), &[1; 32]).is_ok());
+        assert!(receiver.check(sender.hello(1, &[1; 32]), &[2; 32]).is_err());
+    }
+}

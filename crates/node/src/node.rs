@@ -1,0 +1,126 @@
+//! Starts a member's parts, and stops them in order.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use headwater_files::fingerprint;
+use headwater_head::{Event, Incarnation, Member, Tuning};
+use headwater_ledger_net::LedgerClient;
+use headwater_server::{Backend, Server};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
+use crate::exit_kit::KitFile;
+use crate::link::{Addresses, Identity, Mesh};
+use crate::threads::{Pools, Threads};
+use crate::{Setup, clock, ledger, storage, tower};
+
+/// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
+const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Runs the member that the file at `path` configures, until SIGTERM or SIGINT.
+pub fn run(path: &Path) -> Result<()> {
+    let setup = Setup::load(path)?;
+    let threads = Threads::new(setup.config.cores)?;
+    let pools = threads.pools();
+    threads.run(serve(path.to_owned(), setup, pools))
+}
+
+async fn serve(path: PathBuf, setup: Setup, pools: Pools) -> Result<()> {
+    let Setup { config, manifest, member, head_key, fuel_key, addresses } = setup;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let (new_addresses, addresses) = watch::channel(addresses);
+    tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses));
+
+    // All that a mistake in the configuration can make fail comes before the disk is touched.
+    let ledger = LedgerClient::new(&config.ledger, config.ledger_ca_file.as_deref());
+    let ledger = ledger.context("`ledger`")?;
+    let tower = config.tower.as_ref().map(tower::client).transpose()?;
+    let server = Server::bind(&config.api).await.context("`api`")?;
+    let listener = TcpListener::bind(config.listen).await;
+    let listener = listener.with_context(|| format!("`listen`: cannot use {}", config.listen))?;
+
+    let (manifest, head) = (Arc::new(manifest.clone()), manifest.head_id());
+    info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
+    let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
+    let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
+    let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
+
+    let now = clock::now();
+    let incarnation = Incarnation { started_ms: now.wall_ms, nonce: rand::random() };
+    let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
+    let core_config = headwater_head::Config {
+        manifest: (*manifest).clone(),
+        head_key,
+        fuel_key,
+        incarnation,
+        has_tower: tower.is_some(),
+        tuning: Tuning::default(),
+    };
+    let mut core = Member::new(core_config, stored.summary, now);
+    if let Some(why) = stored.failure {
+        core.handle(now, Event::LogFailed(why));
+    }
+
+    let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
+    let outlets = Outlets {
+        inputs: inputs.clone(),
+        mesh: Mesh::spawn(identity, manifest.members.len(), listener, &addresses, inputs.clone()),
+        log: stored.log,
+        archive: stored.archive.clone(),
+        pools,
+        saved: watch::Sender::new(0),
+        queries: watch::Sender::new(None),
+        offers: broadcast::Sender::new(ledger::QUEUED_OFFERS),
+        to_tower: watch::Sender::new(None),
+    };
+    let queries = outlets.queries.subscribe();
+    tokio::spawn(ledger::follow(ledger.clone(), manifest.ledger, queries, inputs.clone()));
+    tokio::spawn(ledger::offer_all(ledger.clone(), outlets.offers.subscribe()));
+    if let Some(tower) = tower {
+        tokio::spawn(tower::supply(tower, outlets.to_tower.subscribe(), inputs.clone()));
+    }
+    let (stop_kit, kit_stopped) = oneshot::channel();
+    let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
+    let (saved, archive) = (outlets.saved.subscribe(), stored.archive);
+    let backend = Backend { calls, saved, archive, manifest, ledger, data_dir: config.data };
+    let (stop_api, api_stopped) = oneshot::channel::<()>();
+    let api = tokio::spawn(server.run(backend, async { _ = api_stopped.await }));
+
+    let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
+    let signalled = async {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    };
+    driver.run_while(signalled).await?;
+
+    info!("stopping");
+    drop(stop_api);
+    let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
+    drop(stop_kit);
+    let parts = timeout(STOP_STEP_PATIENCE, async { tokio::join!(api, kit) });
+    driver.run_while(parts).await?;
+    let _ = timeout(STOP_STEP_PATIENCE, driver.finish()).await;
+    info!("stopped");
+    Ok(())
+}
+
+async fn reload_addresses(mut hangup: Signal, path: PathBuf, addresses: watch::Sender<Addresses>) {
+    while hangup.recv().await.is_some() {
+        let path = path.clone();
+        let setup = tokio::task::spawn_blocking(move || Setup::load(&path)).await;
+        match setup.map_err(anyhow::Error::from).flatten() {
+            Ok(setup) => {
+                addresses.send_replace(setup.addresses);
+                info!("read [peers] again; other changes need a restart");
+            }
+            Err(error) => warn!(why = format!("{error:#}"), "keeping the old [peers]"),
+        }
+    }
+}

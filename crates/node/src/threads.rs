@@ -1,0 +1,68 @@
+//! The node's threads, sized by its `cores` setting.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// With fewer cores, hops between threads cost more than they spread.
+const CORES_FOR_NETWORK_THREADS: usize = 4;
+const DISK_THREADS: usize = 4;
+/// For clients' reads of history, and for resolving names.
+const BLOCKING_THREADS: usize = 24;
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(5);
+
+pub struct Threads {
+    /// Links, the client API and the ledger's follower.
+    network: Runtime,
+    compute: Runtime,
+    disk: Runtime,
+}
+
+/// Use `spawn_blocking` on these.
+#[derive(Clone)]
+pub struct Pools {
+    pub compute: Handle,
+    pub disk: Handle,
+}
+
+impl Threads {
+    pub fn new(cores: usize) -> io::Result<Self> {
+        let mut network = Builder::new_current_thread();
+        if cores >= CORES_FOR_NETWORK_THREADS {
+            network = Builder::new_multi_thread();
+            network.worker_threads(cores / 2);
+        }
+        network.enable_all();
+        Ok(Self {
+            network: build(network, "network", BLOCKING_THREADS)?,
+            compute: build(Builder::new_current_thread(), "compute", cores)?,
+            disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
+        })
+    }
+
+    pub fn pools(&self) -> Pools {
+        Pools { compute: self.compute.handle().clone(), disk: self.disk.handle().clone() }
+    }
+
+    /// Runs `main` on the calling thread, and abandons whatever else is running when it ends.
+    pub fn run<T: Send + 'static>(self, main: impl Future<Output = T> + Send + 'static) -> T {
+        let result = if self.network.metrics().num_workers() == 1 {
+            // As a task it queues behind the links that woke it, with no system call.
+            self.network.block_on(self.network.spawn(main)).expect("a panic aborts the process")
+        } else {
+            self.network.block_on(main)
+        };
+        [self.network, self.compute, self.disk].into_iter().for_each(Runtime::shutdown_background);
+        result
+    }
+}
+
+/// Blocking threads start on demand, and end when idle.
+fn build(mut builder: Builder, name: &str, blocking_threads: usize) -> io::Result<Runtime> {
+    builder
+        .thread_name(name)
+        .max_blocking_threads(blocking_threads)
+        .thread_keep_alive(IDLE_THREAD_LIFE)
+        .build()
+}

@@ -1,0 +1,125 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_new};
+use headwater_format::{MemberCard, MemberKeys, PublicKey, SecretKey, Signature, VERSION};
+use headwater_node::check_peer_address;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Make the member card that a firm sends to the others. It holds no secret.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Start a card, on the node's machine.
+    New {
+        /// The card to make.
+        file: PathBuf,
+        #[arg(long, value_name = "FILE", default_value = "head.key")]
+        head_key: PathBuf,
+        #[arg(long, value_name = "FILE", default_value = "fuel.key")]
+        fuel_key: PathBuf,
+        /// The public key of the funds key, as `headwater keygen` printed it.
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        funds: PublicKey,
+        /// Where peers will reach this member. Not signed, so it can change.
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+    },
+    /// Finish a card with the funds key. Needs no network.
+    Sign {
+        /// The card, which is changed in place.
+        file: PathBuf,
+        #[arg(long, value_name = "FILE", default_value = "funds.key")]
+        funds_key: PathBuf,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CardFile {
+    version: u8,
+    address: String,
+    keys: MemberKeys,
+    head_proof: Signature,
+    fuel_proof: Signature,
+    funds_proof: Option<Signature>,
+}
+
+impl CardFile {
+    fn read(path: &Path) -> Result<Self> {
+        let (card, name): (Self, _) = (read_json(path)?, path.display());
+        ensure!(card.version == VERSION, "{name} is from another version of headwater");
+        check_peer_address(&card.address).with_context(|| format!("{name}: `address`"))?;
+        Ok(card)
+    }
+
+    fn proven(&self, path: &Path) -> Result<MemberCard> {
+        let name = path.display();
+        let funds_proof = self.funds_proof.with_context(|| {
+            format!(
+                "{name} lacks the funds key's signature: its firm must run `headwater card sign`"
+            )
+        })?;
+        let proofs = [self.head_proof, self.fuel_proof, funds_proof];
+        let card = MemberCard { keys: self.keys, proofs };
+        ensure!(card.is_proven(), "{name} was changed after it was signed: make it again");
+        Ok(card)
+    }
+}
+
+/// A finished card, and its member's address.
+pub fn read_card(path: &Path) -> Result<(MemberCard, String)> {
+    let file = CardFile::read(path)?;
+    Ok((file.proven(path)?, file.address))
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (file, card, next) = match args.step {
+        Step::New { file, head_key, fuel_key, funds, address } => {
+            let card = draft(&read_key(&head_key)?, &read_key(&fuel_key)?, funds, address)?;
+            write_new(&file, pretty_json(&card), Readers::Anyone)?;
+            (file, card, "Take it to the funds key, and run `headwater card sign` there.")
+        }
+        Step::Sign { file, funds_key } => {
+            let (mut card, key) = (CardFile::read(&file)?, read_key(&funds_key)?);
+            let (name, named) = (funds_key.display(), card.keys.funds);
+            ensure!(key.public() == named, "{name} is not the card's funds key, {named}");
+            card.funds_proof = Some(card.keys.prove(&key));
+            card.proven(&file)?;
+            replace(&file, pretty_json(&card), Readers::Anyone)?;
+            let next = "This head key will sign for your money. Check that it is your node's, \
+                        and only then send the card to the other firms.";
+            (file, card, next)
+        }
+    };
+    let (file, MemberKeys { head, fuel, funds }) = (file.display().to_string(), card.keys);
+    out.result(
+        &json!({ "file": file, "keys": card.keys, "signed": card.funds_proof.is_some() }),
+        format_args!("card   {file}\nhead   {head}\nfuel   {fuel}\nfunds  {funds}\n{next}"),
+    );
+    Ok(())
+}
+
+fn draft(
+    head: &SecretKey,
+    fuel: &SecretKey,
+    funds: PublicKey,
+    address: String,
+) -> Result<CardFile> {
+    check_peer_address(&address).context("--address")?;
+    let keys = MemberKeys { head: head.public(), fuel: fuel.public(), funds };
+    ensure!(
+        keys.head != keys.fuel && funds != keys.head && funds != keys.fuel,
+        "the head, fuel and funds keys must all differ: make each with `headwater keygen`"
+    );
+    let (head_proof, fuel_proof) = (keys.prove(head), keys.prove(fuel));
+    Ok(CardFile { version: VERSION, address, keys, head_proof, fuel_proof, funds_proof: None })
+}

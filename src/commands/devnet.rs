@@ -1,0 +1,137 @@
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use headwater_devnet::{Devnet, Plan, Spec};
+use headwater_format::Address;
+use headwater_format::limits::{MAX_MEMBERS, MIN_MEMBERS};
+use serde_json::{Value, json};
+
+use crate::output::Output;
+
+const DEPOSIT: u64 = 1_000_000;
+/// Left on the main ledger, for trying out deposits.
+const SPARE_FUNDS: u64 = 1_000_000_000;
+const SETUP_BLOCK_MS: u64 = 200;
+/// Any more members are only in the JSON.
+const MEMBERS_SHOWN: usize = 16;
+
+/// Run a main ledger and funded heads on this machine, until Ctrl-C.
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    heads: u16,
+    /// In each head.
+    #[arg(long, default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u8).range(MIN_MEMBERS as i64..=MAX_MEMBERS as i64))]
+    members: u8,
+    /// The main ledger's time between blocks.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(50..=3_600_000))]
+    block_ms: u64,
+    /// A new or empty folder for keys, data and logs, which is kept [default: a temporary one]
+    #[arg(long)]
+    folder: Option<PathBuf>,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let temporary = tempfile::Builder::new().prefix("headwater-devnet-").tempdir()?;
+    let folder = args.folder.as_deref().unwrap_or(temporary.path());
+    let is_empty = folder.read_dir().map_or(true, |mut files| files.next().is_none());
+    ensure!(is_empty, "{} is not empty: choose another --folder", folder.display());
+    super::block_on(async {
+        let stop = super::stop_signal()?;
+        tokio::select! { result = host(&args, folder, out) => result, () = stop => Ok(()) }
+    })
+}
+
+async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
+    let mut spec = Spec::new(vec![args.members.into(); args.heads.into()]);
+    spec.member_funds = vec![SPARE_FUNDS];
+    // Thousands of members cannot keep up with fast blocks.
+    let processes = spec.heads.iter().sum::<usize>();
+    spec.ledger.block_ms = args.block_ms.min(SETUP_BLOCK_MS.max(processes as u64));
+    out.progress(format_args!("starting the ledger and {processes} members"));
+    let devnet = Devnet::start(&std::env::current_exe()?, folder, Plan::new(spec)?).await?;
+    out.progress("depositing");
+    let deposits: Vec<_> = devnet.plan().members().map(|member| (member.id, DEPOSIT)).collect();
+    devnet.deposit(&deposits).await?;
+    devnet.ledger_admin()?.set_block_ms(args.block_ms).await?;
+    out.result(&describe(&devnet), instructions(&devnet)?);
+
+    // People may kill members on purpose, so only the ledger's end is an error.
+    let ledger = devnet.ledger().context("the ledger runs elsewhere")?;
+    while ledger.pid().is_some() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    anyhow::bail!("the ledger ended. {}", ledger.log_tail())
+}
+
+fn describe(devnet: &Devnet) -> Value {
+    let plan = devnet.plan();
+    let members = plan.members().map(|member| {
+        let folder = devnet.folder(member.id);
+        let file = |name: &str| folder.join(name).display().to_string();
+        json!({
+            "head": plan.manifests[member.id.head].head_id(),
+            "member": member.id.member,
+            "pid": devnet.member(member.id).pid(),
+            "url": member.api_url(),
+            "status_page": member.status_page(),
+            "token_file": file("token"),
+            "key_file": file("funds.key"),
+            "manifest_file": file("manifest.json"),
+            "config_file": file("node.toml"),
+            "address": Address::owner_only(member.funds_key.public()),
+            "balance": DEPOSIT.to_string(),
+        })
+    });
+    json!({
+        "folder": devnet.root().display().to_string(),
+        "ledger_url": plan.ledger_url(),
+        "ledger_admin_token_file": devnet.root().join("ledger/admin.token").display().to_string(),
+        "members": members.collect::<Vec<_>>(),
+    })
+}
+
+fn instructions(devnet: &Devnet) -> Result<String> {
+    let plan = devnet.plan();
+    let mut text = format!(
+        "The devnet is ready. Each member has {DEPOSIT} in its head, and {SPARE_FUNDS} on the \
+         main ledger.\n\n"
+    );
+    for member in plan.members().take(MEMBERS_SHOWN) {
+        let address = Address::owner_only(member.funds_key.public());
+        writeln!(text, "{}  {}  {address}", member.id, member.api_url())?;
+    }
+    if plan.members().count() > MEMBERS_SHOWN {
+        writeln!(text, "... (--json lists all)")?;
+    }
+    let (first, second) = (&plan.head(0)[0], &plan.head(0)[1]);
+    let file = |name| shell_quoted(&devnet.folder(first.id).join(name));
+    write!(
+        text,
+        "\nStatus page: {page}\nKeys and logs: {root}\n\n\
+         To act as {id}, run this in another terminal:\n\n  \
+         export HEADWATER_URL={url}\n  \
+         export HEADWATER_LEDGER_URL={ledger}\n  \
+         export HEADWATER_TOKEN_FILE={token}\n  \
+         export HEADWATER_KEY_FILE={key}\n  \
+         headwater pay {payee} 250\n  \
+         headwater balance\n\n\
+         Ctrl-C stops everything.",
+        page = first.status_page(),
+        root = devnet.root().display(),
+        id = first.id,
+        url = first.api_url(),
+        ledger = plan.ledger_url(),
+        token = file("token"),
+        key = file("funds.key"),
+        payee = Address::owner_only(second.funds_key.public()),
+    )?;
+    Ok(text)
+}
+
+fn shell_quoted(path: &Path) -> String {
+    format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"))
+}

@@ -1,0 +1,123 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use headwater_files::{fingerprint, read_manifest, write_manifest};
+use headwater_format::{Hash, LedgerId, Manifest, Terms, VERSION};
+use headwater_ledger_net::LedgerClient;
+use serde_json::json;
+
+use super::card::read_card;
+use crate::output::Output;
+
+/// Combine member cards into a head's manifest, or show one.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// One firm does this, and sends the manifest to the others.
+    New {
+        /// Every member's card. Members are numbered from 0 in this order.
+        #[arg(required = true)]
+        cards: Vec<PathBuf>,
+        /// The main ledger's URL, or its id.
+        #[arg(long, env = "HEADWATER_LEDGER_URL")]
+        ledger: String,
+        /// Trusted for an https ledger instead of the system's authorities.
+        #[arg(long, value_name = "FILE")]
+        ledger_ca_file: Option<PathBuf>,
+        #[arg(long, value_name = "FILE", default_value = "manifest.json")]
+        out: PathBuf,
+        #[command(flatten)]
+        terms: TermArgs,
+    },
+    /// Check a manifest, and print its fingerprint, terms and members.
+    Show {
+        #[arg(default_value = "manifest.json")]
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Terms")]
+struct TermArgs {
+    /// Uncongested blocks in which a close can be contested.
+    #[arg(long, default_value_t = Terms::default().window_blocks)]
+    window_blocks: u64,
+    /// The least fee of a close, contest or settle.
+    #[arg(long, default_value_t = Terms::default().dispute_fee)]
+    dispute_fee: u64,
+    /// A member closes by itself once work has waited this long.
+    #[arg(long, default_value_t = Terms::default().stall_limit_blocks)]
+    stall_limit_blocks: u64,
+    /// The smallest deposit that the head takes.
+    #[arg(long, default_value_t = Terms::default().min_deposit)]
+    min_deposit: u64,
+    /// The most unspent entries in the head.
+    #[arg(long, default_value_t = Terms::default().max_entries)]
+    max_entries: u64,
+    /// The least work between checkpoints, counted in transfers.
+    #[arg(long, default_value_t = Terms::default().checkpoint_transfers)]
+    checkpoint_transfers: u64,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let manifest = match args.step {
+        Step::Show { file } => read_manifest(&file)?,
+        Step::New { cards, ledger, ledger_ca_file, out: file, terms } => {
+            let members = cards.iter().map(|path| Ok(read_card(path)?.0)).collect::<Result<_>>()?;
+            let ledger = ledger_id(&ledger, ledger_ca_file).context("--ledger")?;
+            let terms = Terms {
+                window_blocks: terms.window_blocks,
+                dispute_fee: terms.dispute_fee,
+                stall_limit_blocks: terms.stall_limit_blocks,
+                min_deposit: terms.min_deposit,
+                max_entries: terms.max_entries,
+                checkpoint_transfers: terms.checkpoint_transfers,
+            };
+            let nonce = Hash(rand::random());
+            let manifest = Manifest { version: VERSION, ledger, nonce, terms, members };
+            manifest.check()?;
+            write_manifest(&file, &manifest)?;
+            out.progress(format_args!("wrote {}", file.display()));
+            manifest
+        }
+    };
+    show(&manifest, out)
+}
+
+fn ledger_id(id_or_url: &str, ca_file: Option<PathBuf>) -> Result<LedgerId> {
+    if let Ok(id) = id_or_url.parse() {
+        return Ok(id);
+    }
+    let client = LedgerClient::new(id_or_url, ca_file.as_deref())?;
+    super::block_on(async { Ok(client.info().await?.ledger) })
+}
+
+fn show(manifest: &Manifest, out: Output) -> Result<()> {
+    let (head, Manifest { ledger, terms, .. }) = (manifest.head_id(), manifest);
+    let fingerprint = fingerprint(head);
+    let members: Vec<_> = manifest.members.iter().map(|card| card.keys).collect();
+    let mut text = format!("fingerprint  {fingerprint}\nhead         {head}\n");
+    writeln!(text, "ledger       {ledger}")?;
+    writeln!(text, "window       {} blocks", terms.window_blocks)?;
+    writeln!(text, "dispute fee  {}", terms.dispute_fee)?;
+    writeln!(text, "stall limit  {} blocks", terms.stall_limit_blocks)?;
+    writeln!(text, "deposits     at least {}", terms.min_deposit)?;
+    writeln!(text, "entries      at most {}", terms.max_entries)?;
+    writeln!(text, "checkpoints  at least {} transfers apart", terms.checkpoint_transfers)?;
+    for (member, keys) in members.iter().enumerate() {
+        writeln!(text, "member {member:<5} head  {}", keys.head)?;
+        writeln!(text, "{:12} fuel  {}\n{:12} funds {}", "", keys.fuel, "", keys.funds)?;
+    }
+    text += "Before anyone deposits, compare the whole fingerprint with every other firm.";
+    let value = json!({
+        "fingerprint": fingerprint, "head": head, "ledger": ledger, "terms": terms, "members": members,
+    });
+    out.result(&value, text);
+    Ok(())
+}

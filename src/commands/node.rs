@@ -1,0 +1,29 @@
+use std::path::PathBuf;
+
+use headwater_node::Setup;
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Run one member of a head, until SIGTERM or Ctrl-C.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's TOML file. `headwater configure` writes one.
+    #[arg(default_value = "node.toml")]
+    config: PathBuf,
+    /// Only check the file, the manifest and the keys.
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
+    if args.check {
+        let Setup { manifest, member, .. } = Setup::load(&args.config)?;
+        let head = manifest.head_id();
+        let text = format!("{} is good: member {member} of head {head}", args.config.display());
+        out.result(&json!({ "head": head, "member": member }), text);
+        return Ok(());
+    }
+    out.start_logging();
+    headwater_node::run(&args.config)
+}

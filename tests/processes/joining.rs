@@ -1,0 +1,118 @@
+//! Firms set up a head with the commands of `docs/join.md`, each in a folder of its own.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use headwater_client::{Client, api::Condition};
+use headwater_devnet::{Plan, wait_for};
+use headwater_format::Entry;
+use serde_json::Value;
+
+use crate::support::*;
+
+const CARDS: &str = "../0/card.json ../1/card.json";
+
+/// Makes keys and an unsigned card. The funds key stays in a folder apart.
+fn start_card(root: &Path, firm: usize, address: &str) -> PathBuf {
+    let folder = root.join(firm.to_string());
+    fs::create_dir(&folder).unwrap();
+    run(&folder, "keygen head.key");
+    run(&folder, "keygen fuel.key");
+    let funds = run(&folder, "keygen offline/funds.key");
+    let funds = text(&funds["public_key"]);
+    run(&folder, &format!("card new card.json --funds {funds} --address {address}"));
+    folder
+}
+
+fn sign_card(folder: &Path) {
+    run(&folder.join("offline"), "card sign ../card.json");
+}
+
+/// Returns each firm's folder, and what `configure` told it.
+fn join(root: &Path, plan: &Plan, ledger: &str) -> [(PathBuf, Value); 2] {
+    let firms =
+        [0, 1].map(|firm| start_card(root, firm, &plan.member(member(firm)).peer_address()));
+    firms.iter().for_each(|folder| sign_card(folder));
+    let made = run(&firms[0], &format!("manifest new {CARDS} --ledger {ledger}"));
+    fs::copy(firms[0].join("manifest.json"), firms[1].join("manifest.json")).unwrap();
+    assert_eq!(run(&firms[1], "manifest show")["fingerprint"], made["fingerprint"]);
+    [0, 1].map(|firm| {
+        let (url, port) = (plan.ledger_url(), plan.member(member(firm)).api_port);
+        let configure = format!("configure {CARDS} --ledger {url} --api 127.0.0.1:{port}");
+        (firms[firm].clone(), run(&firms[firm], &configure))
+    })
+}
+
+#[tokio::test]
+async fn two_firms_open_a_head() {
+    // The devnet lends only its ledger and its free ports.
+    let net = Net::lay_out(Plan::new(spec(2)).unwrap());
+    net.start_ledger().await.unwrap();
+    let mut nodes = Vec::new();
+    for (folder, configured) in join(net.root(), net.plan(), &net.plan().ledger_url()) {
+        let amount = text(&configured["fuel"]).parse().unwrap();
+        let address = text(&configured["fuel_address"]).parse().unwrap();
+        net.ledger_admin().unwrap().faucet(&[Entry { amount, address }]).await.unwrap();
+        let config = folder.join("node.toml");
+        let node = background(&["node", config.to_str().unwrap()], &folder.join("log"));
+        nodes.push((node, fs::read_to_string(folder.join("read.token")).unwrap()));
+    }
+    for (firm, (node, token)) in nodes.iter().enumerate() {
+        let client = Client::new(&net.plan().member(member(firm)).api_url(), token, None).unwrap();
+        let is_saving = || async {
+            let status = client.status().await?.member;
+            ensure!(status.condition == Condition::Saving && status.member == firm, "{status:?}");
+            Ok(())
+        };
+        wait_for(Some(node), is_saving).await.unwrap();
+    }
+}
+
+#[test]
+fn unsigned_changed_and_repeated_cards_are_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let [first, second] = [0, 1].map(|firm| start_card(root.path(), firm, "localhost:7401"));
+    let combine = |cards: &str| format!("manifest new {cards} --ledger {}", "0".repeat(64));
+    sign_card(&first);
+    assert_fails(&first, &combine(CARDS), "must run `headwater card sign`");
+    assert_fails(&first.join("offline"), "card sign ../../1/card.json", "not the card's funds key");
+    assert_fails(&first, &combine("card.json card.json"), "listed twice");
+    assert_fails(&first, "keygen head.key", "exists already");
+
+    sign_card(&second);
+    assert_fails(&first, &combine(&format!("{CARDS} --window-blocks 5")), "window_blocks must be");
+    let mut card: Value = headwater_files::read_json(&second.join("card.json")).unwrap();
+    card["keys"]["head"] = run(&second, "keygen other.key")["public_key"].take();
+    fs::write(second.join("card.json"), card.to_string()).unwrap();
+    assert_fails(&first, &combine(CARDS), "was changed after it was signed");
+}
+
+#[test]
+fn a_mistake_in_the_configuration_names_its_field() {
+    let (root, plan) = (tempfile::tempdir().unwrap(), Plan::new(spec(2)).unwrap());
+    let [(folder, _), _] = join(root.path(), &plan, &plan.ledger_id.to_string());
+    let good = fs::read_to_string(folder.join("node.toml")).unwrap();
+    fs::write(folder.join("node.toml"), format!("\u{feff}{}", good.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(run(root.path(), "node --check 0/node.toml")["member"], 0);
+
+    for (right, wrong, complaint) in [
+        ("# cores = 2", "core = 2", "unknown field `core`"),
+        ("# cores = 2", "cores = 0", "`cores` must be from 1"),
+        ("# cores = 2", "cores = \"two\"", "`cores`"),
+        ("data = \"data\"", "", "missing field `data`"),
+        ("data = \"data\"", "data = \"head.key\"", "`data`"),
+        ("\"head.key\"", "\"fuel.key\"", "`head_key`: no member"),
+        ("\"fuel.key\"", "\"offline/funds.key\"", "`fuel_key`: the manifest gives"),
+        ("\"manifest.json\"", "\"missing.json\"", "`manifest`: cannot read"),
+        ("\n1 = ", "\n2 = ", "`peers.2`: members are numbered from 0 to 1"),
+        ("\n1 = \"", "\n1 = \"http://", "`peers.1`"),
+        ("ledger = \"http://", "ledger = \"ftp://", "`ledger`"),
+        ("scope = \"pay\"", "scope = \"all\"", "`api.tokens[1].scope`"),
+        ("[api]\nlisten = \"127.0.0.1", "[api]\nlisten = \"0.0.0.0", "without TLS"),
+    ] {
+        assert!(good.contains(right), "{right}");
+        fs::write(folder.join("node.toml"), good.replacen(right, wrong, 1)).unwrap();
+        assert_fails(&folder, "node", complaint);
+    }
+}

@@ -1,0 +1,80 @@
+//! What a member's peer port does with strangers, moved peers and impostors.
+
+use headwater_client::api::Condition;
+use headwater_devnet::{Plan, Signal};
+use headwater_node::{LINK_MAGIC, LINK_VERSION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn bad_input_on_the_peer_port_is_named_and_harms_nothing() {
+    let net = Net::funded(spec(2)).await;
+    let address = net.plan().member(member(0)).peer_address();
+    let opening = |version: u16| [&LINK_MAGIC[..], &version.to_le_bytes()].concat();
+    let mut silent = Vec::new();
+    for _ in 0..10 {
+        silent.push(TcpStream::connect(&address).await.unwrap());
+    }
+    for (input, complaint) in [
+        (opening(LINK_VERSION + 1), "upgrade the older of the two"),
+        (b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".to_vec(), "does not speak Headwater's"),
+        ([opening(LINK_VERSION), vec![0xff; 100_000]].concat(), "corrupt message"),
+    ] {
+        // Refusals are logged only now and then, so keep asking.
+        let pester = async {
+            loop {
+                let mut socket = TcpStream::connect(&address).await.unwrap();
+                let _ = socket.write_all(&input).await;
+                let _ = socket.read_to_end(&mut Vec::new()).await;
+                net.send(0, 1, 1).await;
+            }
+        };
+        tokio::select! { _ = pester => {}, _ = wait_for_log(net.member(member(0)), complaint) => {} }
+    }
+    net.send(1, 0, 1).await;
+}
+
+#[tokio::test]
+async fn a_changed_peer_address_is_taken_up_at_sighup() {
+    let mut plan = Plan::new(spec(2)).unwrap();
+    let [first, second] = [0, 1].map(|number| plan.member(member(number)).peer_address());
+    // Each is told that the other is where it is itself.
+    plan.member_mut(member(0)).routes.insert(1, first.clone());
+    plan.member_mut(member(1)).routes.insert(0, second.clone());
+    let net = Net::lay_out(plan);
+    net.start_ledger().await.unwrap();
+    net.start_members().unwrap();
+    wait_for_log(net.member(member(0)), "member 0 is at this address").await;
+
+    let path = net.folder(member(0)).join("node.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    let moved = second.replace("127.0.0.1", "localhost");
+    let config = config.replace(&format!("1 = \"{first}\""), &format!("1 = \"{moved}\""));
+    std::fs::write(&path, config).unwrap();
+    net.member(member(0)).signal(Signal::HUP);
+    net.wait_until_all_saving().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_process_with_the_same_key_fences_off_the_first() {
+    let net = Net::funded(spec(3)).await;
+    let (folder, original) = (net.folder(member(1)), net.plan().member(member(1)));
+    net.send(1, 0, 10).await;
+    let config = std::fs::read_to_string(folder.join("node.toml")).unwrap();
+    let on_any_port = |config: String, port| config.replace(&format!(":{port}\""), ":0\"");
+    let config = [original.peer_port, original.api_port].into_iter().fold(config, on_any_port);
+    let path = folder.join("second.toml");
+    std::fs::write(&path, &config).unwrap();
+    assert_fails(&folder, "node second.toml", "another process is using it");
+
+    std::fs::write(&path, config.replace("\"data\"", "\"second-data\"")).unwrap();
+    let _second = background(&["node", path.to_str().unwrap()], &folder.join("second.log"));
+    let status = net.wait_for_status(member(1), |it| it.condition == Condition::Halted).await;
+    assert!(status.halted.unwrap().contains("newer process"));
+    net.send(0, 2, 5).await;
+    net.member(member(1)).kill();
+    net.send(2, 0, 1).await;
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 10 - 5 + 1);
+}
