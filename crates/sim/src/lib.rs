@@ -1,1 +1,50 @@
+//! A deterministic simulator: the real member, store, guard and ledger on virtual time.
+//!
+//! [`simulate`] draws a world and its faults from one seed, and checks the six promises at every
+//! step. A [`World`] can also be scripted. `docs/testing.md` says what is simulated.
 
+/// Prints one step of a traced run.
+macro_rules! trace {
+    ($world:ident, $($what:tt)+) => {
+        if $world.setup.trace {
+            println!("{:11.6} {}", $world.agenda.now_us() as f64 / 1e6, format_args!($($what)+));
+        }
+    };
+}
+
+#[macro_use]
+mod findings;
+
+mod agenda;
+mod assumptions;
+mod audit;
+mod cast;
+mod chain;
+mod clients;
+mod describe;
+mod dice;
+mod ending;
+mod faults;
+mod history;
+mod liar;
+mod model;
+mod network;
+mod node;
+mod rules;
+mod setup;
+mod story;
+mod sweep;
+mod tower;
+mod traffic;
+mod world;
+
+pub use chain::Fork;
+pub use ending::EXIT_SLACK_BLOCKS;
+pub use faults::{Damage, Fault};
+pub use findings::{Paths, Promise, Verdict, Violation};
+pub use liar::{Lie, Plot};
+pub use setup::{NO_STALL_LIMIT, Setup};
+pub use story::{Outcome, simulate};
+pub use sweep::{Sweep, sweep};
+pub use traffic::{Errand, forged};
+pub use world::World;

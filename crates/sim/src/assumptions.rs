@@ -1,0 +1,74 @@
+//! Keeps the faults within what the promises assume.
+//!
+//! One member of each head is always honest with all its data, and it reaches the ledger while the
+//! window still has room. Nothing else is spared.
+
+use headwater_format::Phase;
+use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_head::{Condition, Request, Status};
+
+use crate::Verdict;
+use crate::world::World;
+
+/// With this much of the window left and a stale snapshot winning, one member is let through.
+const RESCUE_BLOCKS: u64 = 8;
+
+impl World {
+    /// Whether the node may lose data now. From then until it has recovered, it counts as a liar.
+    pub(crate) fn may_lose_data(&self, node: usize) -> bool {
+        !self.nodes[node].is_spared && self.intact(self.nodes[node].head).any(|other| other != node)
+    }
+
+    pub(crate) fn check_recovered(&mut self, node: usize) {
+        if self.nodes[node].has_lost_data && !self.nodes[node].lies {
+            self.ask(node, Request::Status);
+        }
+    }
+
+    pub(crate) fn on_status(&mut self, node: usize, status: &Status) {
+        let (head, member) = (self.nodes[node].head, self.nodes[node].member);
+        let same_key = self.nodes.iter().filter(|it| (it.head, it.member) == (head, member));
+        let is_alone = same_key.filter(|it| it.process.is_some()).count() == 1;
+        let (this, head) = (&mut self.nodes[node], &self.heads[head]);
+        if this.has_lost_data
+            && is_alone
+            && !this.has_rot
+            && matches!(status.condition, Condition::Saving | Condition::Stalled)
+            && this.durable_best >= head.model.saved
+        {
+            this.has_lost_data = false;
+            self.paths.reach("recovered after losing data");
+        }
+    }
+
+    /// Whether the window is near its end, and the last saved snapshot is not yet safe on the ledger.
+    fn is_at_risk(&self, head: usize) -> bool {
+        let is_late = match self.phase(head) {
+            Some(Phase::Closed { blocks_left, .. }) => blocks_left <= RESCUE_BLOCKS,
+            Some(Phase::Settled { .. }) => true,
+            _ => false,
+        };
+        is_late && self.heads[head].books.highest < self.heads[head].model.saved
+    }
+
+    /// Outlasting a rollback takes K + 1 blocks of the window.
+    pub(crate) fn may_roll_back(&self) -> bool {
+        const { assert!(RESCUE_BLOCKS <= FINALITY_BLOCKS) };
+        !(0..self.heads.len()).any(|head| self.is_at_risk(head))
+    }
+
+    pub(crate) fn keep_assumptions(&mut self, head: usize) -> Verdict {
+        let is_losing = self.number_on_ledger(head) < self.heads[head].model.saved;
+        let intact: Vec<_> = self.intact(head).filter(|node| !self.nodes[*node].is_gone).collect();
+        if !is_losing
+            || !self.is_at_risk(head)
+            || intact.iter().any(|node| self.nodes[*node].is_spared)
+        {
+            return Ok(());
+        }
+        let Some(guardian) = self.dice.pick(intact) else { return Ok(()) };
+        trace!(self, "node {guardian} is let through to the ledger");
+        self.paths.reach("a member reached the ledger late in the window");
+        self.spare(guardian)
+    }
+}

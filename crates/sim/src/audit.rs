@@ -1,0 +1,194 @@
+//! Follows the money on the main ledger, from its final blocks alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use headwater_format::{Address, DepositId, EventKind, Operation, Round};
+use headwater_ledger::{Included, Payout, PayoutReason, TransferStatus};
+
+use crate::Verdict;
+use crate::world::{Head, World};
+
+/// What the final blocks say about one head.
+#[derive(Default)]
+pub struct Books {
+    /// By deposit number.
+    pub absorbed: Vec<DepositId>,
+    pub refunded: BTreeSet<DepositId>,
+    pub withdrawals_paid: u64,
+    /// The highest certificate shown.
+    pub highest: u64,
+    /// The snapshot that it ended on.
+    pub settled: Option<u64>,
+}
+
+impl Head {
+    /// A round may take in only what can no longer be erased.
+    pub(crate) fn check_events(&self, round: &Round) -> Verdict {
+        for event in &round.inputs.events {
+            let is_final = match &event.kind {
+                EventKind::Absorbed { number, id, entries } => {
+                    self.books.absorbed.get(*number as usize) == Some(id)
+                        && self.deposits.get(id).is_some_and(|made| made.terms.entries == *entries)
+                }
+                EventKind::WithdrawalsPaid { count } => *count <= self.books.withdrawals_paid,
+            };
+            require!(
+                P6,
+                is_final,
+                "round {} took in {event:?}, which is not final",
+                round.header.number
+            );
+        }
+        Ok(())
+    }
+
+    fn check_payout(&mut self, payout: &Payout) -> Verdict {
+        let (snapshot, entry) = (self.model.snapshot(self.books.highest)?, payout.entry);
+        match payout.reason {
+            PayoutReason::Withdrawal { number } => {
+                let is_next = number == self.books.withdrawals_paid;
+                let is_owed = is_next && snapshot.withdrawals.get(number as usize) == Some(&entry);
+                require!(P2, is_owed, "withdrawal {number} was paid out of turn, or wrongly");
+                self.books.withdrawals_paid += 1;
+            }
+            PayoutReason::Member { .. } | PayoutReason::Owner { .. } => {
+                let owed = snapshot.owner_total(entry.address.owner);
+                require!(P2, entry.amount == owed, "{payout:?} was paid, but {owed} owed");
+            }
+            PayoutReason::Refund { deposit } => {
+                let is_owed =
+                    !snapshot.credited.contains(&deposit) && self.books.refunded.insert(deposit);
+                require!(
+                    P6,
+                    is_owed,
+                    "deposit {deposit:?} was refunded, and credited or refunded too"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl World {
+    pub(crate) fn read_final_blocks(&mut self) -> Verdict {
+        while self.audited_height < self.ledger.last_final().height {
+            self.audited_height += 1;
+            let block = self.ledger.block(self.audited_height).expect("final blocks exist").clone();
+            block.transactions.iter().try_for_each(|included| self.read_final(included))?;
+        }
+        Ok(())
+    }
+
+    fn read_final(&mut self, included: &Included) -> Verdict {
+        let Some(operation) = included.transfer.body.operation.as_deref() else { return Ok(()) };
+        let certificate = match operation {
+            Operation::Sync { certificate, .. } | Operation::Contest { certificate } => {
+                Some(certificate)
+            }
+            Operation::Close { certificate, .. } | Operation::Settle { last: certificate, .. } => {
+                certificate.as_ref()
+            }
+            _ => None,
+        };
+        if let Some(certificate) = certificate {
+            let head = self.head_named(certificate.header.head);
+            let head = &mut self.heads[head];
+            head.model.certify(certificate)?;
+            head.books.highest = head.books.highest.max(certificate.number());
+            if let Operation::Sync { approved, absorb, .. } = operation {
+                head.books.absorbed.extend(absorb.iter().map(|at| approved[usize::from(*at)]));
+            }
+        }
+        for payout in &included.payouts {
+            let head = self.head_named(payout.head);
+            self.heads[head].check_payout(payout)?;
+        }
+        if let Operation::Settle { head, .. } = operation {
+            let head = self.head_named(*head);
+            let Head { books, model, .. } = &mut self.heads[head];
+            let (last, saved) = (books.highest, model.saved);
+            require!(P1, last >= saved, "the head settled on {last}, though {saved} was saved");
+            self.paths.reach_if(last > saved, "settled on a snapshot that was not yet saved");
+            books.settled = Some(last);
+            model.save(last)?;
+        }
+        Ok(())
+    }
+
+    /// Once every head has settled for good, has each depositor take back what it can, and then
+    /// requires that everyone holds just what the model says. Other owners' pages must have been
+    /// paid if `with_pages`.
+    pub fn audit(&mut self, with_pages: bool) -> Verdict {
+        self.recover_deposits()?;
+        let (mut owed, mut unpaged) = (BTreeMap::<Address, u64>::new(), BTreeSet::<Address>::new());
+        for head in &self.heads {
+            let Some(number) = head.books.settled else { broken!(P5, "the head has not settled") };
+            let last = head.model.snapshot(number)?;
+            head.cast.addresses.iter().for_each(|address| _ = owed.entry(*address).or_default());
+            for entry in &last.withdrawals {
+                *owed.entry(entry.address).or_default() += entry.amount;
+            }
+            for (owner, total) in last.owner_totals() {
+                *owed.entry(Address::owner_only(owner)).or_default() += total;
+            }
+            let status = self.ledger.head_status(head.id).expect("a settled head is on the ledger");
+            if status.paid_pages < last.header.other_owners.page_count() {
+                require!(P5, !with_pages, "other owners' pages were not paid");
+                unpaged.extend(&head.cast.addresses[head.seats.len()..]);
+            }
+            for (id, depositor) in &head.deposits {
+                let has_landed =
+                    matches!(self.ledger.transfer(id), TransferStatus::Included { .. });
+                let value = depositor.terms.value() as u64;
+                let expected = match (last.credited.contains(id), has_landed) {
+                    (true, _) => 0,
+                    (false, true) => value,
+                    (false, false) => value + depositor.transfer.body.fee,
+                };
+                let held = self.ledger.balance(&Address::owner_only(depositor.key.public()));
+                require!(P6, held == expected, "the maker of {id:?} holds {held}, not {expected}");
+                let was_absorbed = head.books.absorbed.contains(id);
+                self.paths.reach_if(
+                    held > 0 && was_absorbed,
+                    "deposit absorbed, then refunded by Settle",
+                );
+            }
+        }
+        for (address, owed) in owed.into_iter().filter(|(address, _)| !unpaged.contains(address)) {
+            let held = self.ledger.balance(&address);
+            require!(P2, held == owed, "{address:?} was paid {held} in all, but owed {owed}");
+        }
+        require!(P2, self.ledger.supply().adds_up(), "the ledger has {:?}", self.ledger.supply());
+        Ok(())
+    }
+
+    fn recover_deposits(&mut self) -> Verdict {
+        loop {
+            let all = self.heads.iter().flat_map(|head| head.deposits.keys().copied());
+            let is_open = |id: &DepositId| {
+                self.ledger
+                    .deposit(id)
+                    .is_some_and(|at| at.state == headwater_ledger::DepositState::Open)
+            };
+            let open: Vec<_> = all.filter(is_open).collect();
+            if open.is_empty() {
+                return Ok(());
+            }
+            for &deposit in &open {
+                let recover = self.paid_for(
+                    Operation::Recover { deposit },
+                    self.setup.terms.dispute_fee,
+                    None,
+                );
+                self.offer(recover);
+            }
+            self.run_blocks(1)?;
+            let has_moved = open.iter().any(|id| {
+                self.ledger
+                    .deposit(id)
+                    .is_none_or(|at| at.state != headwater_ledger::DepositState::Open)
+            });
+            require!(P6, has_moved, "deposits {open:?} are neither absorbed nor recoverable");
+        }
+    }
+}

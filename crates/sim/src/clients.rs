@@ -1,0 +1,214 @@
+//! Clients and operators: what they ask of the members.
+
+use bytes::Bytes;
+use headwater_format::{Answer, Entry, Transfer, encode};
+use headwater_head::{Event, Reply, Request, Status, Ticket};
+
+use crate::Verdict;
+use crate::history::{Question, Truth};
+use crate::node::Task;
+use crate::traffic::{Errand, Wallets};
+use crate::world::World;
+
+/// More than any address holds, so one page lists them all.
+const PAGE_ENTRIES: usize = 1000;
+
+impl World {
+    pub fn wallets(&mut self, head: usize) -> Wallets<'_> {
+        let head = &self.heads[head];
+        Wallets { cast: &head.cast, snapshot: head.model.last_saved(), dice: &mut self.dice }
+    }
+
+    /// Sends transfers on one connection. A member that is down takes none, and gives no tickets.
+    pub fn submit(&mut self, node: usize, transfers: Vec<Vec<u8>>) -> Vec<Ticket> {
+        if self.nodes[node].process.is_none() {
+            return Vec::new();
+        }
+        let mut batch = Vec::new();
+        for bytes in transfers.into_iter().map(Bytes::from) {
+            self.tickets += 1;
+            let head = &mut self.heads[self.nodes[node].head];
+            head.history.submit(
+                self.tickets,
+                node,
+                bytes.clone(),
+                head.model.saved,
+                self.agenda.now_us(),
+            );
+            trace!(
+                self,
+                "client: ticket {} to node {node}: {:?}",
+                self.tickets,
+                head.history.submissions[&self.tickets].id()
+            );
+            batch.push((self.tickets, bytes));
+        }
+        let tickets = batch.iter().map(|(ticket, _)| *ticket).collect();
+        self.schedule(node, 0, Task::Event(Event::Submit(batch)));
+        self.disregard_liar(node);
+        tickets
+    }
+
+    /// Sends one transfer to a member that is up.
+    pub fn send_transfer(&mut self, node: usize, transfer: &Transfer) -> Ticket {
+        self.submit(node, vec![encode(transfer)])[0]
+    }
+
+    pub fn ask(&mut self, node: usize, request: Request) -> Option<Ticket> {
+        self.nodes[node].process.as_ref()?;
+        self.tickets += 1;
+        let (ticket, head) = (self.tickets, &mut self.heads[self.nodes[node].head]);
+        head.may_close |= matches!(request, Request::Close | Request::End);
+        let question = Question {
+            node,
+            request: request.clone(),
+            saved_before: head.model.saved,
+            signed_before: self.nodes[node]
+                .signed
+                .last_key_value()
+                .map_or(0, |(number, _)| *number),
+            reply: None,
+            cut_off: false,
+        };
+        head.history.questions.insert(ticket, question);
+        if request != Request::Status {
+            trace!(self, "client: ticket {ticket} to node {node}: {request:?}");
+        }
+        self.schedule(node, 0, Task::Event(Event::Request { ticket, request }));
+        self.disregard_liar(node);
+        Some(ticket)
+    }
+
+    /// A liar owes its clients nothing, so what it tells them is not judged.
+    fn disregard_liar(&mut self, node: usize) {
+        if self.nodes[node].lies {
+            self.heads[self.nodes[node].head].history.hang_up(node);
+        }
+    }
+
+    /// Asks, and waits a few blocks at most for the reply.
+    pub fn reply_to(&mut self, node: usize, request: Request) -> Verdict<Option<Reply>> {
+        let Some(ticket) = self.ask(node, request) else { return Ok(None) };
+        let head = self.nodes[node].head;
+        let reply = |world: &Self| world.heads[head].history.questions[&ticket].reply.clone();
+        self.run_until(40, |world| reply(world).is_some())?;
+        Ok(reply(self))
+    }
+
+    pub fn status(&mut self, node: usize) -> Verdict<Option<Status>> {
+        Ok(match self.reply_to(node, Request::Status)? {
+            Some(Reply::Status(status)) => Some(*status),
+            _ => None,
+        })
+    }
+
+    /// The answer that ended a submission, if it has come.
+    pub fn outcome(&self, ticket: Ticket) -> Option<Answer> {
+        self.heads.iter().find_map(|head| head.history.submissions.get(&ticket))?.outcome
+    }
+
+    /// Pays from any entry through `node`, and waits up to `blocks` for the outcome.
+    pub fn pay(&mut self, node: usize, blocks: u64) -> Verdict<Option<Answer>> {
+        let mut wallets = self.wallets(self.nodes[node].head);
+        let Some(coin) = wallets.any_coin() else { return Ok(None) };
+        // The input and outputs are as many, so that a head at its limit of entries takes it too.
+        let mut body = wallets.body(&[coin]);
+        body.outputs.truncate(1);
+        body.outputs[0].amount = coin.1.amount;
+        let transfer = encode(&wallets.sign(body, &[coin]));
+        let Some(&ticket) = self.submit(node, vec![transfer]).first() else { return Ok(None) };
+        self.run_until(blocks, |world| world.outcome(ticket).is_some())?;
+        Ok(self.outcome(ticket))
+    }
+
+    pub fn run_errand(&mut self, head: usize, errand: Errand) {
+        for transfers in self.wallets(head).run(errand) {
+            let node = self.any_seat(head);
+            self.submit(node, transfers);
+        }
+    }
+
+    pub(crate) fn any_seat(&mut self, head: usize) -> usize {
+        self.dice.one_of(&self.heads[head].seats)
+    }
+
+    /// One thing that some client does: a transfer, a read, or sending an old transfer again.
+    pub fn use_head(&mut self, head: usize) {
+        let node = self.any_seat(head);
+        let address = self.dice.one_of(&self.heads[head].cast.addresses);
+        let sent = &self.heads[head].history.submissions;
+        let how_many = if self.dice.percent(50) { 6 } else { sent.len() };
+        let old = self.dice.pick(sent.values().rev().take(how_many));
+        let (old_id, old_bytes) = (old.and_then(|old| old.id()), old.map(|old| old.bytes.to_vec()));
+        let request = match (self.dice.index(20), old_id) {
+            (0..2, _) => Request::Balance { address },
+            (2, _) => Request::OwnerTotal { owner: address.owner },
+            (3, _) => Request::Entries { address, after: None, limit: PAGE_ENTRIES },
+            (4, _) => {
+                let outsider = self.heads[head].cast.addresses[self.setup.members];
+                Request::Page { owner: outsider.owner }
+            }
+            (5..7, Some(id)) => Request::Lookup { id },
+            (7, Some(id)) => Request::Receipt { id },
+            (8..10, _) => {
+                self.submit(node, old_bytes.into_iter().collect());
+                return;
+            }
+            _ => {
+                let errand = Errand::draw(&mut self.dice);
+                return self.run_errand(head, errand);
+            }
+        };
+        self.ask(node, request);
+    }
+
+    pub(crate) fn deposit_at_random(&mut self, head: usize) {
+        let entry = |_| Entry {
+            amount: self.dice.up_to(100_000),
+            address: self.dice.one_of(&self.heads[head].cast.addresses),
+        };
+        let entries = (0..2).map(entry).collect();
+        let blocks = 1 + self.dice.up_to(40);
+        self.deposit(head, entries, blocks);
+    }
+
+    pub(crate) fn on_answer(&mut self, node: usize, ticket: Ticket, answer: Answer) -> Verdict {
+        trace!(self, "node {node}: ticket {ticket} is {answer:?}");
+        self.fingerprint.mix((self.agenda.now_us(), ticket, encode(&answer)));
+        match answer {
+            Answer::Saved { snapshot } => self.on_saved(node, snapshot)?,
+            Answer::Pending => self.check_pending_is_durable(node, ticket)?,
+            _ => {}
+        }
+        self.judge(node, |history, truth| history.answer(ticket, answer, truth))
+    }
+
+    pub(crate) fn on_reply(&mut self, node: usize, ticket: Ticket, reply: Reply) -> Verdict {
+        match &reply {
+            Reply::Status(status) => self.on_status(node, status),
+            _ => trace!(self, "node {node}: ticket {ticket} gets {reply:?}"),
+        }
+        if let Reply::Read { snapshot, .. } | Reply::Lookup(Answer::Saved { snapshot }) = reply {
+            self.on_saved(node, snapshot)?;
+        }
+        self.judge(node, |history, truth| history.reply(ticket, reply, truth))
+    }
+
+    fn judge(
+        &mut self,
+        node: usize,
+        check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
+    ) -> Verdict {
+        let node = &self.nodes[node];
+        let head = &mut self.heads[node.head];
+        let history_from = node.process.as_ref().map_or(u64::MAX, |up| up.archive.rounds().start);
+        let mut truth = Truth {
+            manifest: &head.cast.manifest,
+            model: &mut head.model,
+            settled: head.books.settled,
+            history_from,
+            paths: &mut self.paths,
+        };
+        check(&mut head.history, &mut truth)
+    }
+}

@@ -1,0 +1,255 @@
+//! How a run ends: all is healed and the head must save again, or one honest member is left and
+//! must get its money.
+
+use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::{Answer, Phase};
+use headwater_head::{Condition, Request};
+use headwater_ledger::Flood;
+
+use crate::{Fault, Lie, NO_STALL_LIMIT, Verdict, World};
+
+/// From a close request to the payout, on top of the window.
+pub const EXIT_SLACK_BLOCKS: u64 = 8;
+/// Time for dead links to be found, for every source to be tried, and for a catch-up.
+const RECOVERY_US: u64 = 40_000_000;
+
+impl World {
+    pub(crate) fn end(&mut self) -> Verdict {
+        if self.heads.len() > 1 || self.phase(0).is_none() || self.dice.percent(55) {
+            self.paths.reach("ending: healed");
+            self.heal_and_finish()
+        } else {
+            self.leave_one()
+        }
+    }
+
+    /// Heals every fault and requires progress. Then ends every head, and audits.
+    pub fn heal_and_finish(&mut self) -> Verdict {
+        self.heal_all()?;
+        for head in 0..self.heads.len() {
+            self.require_progress(head)?;
+            if !self.heads[head].may_close && self.dice.percent(70) {
+                for node in self.heads[head].seats.clone() {
+                    self.ask(node, Request::End);
+                }
+            } else {
+                let closer = self.dice.pick(self.intact(head).collect::<Vec<_>>());
+                closer.into_iter().for_each(|node| _ = self.ask(node, Request::Close));
+            }
+        }
+        self.await_payouts(0)?;
+        self.finish()
+    }
+
+    /// Waits until every head's settlement is final, and checks all answers and all money.
+    pub fn finish(&mut self) -> Verdict {
+        let is_final = |world: &Self| world.heads.iter().all(|head| head.books.settled.is_some());
+        self.run_until(2 * FINALITY_BLOCKS + self.ledger.flood().blocks, is_final)?;
+        self.ledger.set_flood(Flood::default());
+        self.run_blocks(1)?;
+        // Each member is asked once more, as outcomes and reads now need no peer.
+        let mut has_pages = true;
+        for head in 0..self.heads.len() {
+            for _ in 0..6 {
+                self.use_head(head);
+            }
+            let survivors: Vec<_> =
+                self.intact(head).filter(|it| self.nodes[*it].process.is_some()).collect();
+            has_pages &= !survivors.is_empty();
+            for node in survivors {
+                let condition = self.await_condition(node, Condition::Settled)?;
+                require!(
+                    P4,
+                    condition == Some(Condition::Settled),
+                    "node {node} is {condition:?} after the settlement"
+                );
+            }
+        }
+        self.require_all_answered()?;
+        let all_paged = |world: &Self| {
+            let mut heads = world.heads.iter().filter_map(|head| world.ledger.head_status(head.id));
+            heads.all(|on| on.paid_pages == on.certificate.header.other_owners.page_count())
+        };
+        for _ in 0..if has_pages { 60 } else { 0 } {
+            if !all_paged(self) {
+                self.run_blocks(1)?;
+            }
+        }
+        self.audit(has_pages)
+    }
+
+    fn await_condition(&mut self, node: usize, wanted: Condition) -> Verdict<Option<Condition>> {
+        let limit_us = self.now_us() + RECOVERY_US;
+        loop {
+            let condition = self.status(node)?.map(|status| status.condition);
+            if condition == Some(wanted) || self.now_us() > limit_us {
+                return Ok(condition);
+            }
+            self.run_blocks(1)?;
+        }
+    }
+
+    fn require_all_answered(&mut self) -> Verdict {
+        let unanswered =
+            |world: &Self| world.heads.iter().find_map(|head| head.history.unanswered());
+        let limit_us = self.now_us() + RECOVERY_US;
+        while let Some((ticket, node)) = unanswered(self) {
+            require!(P4, self.now_us() < limit_us, "node {node} never answered ticket {ticket}");
+            self.run_us(self.setup.block_us() / 4)?;
+        }
+        for head in &self.heads {
+            let id = head.history.refused_yet_saved(&head.model);
+            require!(P4, id.is_none(), "every copy of {id:?} was refused, yet it was saved");
+        }
+        Ok(())
+    }
+
+    /// Every member must get a transfer saved, unless the head had a right to close.
+    pub fn require_progress(&mut self, head: usize) -> Verdict {
+        if self.heads[head].may_close {
+            return self.run_blocks(3);
+        }
+        let limit_us = self.now_us() + RECOVERY_US + 30 * self.setup.block_us();
+        if self.heads[head].model.last_saved().entries.is_empty() {
+            self.fund();
+        }
+        let seats = self.heads[head].seats.clone();
+        for node in seats.into_iter().filter(|node| !self.nodes[*node].lies).collect::<Vec<_>>() {
+            loop {
+                let outcome = self.pay(node, 4)?;
+                if matches!(outcome, Some(Answer::Saved { .. })) {
+                    break;
+                }
+                if self.now_us() > limit_us {
+                    let status = self.status(node)?;
+                    broken!(Progress, "node {node} saves nothing: {outcome:?}, {status:?}");
+                }
+                self.run_blocks(1)?;
+            }
+        }
+        let head = &self.heads[head];
+        let dropped = head.history.dropped(&head.model).map(|(ticket, _)| ticket);
+        require!(P4, dropped.is_none(), "ticket {dropped:?} was pending, and lost in a restart");
+        Ok(())
+    }
+
+    /// Requires every head's `Settle` within the window, the slack and `extra_blocks`. A block that
+    /// a flooder bought whole does not count, and a rollback adds K + 1. Returns the blocks taken.
+    pub fn await_payouts(&mut self, extra_blocks: u64) -> Verdict<u64> {
+        self.await_payouts_while(extra_blocks, |_| Ok(()))
+    }
+
+    /// As [`World::await_payouts`], calling `meddle` in every block.
+    pub fn await_payouts_while(
+        &mut self,
+        extra_blocks: u64,
+        mut meddle: impl FnMut(&mut Self) -> Verdict,
+    ) -> Verdict<u64> {
+        let excused = |world: &Self| world.bought_blocks + world.rollbacks * (FINALITY_BLOCKS + 1);
+        let (start, excused_before) = (self.blocks_mined, excused(self));
+        let bound = self.setup.terms.window_blocks + EXIT_SLACK_BLOCKS + extra_blocks;
+        loop {
+            meddle(self)?;
+            let is_unpaid =
+                |head: &usize| !matches!(self.phase(*head), Some(Phase::Settled { .. }));
+            let (unpaid, taken) =
+                ((0..self.heads.len()).find(is_unpaid), self.blocks_mined - start);
+            let Some(head) = unpaid else { return Ok(taken) };
+            let is_in_time = taken < bound + excused(self) - excused_before;
+            require!(P5, is_in_time, "head {head} is {:?} after {taken} blocks", self.phase(head));
+            self.run_blocks(1)?;
+        }
+    }
+
+    fn leave_one(&mut self) -> Verdict {
+        let survivor =
+            self.dice.pick(self.intact(0).collect::<Vec<_>>()).expect("one is always intact");
+        self.hatch_plot(0);
+        if self.setup.liars > 0 && self.dice.percent(60) {
+            let lie = self.dice.one_of(&[Lie::HideCertificates, Lie::WithholdHolds]);
+            self.inject(Fault::Lie { head: 0, lie, victims: u16::MAX })?;
+        }
+        // The others go at any point of a round.
+        for _ in 0..self.dice.index(6) {
+            self.use_head(0);
+            let pause_us = self.dice.up_to(4 * self.setup.delay_us + 4 * self.setup.sync_us);
+            self.run_us(pause_us)?;
+        }
+        for node in (0..self.nodes.len()).filter(|node| *node != survivor) {
+            if !self.nodes[node].lies || self.dice.percent(30) {
+                self.vanish(node);
+            }
+        }
+        self.spare(survivor)?;
+        let extra_blocks = self.begin_lone_exit(survivor)?;
+        let mut meddles_left = self.dice.index(4);
+        let window_blocks = self.setup.terms.window_blocks;
+        self.await_payouts_while(extra_blocks, |world| {
+            let is_eventful = !matches!(world.phase(0), Some(Phase::Closed { blocks_left, .. }) if blocks_left + 3 < window_blocks);
+            if meddles_left == 0 || !world.dice.percent(if is_eventful { 30 } else { 3 }) {
+                return Ok(());
+            }
+            meddles_left -= 1;
+            match world.dice.index(5) {
+                0 | 1 => world.roll_back_at_random(true),
+                2 | 3 => Ok(world.flood_at_random(2 * window_blocks)),
+                _ => world.restart_survivor(survivor),
+            }
+        })?;
+        self.finish()
+    }
+
+    /// Starts the exit in one of four ways. Returns the blocks that it adds to the bound.
+    fn begin_lone_exit(&mut self, survivor: usize) -> Verdict<u64> {
+        let has_tower = self.nodes[survivor].member < self.setup.towers;
+        let limit = self.setup.terms.stall_limit_blocks;
+        if self.dice.percent(50)
+            && let Some(close) = self.stale_close(0)
+        {
+            self.offer(close.clone());
+            // The liars see to it that their close stays on the ledger.
+            self.heads[0].plot.standing_close = Some(close);
+            if has_tower && self.dice.percent(50) {
+                self.paths.reach("ending: only a watchtower is left");
+                self.vanish(survivor);
+            } else {
+                self.paths.reach("ending: one member meets a stale close");
+            }
+            return Ok(0);
+        }
+        if limit < NO_STALL_LIMIT
+            && self.setup.liars == 0
+            && self.is_stalled_on_a_transfer(survivor)?
+        {
+            self.paths.reach("ending: one member closes after a stall");
+            return Ok(limit + 2);
+        }
+        if has_tower && self.dice.percent(40) {
+            self.paths.reach("ending: one member, with only its watchtower's certificate");
+            self.wipe(survivor)?;
+            self.run_blocks(1)?;
+        } else {
+            self.paths.reach("ending: one member closes");
+        }
+        self.reply_to(survivor, Request::Close)?;
+        Ok(0)
+    }
+
+    fn is_stalled_on_a_transfer(&mut self, node: usize) -> Verdict<bool> {
+        self.run_blocks(1)?;
+        self.pay(node, 1)?;
+        Ok(self
+            .status(node)?
+            .is_some_and(|status| status.open_transfers > 0 && status.halted.is_none()))
+    }
+
+    /// Once the close is under way, as a restart begins the stall's count anew.
+    fn restart_survivor(&mut self, node: usize) -> Verdict {
+        if self.nodes[node].is_gone || self.phase(0) == Some(Phase::Open) {
+            return Ok(());
+        }
+        self.paths.reach("the last member restarted during the exit");
+        self.crash(node, true);
+        self.start(node)
+    }
+}

@@ -1,0 +1,316 @@
+//! Faults that last a while: how each begins, and how it is healed.
+
+use headwater_ledger::Flood;
+
+use crate::node::{Node, Task};
+use crate::world::{Action, World};
+use crate::{Lie, Verdict};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Damage {
+    Wipe,
+    /// The disk of the last [`World::back_up`], or an empty one.
+    OldCopy,
+    /// A few flipped bits.
+    Rot,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// One way only.
+    Cut {
+        from: usize,
+        to: usize,
+    },
+    Pause {
+        node: usize,
+    },
+    ClockJump {
+        node: usize,
+        by_ms: i64,
+    },
+    Crash {
+        node: usize,
+        loses_power: bool,
+    },
+    /// Crashes once it has sent and appended `after` more times.
+    CrashAtEffect {
+        node: usize,
+        after: u64,
+        loses_power: bool,
+    },
+    /// Loses power once its disk has taken `after` more writes, syncs and renames.
+    CrashInWrite {
+        node: usize,
+        after: u64,
+    },
+    LoseData {
+        node: usize,
+        damage: Damage,
+    },
+    /// A bit flips under the running process, which is restarted later.
+    SilentRot {
+        node: usize,
+    },
+    SlowDisk {
+        node: usize,
+    },
+    /// Healed by making room and restarting.
+    FullDisk {
+        node: usize,
+    },
+    /// Healed by restarting.
+    FailedSync {
+        node: usize,
+    },
+    /// A second process takes the member's key and address. Healed by ending the first.
+    Twin {
+        node: usize,
+        has_copy: bool,
+    },
+    LedgerCut {
+        node: usize,
+    },
+    TowerDown {
+        node: usize,
+    },
+    /// `victims` has a bit for each member that is lied to.
+    Lie {
+        head: usize,
+        lie: Lie,
+        victims: u16,
+    },
+}
+
+impl Fault {
+    /// The machine that it strikes.
+    pub(crate) fn node(self) -> Option<usize> {
+        match self {
+            Self::Cut { .. } | Self::Lie { .. } => None,
+            Self::Pause { node }
+            | Self::ClockJump { node, .. }
+            | Self::Crash { node, .. }
+            | Self::CrashAtEffect { node, .. }
+            | Self::CrashInWrite { node, .. }
+            | Self::LoseData { node, .. }
+            | Self::SilentRot { node }
+            | Self::SlowDisk { node }
+            | Self::FullDisk { node }
+            | Self::FailedSync { node }
+            | Self::Twin { node, .. }
+            | Self::LedgerCut { node }
+            | Self::TowerDown { node } => Some(node),
+        }
+    }
+}
+
+impl World {
+    pub fn inject_for(&mut self, fault: Fault, duration_us: u64) -> Verdict {
+        self.agenda.after(duration_us, Action::Heal(fault));
+        self.inject(fault)
+    }
+
+    /// Does nothing if the fault would break the promises' assumptions.
+    pub fn inject(&mut self, fault: Fault) -> Verdict {
+        let loses_data =
+            matches!(fault, Fault::LoseData { .. } | Fault::SilentRot { .. } | Fault::Twin { .. });
+        let is_barred = |node: usize| {
+            self.nodes[node].is_spared
+                || self.nodes[node].is_gone
+                || loses_data && !self.may_lose_data(node)
+        };
+        if self.faults.contains(&fault) || fault.node().is_some_and(is_barred) {
+            return Ok(());
+        }
+        trace!(self, "FAULT {fault:?}");
+        self.faults.push(fault);
+        if let Some(node) = fault.node() {
+            self.nodes[node].troubled_until_us = u64::MAX;
+            if loses_data {
+                self.mark_data_lost(node);
+            }
+        }
+        match fault {
+            Fault::Cut { from, to } => _ = self.network.cuts.insert((from, to)),
+            Fault::Pause { node } => self.nodes[node].paused = self.nodes[node].is_up(),
+            Fault::ClockJump { node, by_ms } => self.nodes[node].clock_skew_ms += by_ms,
+            Fault::Crash { node, loses_power } => self.crash(node, loses_power),
+            Fault::CrashAtEffect { node, after, loses_power } => {
+                self.nodes[node].fuse = Some((after, loses_power));
+            }
+            Fault::CrashInWrite { node, after } => {
+                let this = &mut self.nodes[node];
+                this.disk.fail_after_writes(after);
+                this.last_write = Some(this.disk.writes() + after);
+            }
+            Fault::LoseData { node, damage } => self.damage(node, damage),
+            Fault::SilentRot { node } => self.rot(node),
+            Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = true,
+            Fault::FullDisk { node } => {
+                let disk = &self.nodes[node].disk;
+                disk.set_capacity(Some(disk.used_bytes()));
+            }
+            Fault::FailedSync { node } => self.nodes[node].disk.fail_next_sync(),
+            Fault::Twin { node, has_copy } => return self.start_twin(node, has_copy),
+            Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
+            Fault::TowerDown { node } => self.set_tower_down(node, true),
+            Fault::Lie { head, lie, victims } => {
+                self.heads[head].plot.lies.push((lie, victims));
+                self.heads[head].may_close |= !lie.is_survivable();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn heal(&mut self, fault: Fault) -> Verdict {
+        let Some(place) = self.faults.iter().position(|active| *active == fault) else {
+            return Ok(());
+        };
+        trace!(self, "HEAL {fault:?}");
+        self.faults.remove(place);
+        if let Some(node) =
+            fault.node().filter(|_| self.faults.iter().all(|it| it.node() != fault.node()))
+        {
+            self.nodes[node].troubled_until_us = self.now_us();
+        }
+        match fault {
+            Fault::Cut { from, to } => self.mend(from, to),
+            Fault::Pause { node } => return self.resume(node),
+            Fault::ClockJump { node, by_ms } => self.nodes[node].clock_skew_ms -= by_ms,
+            Fault::Crash { node, .. } | Fault::LoseData { node, .. } => return self.start(node),
+            Fault::CrashAtEffect { node, .. } => {
+                self.nodes[node].fuse = None;
+                return self.start(node);
+            }
+            Fault::CrashInWrite { node, .. } if self.nodes[node].last_write.is_none() => {
+                return self.start(node);
+            }
+            Fault::CrashInWrite { node, .. }
+            | Fault::SilentRot { node }
+            | Fault::FailedSync { node } => {
+                return self.restart(node);
+            }
+            Fault::FullDisk { node } => {
+                self.nodes[node].disk.set_capacity(None);
+                return self.restart(node);
+            }
+            Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = false,
+            Fault::Twin { node, .. } => return self.end_twin(node),
+            Fault::LedgerCut { node } => {
+                self.nodes[node].ledger_cut = false;
+                self.serve_follower(node);
+            }
+            Fault::TowerDown { node } => self.set_tower_down(node, false),
+            Fault::Lie { head, lie, victims } => self.end_lie(head, lie, victims),
+        }
+        Ok(())
+    }
+
+    pub fn heal_all(&mut self) -> Verdict {
+        self.ledger.set_flood(Flood::default());
+        self.faults.clone().into_iter().try_for_each(|fault| self.heal(fault))
+    }
+
+    pub fn restart(&mut self, node: usize) -> Verdict {
+        self.crash(node, false);
+        self.start(node)
+    }
+
+    pub fn back_up(&mut self, node: usize) {
+        self.nodes[node].backup = Some(self.nodes[node].disk.copy());
+    }
+
+    /// The machine goes for good.
+    pub fn vanish(&mut self, node: usize) {
+        self.crash(node, true);
+        self.nodes[node].is_gone = true;
+        self.heads[self.nodes[node].head].history.forget(node);
+    }
+
+    /// Heals the machine and its watchtower, and keeps further faults from them.
+    pub(crate) fn spare(&mut self, node: usize) -> Verdict {
+        self.nodes[node].is_spared = true;
+        let own = self.faults.iter().copied().filter(|fault| fault.node() == Some(node));
+        own.collect::<Vec<_>>().into_iter().try_for_each(|fault| self.heal(fault))
+    }
+
+    /// Restarts on an empty disk, whatever the assumptions say.
+    pub fn wipe(&mut self, node: usize) -> Verdict {
+        self.mark_data_lost(node);
+        self.damage(node, Damage::Wipe);
+        self.start(node)
+    }
+
+    fn mark_data_lost(&mut self, node: usize) {
+        self.nodes[node].has_lost_data = true;
+        self.heads[self.nodes[node].head].history.forget(node);
+    }
+
+    fn damage(&mut self, node: usize, damage: Damage) {
+        self.crash(node, true);
+        let this = &mut self.nodes[node];
+        (this.signed, this.logged) = Default::default();
+        match (damage, &this.backup) {
+            (Damage::Rot, _) => (0..self.dice.up_to(4)).for_each(|_| self.rot(node)),
+            (Damage::OldCopy, Some(backup)) => {
+                self.paths.reach("restart on an old disk");
+                this.disk = backup.copy();
+            }
+            _ => {
+                self.paths.reach("restart on an empty disk");
+                this.disk.wipe();
+            }
+        }
+    }
+
+    fn rot(&mut self, node: usize) {
+        let flipped = self.nodes[node].disk.rot();
+        trace!(self, "node {node}: rot at {flipped:?}");
+        self.paths.reach("bit rot");
+        self.nodes[node].has_rot = true;
+    }
+
+    fn start_twin(&mut self, node: usize, has_copy: bool) -> Verdict {
+        let Node { head, member, lies, .. } = self.nodes[node];
+        let mut twin = Node::new(head, member, lies, &mut self.dice);
+        twin.has_lost_data = true;
+        if has_copy {
+            twin.disk = self.nodes[node].disk.copy();
+        }
+        self.paths.reach("second process with the same key");
+        self.heads[head].seats[member] = self.nodes.len();
+        self.nodes.push(twin);
+        self.start(self.nodes.len() - 1)
+    }
+
+    /// With clocks apart, the second process may be the one that was fenced off.
+    fn end_twin(&mut self, node: usize) -> Verdict {
+        self.vanish(node);
+        let twin = self.heads[self.nodes[node].head].seats[self.nodes[node].member];
+        if self.nodes[twin].is_up() && !self.nodes[twin].is_spared {
+            self.restart(twin)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn set_tower_down(&mut self, node: usize, is_down: bool) {
+        let Node { head, member, .. } = self.nodes[node];
+        if let Some(tower) = self.heads[head].towers.get_mut(member) {
+            tower.down = is_down;
+            self.schedule(self.heads[head].seats[member], 0, Task::CallTower);
+        }
+    }
+
+    /// What was withheld is sent again on new links.
+    fn end_lie(&mut self, head: usize, lie: Lie, victims: u16) {
+        self.heads[head].plot.lies.retain(|told| *told != (lie, victims));
+        for liar in self.liars(head) {
+            self.heads[head]
+                .seats
+                .clone()
+                .into_iter()
+                .for_each(|peer| self.reset_links(liar, peer));
+        }
+    }
+}

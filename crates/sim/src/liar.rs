@@ -1,0 +1,352 @@
+//! Colluding members. Each runs the real core, whose messages are rewritten and signed anew.
+//!
+//! They pool all that they see, so they have a certificate as soon as every honest member has
+//! signed its header.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use headwater_format::{
+    Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SecretKey, Signature,
+    Transfer, decode, encode,
+};
+use headwater_head::{Found, Incarnation, LinkId, Message};
+
+use crate::traffic::Errand;
+use crate::world::World;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lie {
+    /// Sends no signature and no certificate, so that only the liars have the newest ones.
+    HideCertificates,
+    WithholdHolds,
+    /// Holds that are forged, or for snapshots far ahead.
+    FalseHolds,
+    /// Adds sound and unsound transfers to the lane, for some peers only, and signs both versions.
+    TwoLanes,
+    /// Never admits that a block became final.
+    FrozenHeight,
+    InflatedHeight,
+    /// Tells a new link of old certificates only, and keeps or forges the parts it should hand back.
+    InRecovery,
+    /// Gives false, partial or no history to a member that is catching up.
+    InStateTransfer,
+    /// Claims that a newer process has the member's key.
+    FalseTwin,
+    /// Changes a byte here and there, and repeats messages.
+    Babble,
+}
+
+impl Lie {
+    pub const ALL: [Self; 10] = [
+        Self::HideCertificates,
+        Self::WithholdHolds,
+        Self::FalseHolds,
+        Self::TwoLanes,
+        Self::FrozenHeight,
+        Self::InflatedHeight,
+        Self::InRecovery,
+        Self::InStateTransfer,
+        Self::FalseTwin,
+        Self::Babble,
+    ];
+
+    /// Whether the head must save again once the lie has stopped.
+    pub(crate) fn is_survivable(self) -> bool {
+        use Lie::*;
+        matches!(
+            self,
+            HideCertificates | WithholdHolds | FalseHolds | FrozenHeight | InStateTransfer
+        )
+    }
+
+    pub(crate) fn path(self) -> &'static str {
+        match self {
+            Self::HideCertificates => "lie: signature or certificate withheld",
+            Self::WithholdHolds => "lie: hold withheld",
+            Self::FalseHolds => "lie: false hold",
+            Self::TwoLanes => "lie: two lanes",
+            Self::FrozenHeight => "lie: frozen height",
+            Self::InflatedHeight => "lie: inflated height",
+            Self::InRecovery => "lie: in recovery",
+            Self::InStateTransfer => "lie: in state transfer",
+            Self::FalseTwin => "lie: false twin",
+            Self::Babble => "lie: garbled message",
+        }
+    }
+}
+
+/// What the liars of one head are up to.
+#[derive(Default)]
+pub struct Plot {
+    /// Each with a bit for every member that it is told to.
+    pub(crate) lies: Vec<(Lie, u16)>,
+    /// Their cores are not shown a close, and so go on signing and holding.
+    pub ignores_close: bool,
+    /// Contest with the highest certificate that they can make, in the window's last block.
+    pub contests_last: bool,
+    /// Bid high for the head's one place in the queue, with a certificate only just higher.
+    pub creeps: bool,
+    /// Offered again whenever the head is open.
+    pub standing_close: Option<Transfer>,
+    /// The honest members' signatures on each header.
+    signatures: BTreeMap<(u64, Hash), BTreeMap<usize, Signature>>,
+    /// What was added to each round's lane.
+    padding: BTreeMap<u64, Chunk>,
+}
+
+impl Plot {
+    fn tells(&self, lie: Lie) -> bool {
+        self.lies.iter().any(|(told, _)| *told == lie)
+    }
+
+    /// Changes what a liar's own core learns of the ledger.
+    pub(crate) fn blinker(&self, view: &mut HeadView) {
+        if self.tells(Lie::FrozenHeight) {
+            (view.events, view.events_through) = (Vec::new(), view.events_after);
+        }
+        if let Some(head) = view.head.as_mut().filter(|_| self.ignores_close)
+            && matches!(head.phase, Phase::Closed { .. })
+        {
+            head.phase = Phase::Open;
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn liars(&self, head: usize) -> Vec<usize> {
+        self.heads[head].seats.iter().copied().filter(|node| self.nodes[*node].lies).collect()
+    }
+
+    fn head_key(&self, node: usize) -> SecretKey {
+        self.heads[self.nodes[node].head].cast.firms[self.nodes[node].member].head.clone()
+    }
+
+    /// Sends what the liar says in place of `message`.
+    pub(crate) fn send_as_liar(&mut self, node: usize, link: LinkId, message: &Message) {
+        let Some(to) = self.network.peer_on(link) else { return };
+        let mut messages = vec![message.clone()];
+        for (lie, victims) in self.heads[self.nodes[node].head].plot.lies.clone() {
+            if !self.nodes[to].lies && victims >> self.nodes[to].member & 1 == 1 {
+                let told: Vec<_> = messages
+                    .iter()
+                    .flat_map(|true_one| self.twist(node, lie, true_one.clone()))
+                    .collect();
+                self.paths.reach_if(told != messages, lie.path());
+                messages = told;
+            }
+        }
+        messages.iter().for_each(|message| self.send(link, message));
+    }
+
+    fn twist(&mut self, node: usize, lie: Lie, message: Message) -> Vec<Message> {
+        let head = self.nodes[node].head;
+        match (lie, message) {
+            (Lie::HideCertificates, Message::Signature { .. } | Message::Certificates(_))
+            | (Lie::WithholdHolds, Message::Hold(_)) => Vec::new(),
+            (Lie::FalseHolds, Message::Hold(hold)) => {
+                let number = hold.number + self.dice.up_to(1000);
+                let signed = Hold::new(self.heads[head].id, number, &self.head_key(node));
+                vec![Message::Hold(self.dice.one_of(&[signed, Hold { number, ..hold }]))]
+            }
+            (Lie::TwoLanes, Message::Seal { mut seal, .. }) => {
+                let chunk = self.padding(head, seal.round);
+                seal.chunks.push(chunk.hash());
+                vec![Message::Chunk(chunk), self.seal_as(node, seal)]
+            }
+            (Lie::InflatedHeight, Message::Seal { mut seal, .. }) => {
+                let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
+                (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
+                vec![self.seal_as(node, seal)]
+            }
+            (Lie::InRecovery, Message::Certificates(_)) => {
+                let old = self.dice.pick(self.heads[head].model.certificates.values()).cloned();
+                let mut old: Vec<_> = old.into_iter().collect();
+                if self.dice.percent(20) {
+                    old.iter_mut().for_each(|forged| forged.header.number += 100);
+                }
+                vec![Message::Certificates(old.into_iter().map(Arc::new).collect())]
+            }
+            (Lie::InRecovery, Message::Part { member, mut part }) => {
+                if usize::from(member) == self.nodes[node].member {
+                    part.seal.clock_ms += 1;
+                    part.signature = self
+                        .head_key(node)
+                        .sign(Domain::Seal, &part.seal.digest(self.heads[head].id));
+                } else if self.dice.percent(70) {
+                    return Vec::new();
+                } else {
+                    part.seal.proposals.end = true;
+                }
+                vec![Message::Part { member, part }]
+            }
+            (Lie::InStateTransfer, Message::Fetched { asked, found }) => self
+                .falsify(found)
+                .map(|found| Message::Fetched { asked, found })
+                .into_iter()
+                .collect(),
+            (Lie::FalseTwin, Message::Seal { .. }) => {
+                vec![Message::Superseded(Incarnation { started_ms: u64::MAX, nonce: 0 })]
+            }
+            (Lie::Babble, message) if self.dice.percent(25) => {
+                let mut bytes = encode(&message);
+                let at = self.dice.up_to(bytes.len() as u64) as usize - 1;
+                bytes[at] =
+                    self.dice.one_of(&[0, 1, 255, bytes[at] ^ 1, bytes[at].wrapping_add(1)]);
+                let garbled = decode(&bytes).ok();
+                garbled.into_iter().chain(self.dice.percent(50).then_some(message)).collect()
+            }
+            (_, message) => vec![message],
+        }
+    }
+
+    fn seal_as(&self, node: usize, seal: Seal) -> Message {
+        let digest = seal.digest(self.heads[self.nodes[node].head].id);
+        Message::Seal { signature: self.head_key(node).sign(Domain::Seal, &digest), seal }
+    }
+
+    fn padding(&mut self, head: usize, round: u64) -> Chunk {
+        if !self.heads[head].plot.padding.contains_key(&round) {
+            let errands = [
+                Errand::Theft,
+                Errand::ForgedThenGood,
+                Errand::Rivals,
+                Errand::draw(&mut self.dice),
+            ];
+            let made = errands.into_iter().flat_map(|errand| self.wallets(head).run(errand));
+            let mut transfers: Vec<Vec<u8>> = made.flatten().collect();
+            transfers.push(b"no transfer".to_vec());
+            let chunk = Chunk::pack(transfers.iter().map(Vec::as_slice)).remove(0);
+            self.heads[head].plot.padding.insert(round, chunk);
+        }
+        self.heads[head].plot.padding[&round].clone()
+    }
+
+    fn falsify(&mut self, mut found: Found) -> Option<Found> {
+        let how = self.dice.index(6);
+        match &mut found {
+            _ if how == 0 => return self.dice.percent(50).then_some(Found::Nothing),
+            Found::Rounds(rounds) => {
+                let at = self.dice.index(rounds.len());
+                let round = &mut rounds[at];
+                match how {
+                    1 => round.inputs.forged.insert(0, 0),
+                    2 => round.inputs.parts.iter_mut().for_each(|part| part.chunks.clear()),
+                    3 => {
+                        round.inputs.parts[0].seal.clock_ms += 1;
+                        (round.header.inputs, round.certificate) = (round.inputs.digest(), None);
+                    }
+                    4 => {
+                        round.inputs.parts[0].seal.clock_ms += 1;
+                        round.header.inputs = round.inputs.digest();
+                        round
+                            .certificate
+                            .iter_mut()
+                            .for_each(|it| Arc::make_mut(it).header = round.header.clone());
+                        rounds.truncate(at + 1);
+                    }
+                    _ => _ = rounds.drain(..at),
+                }
+            }
+            Found::Index(index) if how > 3 => index[0].0[0] ^= 1,
+            Found::Pieces(pieces) if how > 1 => {
+                let piece = self.dice.index(pieces.len());
+                let at = self.dice.index(pieces[piece].len());
+                pieces[piece][at] ^= 1;
+            }
+            Found::Pieces(pieces) => pieces.truncate(1),
+            Found::Index(_) | Found::Nothing => {}
+        }
+        Some(found)
+    }
+
+    /// An honest member has signed a header. Liars whose cores have another version sign it too.
+    pub(crate) fn overhear(
+        &mut self,
+        signer: usize,
+        number: u64,
+        hash: Hash,
+        signature: Signature,
+    ) {
+        let (head, member) = (self.nodes[signer].head, self.nodes[signer].member);
+        let plot = &mut self.heads[head].plot;
+        plot.signatures.entry((number, hash)).or_default().insert(member, signature);
+        if ![Lie::TwoLanes, Lie::InflatedHeight, Lie::InRecovery].iter().any(|lie| plot.tells(*lie))
+        {
+            return;
+        }
+        for liar in self.liars(head) {
+            let Some(link) = self.nodes[liar].link_to(signer) else { continue };
+            let key = self.head_key(liar);
+            let signature = key.sign(Domain::Header, &hash);
+            self.send(link, &Message::Signature { number, signature });
+            self.send(link, &Message::Hold(Hold::new(self.heads[head].id, number, &key)));
+        }
+    }
+
+    /// The highest certificate that the liars can make.
+    pub fn liars_best(&self, head: usize) -> Option<Certificate> {
+        let (head, honest) = (&self.heads[head], self.setup.members - self.setup.liars);
+        let ((_, hash), signed) =
+            head.plot.signatures.iter().rfind(|(_, by)| by.len() == honest)?;
+        let snapshot = head.model.executed(hash)?;
+        let own = head.cast.firms[honest..].iter().map(|firm| firm.head.sign(Domain::Header, hash));
+        Some(Certificate {
+            header: snapshot.header.clone(),
+            signatures: signed.values().copied().chain(own).collect(),
+            unpaid: snapshot.withdrawals[snapshot.header.withdrawals.first_unpaid as usize..]
+                .to_vec(),
+        })
+    }
+
+    /// A liar's close with an old certificate, or with none.
+    pub fn stale_close(&mut self, head: usize) -> Option<Transfer> {
+        let key = self.head_key(*self.liars(head).first()?);
+        let known = self.heads[head].model.certificates.values();
+        let certificate = self.dice.pick(known).filter(|_| self.dice.percent(70)).cloned();
+        self.heads[head].may_close = true;
+        self.paths.reach("lie: stale close");
+        let close = Operation::Close { head: self.heads[head].id, by: key.public(), certificate };
+        Some(self.paid_for(close, self.setup.terms.dispute_fee, Some(&key)))
+    }
+
+    pub(crate) fn dispute_dishonestly(&mut self, head: usize) {
+        if self.phase(head) == Some(Phase::Open) {
+            self.heads[head]
+                .plot
+                .standing_close
+                .clone()
+                .into_iter()
+                .for_each(|close| self.offer(close));
+        }
+        let Some(Phase::Closed { blocks_left, .. }) = self.phase(head) else { return };
+        let (plot, shown) = (&self.heads[head].plot, self.number_on_ledger(head));
+        let (operation, path) = match blocks_left {
+            _ if self.setup.liars == 0 => return,
+            0 if plot.creeps || plot.ignores_close => (
+                Operation::Settle { head: self.heads[head].id, last: None },
+                "liars hurried to settle",
+            ),
+            1 if plot.contests_last => {
+                match self.liars_best(head).filter(|best| best.number() > shown) {
+                    Some(certificate) => {
+                        (Operation::Contest { certificate }, "lie: contest in the last block")
+                    }
+                    None => return,
+                }
+            }
+            1.. if plot.creeps => {
+                match self.heads[head].model.certificates.range(shown + 1..).next() {
+                    Some((_, next)) => {
+                        (Operation::Contest { certificate: next.clone() }, "lie: creeping contest")
+                    }
+                    None => return,
+                }
+            }
+            _ => return,
+        };
+        self.paths.reach(path);
+        let transfer = self.paid_for(operation, 3 * self.setup.terms.dispute_fee, None);
+        self.offer(transfer);
+    }
+}

@@ -1,0 +1,201 @@
+//! Peer links, as TCP gives them: in order, or not at all.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use headwater_format::{decode, encode};
+use headwater_head::{Event, Incarnation, LinkId, Message};
+
+use crate::node::Task;
+use crate::world::{Action, World};
+
+const REDIAL_US: u64 = 150_000;
+
+pub enum Packet {
+    Hello,
+    Bytes(Vec<u8>),
+    Closed,
+}
+
+/// One end of a connection: its index, and the side.
+pub type Socket = (usize, usize);
+
+struct End {
+    node: usize,
+    run: u64,
+    incarnation: Incarnation,
+    /// What the node's core calls it, from the handshake on.
+    link: Option<LinkId>,
+    closed: bool,
+    /// On their way to this end.
+    inbound: VecDeque<Packet>,
+    /// How many of those are overdue because of a cut.
+    held: usize,
+}
+
+#[derive(Default)]
+pub struct Network {
+    connections: Vec<[End; 2]>,
+    sockets: BTreeMap<LinkId, Socket>,
+    links_made: LinkId,
+    /// From one node to another. What is sent meanwhile arrives, stale, when the cut ends.
+    pub cuts: BTreeSet<(usize, usize)>,
+}
+
+impl Network {
+    fn open_sockets(&self, node: usize) -> impl Iterator<Item = Socket> + '_ {
+        let sockets = self.sockets.values().copied();
+        sockets.filter(move |&(index, side)| self.connections[index][side].node == node)
+    }
+
+    fn far_node(&self, (index, side): Socket) -> usize {
+        self.connections[index][1 - side].node
+    }
+
+    /// The node at the far end of a link that is still open here.
+    pub fn peer_on(&self, link: LinkId) -> Option<usize> {
+        self.sockets.get(&link).map(|socket| self.far_node(*socket))
+    }
+}
+
+impl World {
+    /// Dials each peer that has no link, and looks again later if there was one.
+    pub(crate) fn dial(&mut self, node: usize) {
+        let (head, member) = (self.nodes[node].head, self.nodes[node].member);
+        let Some(process) = &mut self.nodes[node].process else { return };
+        process.will_dial = false;
+        let linked: Vec<usize> =
+            process.links.values().map(|(peer_member, _)| *peer_member).collect();
+        let seats = self.heads[head].seats.clone();
+        for (seat, peer) in seats.into_iter().enumerate() {
+            if seat != member && !linked.contains(&seat) {
+                self.connect(node, peer);
+                self.dial_later(node);
+            }
+        }
+    }
+
+    pub(crate) fn dial_later(&mut self, node: usize) {
+        let Some(process) = &mut self.nodes[node].process else { return };
+        if !std::mem::replace(&mut process.will_dial, true) {
+            let delay_us = 4 * self.setup.delay_us + self.dice.within(REDIAL_US / 10..=REDIAL_US);
+            self.schedule(node, delay_us, Task::Dial);
+        }
+    }
+
+    fn connect(&mut self, from: usize, to: usize) {
+        let cuts = &self.network.cuts;
+        if cuts.contains(&(from, to)) || cuts.contains(&(to, from)) || self.nodes[to].paused {
+            return;
+        }
+        let ends = [from, to].map(|node| {
+            let incarnation = self.nodes[node].process.as_ref()?.incarnation;
+            let (run, inbound) = (self.nodes[node].run, VecDeque::new());
+            Some(End { node, run, incarnation, link: None, closed: false, inbound, held: 0 })
+        });
+        if let [Some(caller), Some(callee)] = ends {
+            let index = self.network.connections.len();
+            self.network.connections.push([caller, callee]);
+            self.transmit((index, 0), Packet::Hello);
+            self.transmit((index, 1), Packet::Hello);
+        }
+    }
+
+    pub(crate) fn send(&mut self, link: LinkId, message: &Message) {
+        if let Some(&(index, side)) = self.network.sockets.get(&link) {
+            let [from, to] =
+                [side, 1 - side].map(|side| self.network.connections[index][side].node);
+            trace!(self, "node {from}: to {to} on {link}: {}", crate::describe::message(message));
+            let bytes = encode(message);
+            self.fingerprint.mix((self.agenda.now_us(), link, &bytes));
+            self.transmit((index, 1 - side), Packet::Bytes(bytes));
+        }
+    }
+
+    fn transmit(&mut self, to: Socket, packet: Packet) {
+        self.network.connections[to.0][to.1].inbound.push_back(packet);
+        let delay_us = self.latency_us(self.setup.delay_us);
+        self.agenda.after(delay_us, Action::Arrive(to));
+    }
+
+    /// The oldest packet on its way to `socket` is due.
+    pub(crate) fn arrive(&mut self, socket: Socket) {
+        let from = self.network.far_node(socket);
+        let end = &mut self.network.connections[socket.0][socket.1];
+        if self.network.cuts.contains(&(from, end.node)) {
+            end.held += 1;
+        } else if let Some(packet) = end.inbound.pop_front() {
+            let (node, run) = (end.node, end.run);
+            if self.nodes[node].is_running(run) {
+                self.schedule(node, 0, Task::Receive(socket, packet));
+            } else if !matches!(packet, Packet::Closed) {
+                self.transmit((socket.0, 1 - socket.1), Packet::Closed);
+            }
+        }
+    }
+
+    /// What a packet means to the core that reads it.
+    pub(crate) fn receive(&mut self, socket: Socket, packet: Packet) -> Option<Event> {
+        let ends = &mut self.network.connections[socket.0];
+        let (from, incarnation) = (ends[1 - socket.1].node, ends[1 - socket.1].incarnation);
+        let end = Some(&mut ends[socket.1]).filter(|end| !end.closed)?;
+        match packet {
+            Packet::Hello => {
+                self.network.links_made += 1;
+                let (link, peer) = (self.network.links_made, self.nodes[from].member);
+                end.link = Some(link);
+                self.network.sockets.insert(link, socket);
+                self.nodes[end.node].process.as_mut()?.links.insert(link, (peer, from));
+                Some(Event::LinkUp { link, peer, incarnation })
+            }
+            Packet::Bytes(bytes) => {
+                let message = decode(&bytes).expect("a message decodes as it was encoded");
+                Some(Event::Message { link: end.link?, message })
+            }
+            Packet::Closed => {
+                let link = end.link?;
+                self.close_link(link, false);
+                Some(Event::LinkDown { link })
+            }
+        }
+    }
+
+    /// After a power loss the peer is not told: it finds out by silence, or when it next sends.
+    pub(crate) fn close_link(&mut self, link: LinkId, tell_peer: bool) {
+        let Some((index, side)) = self.network.sockets.remove(&link) else { return };
+        let end = &mut self.network.connections[index][side];
+        end.closed = true;
+        let node = end.node;
+        if let Some(process) = &mut self.nodes[node].process {
+            process.links.remove(&link);
+        }
+        self.dial_later(node);
+        if tell_peer {
+            self.transmit((index, 1 - side), Packet::Closed);
+        }
+    }
+
+    /// Resets the connections between two nodes. Each end loses some of what was on its way.
+    pub(crate) fn reset_links(&mut self, node: usize, peer: usize) {
+        let sockets = self.network.open_sockets(node);
+        let sockets: Vec<_> = sockets.filter(|at| self.network.far_node(*at) == peer).collect();
+        for (index, _) in sockets {
+            for side in 0..2 {
+                let inbound = &mut self.network.connections[index][side].inbound;
+                inbound.truncate(self.dice.index(inbound.len() + 1));
+                self.transmit((index, side), Packet::Closed);
+            }
+        }
+    }
+
+    pub(crate) fn mend(&mut self, from: usize, to: usize) {
+        self.network.cuts.remove(&(from, to));
+        for (index, ends) in self.network.connections.iter_mut().enumerate() {
+            for (side, end) in ends.iter_mut().enumerate().filter(|(_, end)| end.node == to) {
+                self.paths.reach_if(end.held > 0, "stale messages delivered");
+                for _ in 0..std::mem::take(&mut end.held) {
+                    self.agenda.after(self.dice.up_to(REDIAL_US), Action::Arrive((index, side)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,437 @@
+//! One member's machine: the real core and store, in a shell that runs on virtual time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use headwater_format::{BlockRef, Certificate, Chunk, Hash, Operation, Signature, ViewQuery};
+use headwater_head::{
+    Config, Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message, Now,
+};
+use headwater_store::{Archive, FakeDisk, Log, Record};
+
+use crate::Verdict;
+use crate::dice::Dice;
+use crate::network::{Packet, Socket};
+use crate::world::{Action, World};
+
+const EPOCH_MS: i64 = 1_800_000_000_000;
+const JOB_US: u64 = 200;
+const SLOW_DISK_US: u64 = 300_000;
+/// A core that asks to be woken at once this often in a row is spinning.
+const MAX_IDLE_WAKES: u32 = 10_000;
+
+pub(crate) enum Task {
+    Event(Event),
+    Receive(Socket, Packet),
+    Poll,
+    Wake { at_us: u64 },
+    Sync,
+    Run(Job),
+    Dial,
+    CallTower,
+}
+
+pub(crate) struct Process {
+    core: Member,
+    log: Log,
+    pub archive: Archive,
+    pub incarnation: Incarnation,
+    /// The member and the node at the far end of each.
+    pub links: BTreeMap<LinkId, (usize, usize)>,
+    pub will_dial: bool,
+    /// The long poll that waits at the ledger, and when it was sent.
+    pub poll: Option<(ViewQuery, u64)>,
+    pub last_tip: Option<BlockRef>,
+    pub for_tower: Option<Arc<Certificate>>,
+    unwritten: Vec<Record>,
+    written: u64,
+    will_poll: bool,
+    wake_at_us: u64,
+    idle_wakes: u32,
+    announced: Option<u64>,
+    /// What fell due during a pause.
+    backlog: Vec<Task>,
+}
+
+pub struct Node {
+    pub head: usize,
+    pub member: usize,
+    pub lies: bool,
+    pub disk: FakeDisk,
+    pub(crate) process: Option<Process>,
+    /// Counts the starts.
+    pub(crate) run: u64,
+    pub(crate) clock_skew_ms: i64,
+    pub(crate) backup: Option<FakeDisk>,
+
+    pub(crate) paused: bool,
+    pub(crate) ledger_cut: bool,
+    pub(crate) has_slow_disk: bool,
+    /// Sends and appends until it crashes, and whether it then loses power.
+    pub(crate) fuse: Option<(u64, bool)>,
+    /// It loses power once its disk has tried more writes than this.
+    pub(crate) last_write: Option<u64>,
+    pub(crate) troubled_until_us: u64,
+    pub(crate) has_lost_data: bool,
+    /// Its disk was damaged since it last started.
+    pub(crate) has_rot: bool,
+    /// Exempt from faults from now on.
+    pub(crate) is_spared: bool,
+    /// Never to return.
+    pub(crate) is_gone: bool,
+
+    /// What it is known to have signed, and to have on disk.
+    pub(crate) signed: BTreeMap<u64, Signature>,
+    pub(crate) logged: BTreeMap<u64, Hash>,
+    pub(crate) promised: Vec<Chunk>,
+    pub(crate) durable_best: u64,
+}
+
+impl Node {
+    pub(crate) fn new(head: usize, member: usize, lies: bool, dice: &mut Dice) -> Self {
+        Self {
+            head,
+            member,
+            lies,
+            disk: FakeDisk::new(dice.any()),
+            process: None,
+            run: 0,
+            clock_skew_ms: dice.within(0..=200) as i64 - 100,
+            backup: None,
+            paused: false,
+            ledger_cut: false,
+            has_slow_disk: false,
+            fuse: None,
+            last_write: None,
+            troubled_until_us: 0,
+            has_lost_data: false,
+            has_rot: false,
+            is_spared: false,
+            is_gone: false,
+            signed: BTreeMap::new(),
+            logged: BTreeMap::new(),
+            promised: Vec::new(),
+            durable_best: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_intact(&self) -> bool {
+        !self.lies && !self.has_lost_data
+    }
+
+    pub fn archive(&self) -> Option<&Archive> {
+        self.process.as_ref().map(|process| &process.archive)
+    }
+
+    pub(crate) fn is_running(&self, run: u64) -> bool {
+        self.run == run && self.is_up()
+    }
+
+    pub(crate) fn link_to(&self, node: usize) -> Option<LinkId> {
+        let mut links = self.process.as_ref()?.links.iter();
+        links.rfind(|(_, (_, far))| *far == node).map(|(link, _)| *link)
+    }
+
+    fn clock(&self, now_us: u64) -> Now {
+        let wall_ms = EPOCH_MS + self.clock_skew_ms + (now_us / 1000) as i64;
+        Now { mono_us: now_us, wall_ms: wall_ms as u64 }
+    }
+
+    fn note_durable(&mut self, record: &Record) {
+        match record {
+            Record::Round(round) => {
+                _ = self.logged.insert(round.header.number, round.header.hash())
+            }
+            Record::Certified(certificate) | Record::Best(certificate) => {
+                self.durable_best = self.durable_best.max(certificate.number());
+            }
+            Record::Pending { chunks, .. } => self.promised.extend(chunks.iter().cloned()),
+            _ => {}
+        }
+    }
+}
+
+impl World {
+    pub fn start(&mut self, node: usize) -> Verdict {
+        if self.nodes[node].is_up() || self.nodes[node].is_gone {
+            return Ok(());
+        }
+        trace!(self, "node {node}: starts");
+        let this = &mut self.nodes[node];
+        let head = &self.heads[this.head];
+        let opened = headwater_store::open(Arc::new(this.disk.clone()), head.id, self.setup.store);
+        let (log, archive, summary) = match opened {
+            Ok(opened) => opened,
+            Err(error) => {
+                broken!(P5, "node {node} cannot open its store, so has no guard: {error}")
+            }
+        };
+        let (best, had) =
+            (summary.best.as_ref().map_or(0, |best| best.number()), this.durable_best);
+        require!(
+            P1,
+            best >= had || this.has_lost_data,
+            "node {node} synced {had}, and found {best}"
+        );
+        (this.durable_best, this.has_rot) = (best, false);
+        self.paths.reach_if(!summary.repairs.is_empty(), "log repaired at a start");
+        self.paths
+            .reach_if(!summary.pending.is_empty(), "pending transfers offered again at a start");
+
+        let now = this.clock(self.agenda.now_us());
+        let incarnation = Incarnation { started_ms: now.wall_ms, nonce: self.dice.any() };
+        let firm = &head.cast.firms[this.member];
+        let config = Config {
+            manifest: head.cast.manifest.clone(),
+            head_key: firm.head.clone(),
+            fuel_key: firm.fuel.clone(),
+            incarnation,
+            has_tower: this.member < self.setup.towers,
+            tuning: self.setup.tuning,
+        };
+        this.run += 1;
+        this.process = Some(Process {
+            core: Member::new(config, summary, now),
+            log,
+            archive,
+            incarnation,
+            links: BTreeMap::new(),
+            will_dial: true,
+            poll: None,
+            last_tip: None,
+            for_tower: None,
+            unwritten: Vec::new(),
+            written: 0,
+            will_poll: true,
+            wake_at_us: u64::MAX,
+            idle_wakes: 0,
+            announced: None,
+            backlog: Vec::new(),
+        });
+        for task in [Task::Poll, Task::Dial, Task::CallTower] {
+            let delay_us = self.dice.up_to(self.setup.hiccup_us);
+            self.schedule(node, delay_us, task);
+        }
+        self.crash_if_disk_died(node);
+        Ok(())
+    }
+
+    pub fn crash(&mut self, node: usize, loses_power: bool) {
+        trace!(self, "node {node}: dies, losing power: {loses_power}");
+        let this = &mut self.nodes[node];
+        (this.paused, this.fuse, this.last_write) = (false, None, None);
+        let links = this.process.take().map(|process| process.links);
+        if loses_power {
+            this.disk.crash()
+        } else {
+            this.disk.kill()
+        }
+        self.heads[this.head].history.hang_up(node);
+        links.into_iter().flatten().for_each(|(link, _)| self.close_link(link, !loses_power));
+    }
+
+    fn crash_if_disk_died(&mut self, node: usize) -> bool {
+        let has_died =
+            self.nodes[node].last_write.is_some_and(|last| self.nodes[node].disk.writes() > last);
+        if has_died {
+            self.paths.reach("power lost in the middle of a write");
+            self.crash(node, true);
+        }
+        has_died
+    }
+
+    pub(crate) fn resume(&mut self, node: usize) -> Verdict {
+        self.nodes[node].paused = false;
+        let backlog = self.nodes[node].process.as_mut().map(|it| std::mem::take(&mut it.backlog));
+        backlog.into_iter().flatten().try_for_each(|task| self.perform(node, task))
+    }
+
+    pub(crate) fn perform(&mut self, node: usize, task: Task) -> Verdict {
+        let this = &mut self.nodes[node];
+        let Some(process) = &mut this.process else { return Ok(()) };
+        match task {
+            task if this.paused => process.backlog.push(task),
+            Task::Event(event) => self.deliver(node, event),
+            Task::Receive(socket, packet) => {
+                self.receive(socket, packet)
+                    .into_iter()
+                    .for_each(|event| self.deliver(node, event));
+            }
+            Task::Poll => return self.poll(node),
+            Task::Wake { at_us } if at_us == process.wake_at_us => {
+                (process.wake_at_us, process.idle_wakes) = (u64::MAX, process.idle_wakes + 1);
+                require!(Progress, process.idle_wakes < MAX_IDLE_WAKES, "node {node} spins");
+                return self.poll(node);
+            }
+            Task::Wake { .. } => {}
+            Task::Sync => self.sync(node),
+            Task::Run(job) => {
+                let done = Event::Done(job.run(&process.archive));
+                if !self.crash_if_disk_died(node) {
+                    let delay_us = self.latency_us(JOB_US);
+                    self.schedule(node, delay_us, Task::Event(done));
+                }
+            }
+            Task::Dial => self.dial(node),
+            Task::CallTower => self.call_tower(node),
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, node: usize, event: Event) {
+        let now = self.nodes[node].clock(self.agenda.now_us());
+        let Some(process) = &mut self.nodes[node].process else { return };
+        process.core.handle(now, event);
+        process.idle_wakes = 0;
+        if !std::mem::replace(&mut process.will_poll, true) {
+            // A busy thread takes several events at once.
+            let delay_us = if self.dice.percent(30) { self.dice.up_to(JOB_US) } else { 0 };
+            self.schedule(node, delay_us, Task::Poll);
+        }
+    }
+
+    fn poll(&mut self, node: usize) -> Verdict {
+        let now = self.nodes[node].clock(self.agenda.now_us());
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        process.will_poll = false;
+        let effects = process.core.poll(now);
+        let at_us = process.core.wake_at_us().max(now.mono_us + 1);
+        if at_us < process.wake_at_us {
+            process.wake_at_us = at_us;
+            self.schedule(node, at_us - now.mono_us, Task::Wake { at_us });
+        }
+        effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
+    }
+
+    fn sync(&mut self, node: usize) {
+        let Some(process) = &mut self.nodes[node].process else { return };
+        let records = std::mem::take(&mut process.unwritten);
+        process.written += records.len() as u64;
+        let event = match process.log.append(&records) {
+            Ok(()) => {
+                let durable = Event::Durable { records: process.written };
+                records.iter().for_each(|record| self.nodes[node].note_durable(record));
+                durable
+            }
+            Err(error) => Event::LogFailed(error.to_string()),
+        };
+        if !self.crash_if_disk_died(node) {
+            self.schedule(node, JOB_US / 4, Task::Event(event));
+        }
+    }
+
+    fn disk_delay_us(&mut self, node: usize) -> u64 {
+        self.latency_us(if self.nodes[node].has_slow_disk {
+            SLOW_DISK_US
+        } else {
+            self.setup.sync_us
+        })
+    }
+
+    /// Whether the node is still up after one more send or append.
+    fn survives_step(&mut self, node: usize) -> bool {
+        match &mut self.nodes[node].fuse {
+            Some((0, loses_power)) => {
+                let loses_power = *loses_power;
+                self.paths.reach("crash between two effects");
+                self.crash(node, loses_power);
+            }
+            Some((left, _)) => *left -= 1,
+            None => {}
+        }
+        self.nodes[node].is_up()
+    }
+
+    fn carry_out(&mut self, node: usize, effect: Effect) -> Verdict {
+        let lies = self.nodes[node].lies;
+        if matches!(effect, Effect::Append(_)) && !self.survives_step(node) {
+            return Ok(());
+        }
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        match effect {
+            Effect::Send { links, message } => return self.send_to_all(node, &links, &message),
+            Effect::Disconnect { link, why } => {
+                trace!(self, "node {node}: drops link {link}: {why}");
+                self.close_link(link, true);
+            }
+            Effect::Append(record) => {
+                let is_first = process.unwritten.is_empty();
+                process.unwritten.push(record.clone());
+                if is_first {
+                    let delay_us = self.disk_delay_us(node);
+                    self.schedule(node, delay_us, Task::Sync);
+                }
+                trace!(self, "node {node}: appends {}", crate::describe::record(&record));
+                return self.on_append(node, &record);
+            }
+            Effect::Run(job) if job.kind() == JobKind::Quick => {
+                let done = job.run(&process.archive);
+                self.deliver(node, Event::Done(done));
+            }
+            Effect::Run(job) => {
+                let is_disk = job.kind() == JobKind::Disk;
+                let delay_us =
+                    if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
+                self.schedule(node, delay_us, Task::Run(job));
+            }
+            Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}
+            Effect::Answers(answers) => {
+                return answers
+                    .into_iter()
+                    .try_for_each(|(ticket, it)| self.on_answer(node, ticket, it));
+            }
+            Effect::Reply { ticket, reply } => return self.on_reply(node, ticket, reply),
+            Effect::Saved(number) => {
+                let before = process.announced.replace(number);
+                require!(P3, before < Some(number), "node {node} showed {number} after {before:?}");
+                trace!(self, "node {node}: saved {number}");
+                return self.on_saved(node, number);
+            }
+            Effect::Offer(transfer) => {
+                let helps = matches!(
+                    transfer.body.operation.as_deref(),
+                    Some(Operation::Close { .. } | Operation::Contest { .. })
+                );
+                if !(self.nodes[node].ledger_cut || lies && helps) {
+                    let delay_us = self.dice.up_to(self.setup.block_us() / 5);
+                    self.agenda.after(delay_us, Action::Offer(transfer));
+                }
+            }
+            Effect::Follow(query) => {
+                process.poll = Some((query, self.agenda.now_us()));
+                self.serve_follower(node);
+            }
+            Effect::ToTower(certificate) => {
+                process.for_tower = Some(certificate);
+                let delay_us = self.latency_us(self.setup.delay_us);
+                self.schedule(node, delay_us, Task::CallTower);
+            }
+            Effect::Notice { text, .. } => {
+                trace!(self, "node {node}: says: {text}");
+                if let Some(path) = crate::describe::path_of_notice(&text).filter(|_| !lies) {
+                    self.paths.reach(path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send_to_all(&mut self, node: usize, links: &[LinkId], message: &Message) -> Verdict {
+        for &link in links {
+            if !self.survives_step(node) {
+                break;
+            }
+            if self.nodes[node].lies {
+                self.send_as_liar(node, link, message);
+            } else {
+                self.send(link, message);
+                self.on_send(node, message)?;
+            }
+        }
+        Ok(())
+    }
+}

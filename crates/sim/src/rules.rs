@@ -1,0 +1,120 @@
+//! Watches what honest members write and send, for the rules that P1 and P4 rest on.
+
+use headwater_format::Signature;
+use headwater_head::{Message, Ticket};
+use headwater_store::Record;
+
+use crate::Verdict;
+use crate::world::World;
+
+/// The lease, a slow answer, and a block to spare.
+const LONGEST_LEASE_BLOCKS: u64 = 7;
+/// A member that runs on a sound disk gives some answer within this.
+const LONGEST_SILENCE_US: u64 = 3_000_000;
+
+impl World {
+    /// A record has been handed to the log.
+    pub(crate) fn on_append(&mut self, node: usize, record: &Record) -> Verdict {
+        let this = &mut self.nodes[node];
+        let head = &mut self.heads[this.head];
+        match record {
+            Record::Round(round) if !this.lies => {
+                head.check_events(round)?;
+                head.model.execute(round)
+            }
+            Record::Certified(certificate) | Record::Best(certificate) => {
+                head.model.certify(certificate)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn on_send(&mut self, node: usize, message: &Message) -> Verdict {
+        match *message {
+            Message::Signature { number, signature } => self.on_signature(node, number, signature),
+            Message::Hold(hold) => self.on_hold(node, hold.number),
+            _ => Ok(()),
+        }
+    }
+
+    fn on_signature(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
+        let this = &mut self.nodes[node];
+        let earlier = this.signed.insert(number, signature);
+        require!(
+            P1,
+            earlier.is_none_or(|it| it == signature),
+            "node {node} signed two headers numbered {number}"
+        );
+        if earlier.is_some() || number == 0 {
+            return Ok(());
+        }
+        let archive = this.process.as_ref().map(|process| &process.archive);
+        let logged = this
+            .logged
+            .get(&number)
+            .copied()
+            .or_else(|| Some(archive?.round(number).ok()??.header.hash()));
+        let Some(hash) = logged else {
+            broken!(P1, "node {node} signed header {number} before the round was on its disk");
+        };
+        if self.setup.liars > 0 {
+            self.overhear(node, number, hash, signature);
+        }
+        Ok(())
+    }
+
+    fn on_hold(&mut self, node: usize, number: u64) -> Verdict {
+        let this = &self.nodes[node];
+        let head = &self.heads[this.head];
+        let kept = this.durable_best;
+        require!(P1, kept >= number, "node {node} held {number} with only {kept} on its disk");
+        let closed_us = head.closed_since_us.map_or(0, |since_us| self.now_us() - since_us);
+        let is_leased = closed_us <= LONGEST_LEASE_BLOCKS * self.setup.block_us();
+        require!(P1, is_leased, "node {node} held {number}, {closed_us} us into a close");
+        Ok(())
+    }
+
+    /// An honest member has told a client that `number` is saved. Then every honest member alone,
+    /// and every watchtower of one, must be able to enforce it.
+    pub(crate) fn on_saved(&mut self, node: usize, number: u64) -> Verdict {
+        let index = self.nodes[node].head;
+        let head = &self.heads[index];
+        if number <= head.model.saved {
+            return Ok(());
+        }
+        let settled = head.books.settled;
+        require!(P1, settled.is_none(), "{number} was saved, but the head settled on {settled:?}");
+        for other in self.intact(index) {
+            let (kept, member) = (self.nodes[other].durable_best, self.nodes[other].member);
+            require!(P1, kept >= number, "{number} was saved, but node {other} has only {kept}");
+            if let Some(tower) = head.towers.get(member) {
+                let kept = tower.best.as_ref().map_or(0, |best| best.number());
+                require!(
+                    P1,
+                    kept >= number,
+                    "{number} was saved, but tower {other} has only {kept}"
+                );
+            }
+        }
+        self.heads[index].model.save(number)
+    }
+
+    pub(crate) fn check_pending_is_durable(&self, node: usize, ticket: Ticket) -> Verdict {
+        let this = &self.nodes[node];
+        let bytes = &self.heads[this.head].history.submissions[&ticket].bytes;
+        let is_kept =
+            this.promised.iter().flat_map(|chunk| chunk.transfers()).any(|kept| kept == bytes);
+        require!(P4, is_kept, "ticket {ticket} is pending, but not on node {node}'s disk");
+        Ok(())
+    }
+
+    pub(crate) fn check_answer_times(&self) -> Verdict {
+        for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
+            let since_us = sent.sent_us.max(self.nodes[sent.node].troubled_until_us);
+            let is_overdue = self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US;
+            let is_silent = is_overdue && sent.is_open() && !sent.was_pending;
+            require!(P4, !is_silent, "node {} has said nothing about ticket {ticket}", sent.node);
+        }
+        Ok(())
+    }
+}

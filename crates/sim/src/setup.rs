@@ -1,0 +1,103 @@
+//! The shape of one world.
+
+use headwater_format::Terms;
+use headwater_format::limits::MIN_WINDOW_BLOCKS;
+use headwater_head::Tuning;
+use headwater_ledger::Config as LedgerConfig;
+use headwater_store::StoreConfig;
+
+use crate::dice::Dice;
+
+/// So long that no run reaches it.
+pub const NO_STALL_LIMIT: u64 = 10_000;
+
+#[derive(Debug, Clone)]
+pub struct Setup {
+    pub heads: usize,
+    pub members: usize,
+    /// Every head has the same members, with the same keys.
+    pub shared_members: bool,
+    /// The last this many members of each head collude.
+    pub liars: usize,
+    /// The first this many members of each head have a watchtower.
+    pub towers: usize,
+    pub terms: Terms,
+    pub ledger: LedgerConfig,
+    pub store: StoreConfig,
+    pub tuning: Tuning,
+    /// One way, between any two machines.
+    pub delay_us: u64,
+    /// What now and then comes on top of a delay, a sync or a job.
+    pub hiccup_us: u64,
+    pub sync_us: u64,
+    /// Prints every step.
+    pub trace: bool,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            heads: 1,
+            members: 3,
+            shared_members: false,
+            liars: 0,
+            towers: 0,
+            terms: Terms {
+                window_blocks: MIN_WINDOW_BLOCKS,
+                stall_limit_blocks: NO_STALL_LIMIT,
+                checkpoint_transfers: 150,
+                ..Terms::default()
+            },
+            ledger: LedgerConfig { block_ms: 500, ..LedgerConfig::default() },
+            store: StoreConfig { history_bytes: 256 << 10, segment_bytes: 16 << 10 },
+            tuning: Tuning::default(),
+            delay_us: 500,
+            hiccup_us: 5_000,
+            sync_us: 300,
+            trace: std::env::var_os("HEADWATER_SIM_TRACE").is_some(),
+        }
+    }
+}
+
+impl Setup {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let usual = Self::default();
+        let members = match dice.index(200) {
+            0 => dice.within(6..=16) as usize,
+            _ => dice.one_of(&[2, 2, 2, 3, 3, 3, 3, 4, 4, 5]),
+        };
+        let heads = if members < 4 && dice.percent(3) { 2 } else { 1 };
+        let stall_limit_blocks =
+            if dice.percent(15) { dice.within(8..=30) } else { NO_STALL_LIMIT };
+        let history_bytes = dice.one_of(&[64, 64, 96, 256]) * members as u64 * 1024;
+        Self {
+            heads,
+            members,
+            shared_members: false,
+            liars: if dice.percent(45) { 1 + dice.index(members - 1) } else { 0 },
+            towers: if dice.percent(30) { 1 + dice.index(members) } else { 0 },
+            terms: Terms {
+                stall_limit_blocks,
+                checkpoint_transfers: dice.one_of(&[1, 60, 150, 400]),
+                max_entries: dice.one_of(&[20, 1000, 1000, 1000]),
+                ..usual.terms
+            },
+            ledger: LedgerConfig {
+                block_ms: dice.one_of(&[250, 500, 1000]),
+                tx_per_block: dice.one_of(&[8, 300]),
+                queue_tx: 32,
+                ..usual.ledger
+            },
+            store: StoreConfig { history_bytes, segment_bytes: history_bytes / 16 },
+            tuning: Tuning { max_open_transfers: dice.one_of(&[6, 1000, 1000]), ..usual.tuning },
+            delay_us: 50 + dice.up_to(20_000),
+            hiccup_us: dice.up_to(50_000),
+            sync_us: 50 + dice.up_to(5_000),
+            ..usual
+        }
+    }
+
+    pub fn block_us(&self) -> u64 {
+        self.ledger.block_ms * 1000
+    }
+}

@@ -1,0 +1,143 @@
+//! What clients send: mostly payments, and every kind of mistake.
+
+use headwater_format::{Address, Body, Entry, EntryId, Output, Transfer, encode};
+
+use crate::cast::Cast;
+use crate::dice::Dice;
+use crate::model::Snapshot;
+
+/// Above this many entries payments merge, so that the state stays small.
+const ROOMY_ENTRIES: usize = 24;
+
+pub type Coin = (EntryId, Entry);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Errand {
+    Pay,
+    /// Each spends the output of the one before, on one connection.
+    Chain,
+    /// Two spends of one entry, for two members.
+    Rivals,
+    /// The same bytes, for two members.
+    Twice,
+    Withdraw,
+    /// One id with a false signature, and then with a true one.
+    ForgedThenGood,
+    /// Truly signed, by a key that does not own the input.
+    Theft,
+    Unbalanced,
+    Malformed,
+    Garbage,
+    /// Valid for a block or two at most, or already over.
+    ShortLived,
+    Early,
+}
+
+impl Errand {
+    pub fn draw(dice: &mut Dice) -> Self {
+        use Errand::*;
+        match dice.index(10) {
+            0..4 => Pay,
+            4..8 => dice.one_of(&[Chain, Rivals, Twice, Withdraw]),
+            _ => dice.one_of(&[
+                ForgedThenGood,
+                Theft,
+                Unbalanced,
+                Malformed,
+                Garbage,
+                ShortLived,
+                Early,
+            ]),
+        }
+    }
+}
+
+pub struct Wallets<'a> {
+    pub cast: &'a Cast,
+    pub snapshot: &'a Snapshot,
+    pub dice: &'a mut Dice,
+}
+
+impl Wallets<'_> {
+    /// One list of encoded transfers for each member to be asked.
+    pub fn run(&mut self, errand: Errand) -> Vec<Vec<Vec<u8>>> {
+        let Some(coin) = self.any_coin() else { return Vec::new() };
+        let mut coins = vec![coin];
+        if self.snapshot.entries.len() > ROOMY_ENTRIES {
+            coins.extend((0..2).filter_map(|_| self.any_coin()).filter(|other| *other != coin));
+            coins.dedup();
+        }
+        let (mut body, height) = (self.body(&coins), self.snapshot.header.ledger_height);
+        match errand {
+            Errand::Withdraw if body.outputs.len() > 1 => body.outputs[0].to_main_ledger = true,
+            Errand::Unbalanced => body.outputs[0].amount += 1,
+            Errand::Malformed => body.fee = 1,
+            Errand::ShortLived => {
+                body.valid_until = Some((height + self.dice.within(0..=3)).saturating_sub(1));
+                body.valid_from = Some(height.saturating_sub(1));
+            }
+            Errand::Early => {
+                (body.valid_from, body.valid_until) = (Some(height + self.dice.up_to(20)), None);
+            }
+            _ => {}
+        }
+        let transfer = self.sign(body, &coins);
+        let bytes = encode(&transfer);
+        match errand {
+            Errand::Chain => vec![self.chain(transfer)],
+            Errand::Rivals => vec![vec![bytes], vec![encode(&self.pay(&coins))]],
+            Errand::Twice => vec![vec![bytes.clone()], vec![bytes]],
+            Errand::ForgedThenGood => vec![vec![encode(&forged(transfer))], vec![bytes]],
+            Errand::Theft => vec![vec![encode(&transfer.body.sign([&self.cast.firms[0].fuel]))]],
+            Errand::Garbage => vec![vec![bytes[..self.dice.index(bytes.len())].to_vec()]],
+            _ => vec![vec![bytes]],
+        }
+    }
+
+    pub fn any_coin(&mut self) -> Option<Coin> {
+        self.dice.pick(&self.snapshot.entries).map(|(id, entry)| (*id, *entry))
+    }
+
+    pub fn pay(&mut self, coins: &[Coin]) -> Transfer {
+        let body = self.body(coins);
+        self.sign(body, coins)
+    }
+
+    /// Pays part of `coins` to anyone, and the change back.
+    pub fn body(&mut self, coins: &[Coin]) -> Body {
+        let total: u64 = coins.iter().map(|(_, entry)| entry.amount).sum();
+        let paid = self.dice.within(1..=total);
+        let payee: Address = self.dice.one_of(&self.cast.addresses);
+        let mut outputs = vec![Output::new(paid, payee)];
+        outputs.extend((paid < total).then(|| Output::new(total - paid, coins[0].1.address)));
+        outputs[0].reference = self.dice.any().to_le_bytes().to_vec();
+        let mut body = Body::new(coins.iter().map(|(id, _)| *id).collect(), outputs);
+        if self.dice.percent(70) {
+            let height = self.snapshot.header.ledger_height;
+            (body.valid_from, body.valid_until) = (Some(height), Some(height + 300));
+        }
+        body
+    }
+
+    pub fn sign(&mut self, body: Body, coins: &[Coin]) -> Transfer {
+        let mut keys: Vec<_> = coins.iter().map(|(_, entry)| entry.address).collect();
+        keys.dedup();
+        let by_owner = self.dice.percent(30);
+        let key = |at: &Address| at.account.filter(|_| !by_owner).unwrap_or(at.owner);
+        body.sign(keys.iter().map(|address| self.cast.secret(key(address))))
+    }
+
+    fn chain(&mut self, mut link: Transfer) -> Vec<Vec<u8>> {
+        let mut chain = vec![encode(&link)];
+        for _ in 0..self.dice.within(1..=3) {
+            link = self.pay(&[(EntryId::of_output(link.id(), 0), link.body.outputs[0].entry())]);
+            chain.push(encode(&link));
+        }
+        chain
+    }
+}
+
+pub fn forged(mut transfer: Transfer) -> Transfer {
+    transfer.witnesses[0].signature.0[40] ^= 1;
+    transfer
+}
