@@ -105,7 +105,8 @@ impl Ledger {
         self.flood.blocks = self.flood.blocks.saturating_sub(1);
         let mut room = self.config.tx_per_block - self.config.background_tx;
         let (mut disputes, mut left_out_fee) = (Vec::new(), 0);
-        for candidate in queue.best_first().map(|verified| &verified.0) {
+        let bids = queue.best_first().map(|verified| &verified.0);
+        for candidate in bids.filter(|candidate| !queue.is_suspended(candidate)) {
             let Ok(plan) = self.plan(candidate) else { continue };
             if room == 0 || flood_fee.is_some_and(|fee| fee >= candidate.fee()) {
                 left_out_fee = candidate.fee();

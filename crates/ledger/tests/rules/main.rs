@@ -1,0 +1,12 @@
+//! The ledger's rules, tested through its public API.
+
+mod congestion;
+mod disputes;
+mod forgeries;
+mod funding;
+mod histories;
+mod limits;
+mod queue;
+mod rollbacks;
+mod views;
+mod world;
