@@ -1,0 +1,6 @@
+//! The server and the client, with the test playing the member.
+
+mod access;
+mod following;
+mod rig;
+mod submitting;

@@ -1,0 +1,107 @@
+//! A real server and archive, and the member's end of the channels.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use headwater_client::api::ServerFrame;
+use headwater_client::{Client, StreamReceiver};
+use headwater_format::{Answer, Round, RoundInputs, RoundResults};
+use headwater_http::Token;
+use headwater_ledger::testkit::{LEDGER_ID, TestHead, terms};
+use headwater_ledger_net::LedgerClient;
+use headwater_server::{Backend, Call, Scope, Server, ServerConfig, TokenConfig};
+use headwater_store::{FakeDisk, Log, Record, StoreConfig};
+use tempfile::TempDir;
+use tokio::sync::{mpsc, watch};
+
+pub type Answers = mpsc::UnboundedSender<Vec<(u64, Answer)>>;
+
+pub struct Rig {
+    pub calls: mpsc::Receiver<Call>,
+    pub saved: watch::Sender<u64>,
+    pub head: TestHead,
+    pub log: Log,
+    pub url: String,
+    pub folder: TempDir,
+    config: ServerConfig,
+}
+
+/// One token for each scope, in the order of the scopes.
+pub fn config(folder: &TempDir) -> ServerConfig {
+    let tokens = [Scope::Read, Scope::Pay, Scope::Admin].map(|scope| {
+        let file = folder.path().join(format!("{scope:?}"));
+        Token::create(&file).unwrap();
+        TokenConfig::new(file, scope)
+    });
+    ServerConfig { listen: "127.0.0.1:0".parse().unwrap(), ..ServerConfig::new(tokens.into()) }
+}
+
+impl Rig {
+    pub async fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = config(&folder);
+        adjust(&mut config);
+        config.resolve_paths(folder.path());
+        if let Some(tls) = &config.tls {
+            tls.create_self_signed(&["127.0.0.1".into()]).unwrap();
+        }
+        let head = TestHead::new(LEDGER_ID, 1, 2, terms());
+        let disk = Arc::new(FakeDisk::new(1));
+        let (log, archive, _) =
+            headwater_store::open(disk, head.id, StoreConfig::default()).unwrap();
+        let server = Server::bind(&config).await.unwrap();
+        let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
+        let backend = Backend {
+            calls: send,
+            saved: saved.subscribe(),
+            archive,
+            manifest: head.manifest.clone().into(),
+            // Never asked here.
+            ledger: LedgerClient::new(&url, None).unwrap(),
+            data_dir: folder.path().into(),
+        };
+        tokio::spawn(server.run(backend, std::future::pending()));
+        Self { calls, saved, head, log, url, folder, config }
+    }
+
+    pub fn token(&self, scope: Scope) -> Token {
+        Token::read(&self.config.tokens[scope as usize].file).unwrap()
+    }
+
+    pub fn client(&self, scope: Scope) -> Client {
+        let ca_file = self.config.tls.as_ref().map(|tls| tls.certificate.as_path());
+        Client::new(&self.url, self.token(scope).secret(), ca_file).unwrap()
+    }
+
+    pub async fn submission(&mut self) -> (Vec<(u64, Bytes)>, Answers) {
+        match self.calls.recv().await.unwrap() {
+            Call::Submit { transfers, answers } => (transfers, answers),
+            Call::Request { request, .. } => panic!("expected transfers, got {request:?}"),
+        }
+    }
+
+    /// Logs the next snapshot, which is empty.
+    pub fn log_round(&mut self, with_certificate: bool) {
+        let certificate = self.head.certify();
+        let header = certificate.header.clone();
+        let (number, parts, events, forged) = (header.number, vec![], vec![], vec![]);
+        let inputs = RoundInputs { number, parts, events, forged };
+        let round = Round { header, inputs, results: RoundResults::default() };
+        let mut records = vec![Record::Round(round.into())];
+        records.extend(with_certificate.then(|| Record::Certified(certificate.into())));
+        self.log.append(&records).unwrap();
+    }
+}
+
+pub async fn take_answers(stream: &mut StreamReceiver, count: usize) -> Vec<(u64, Answer)> {
+    let mut answers = Vec::new();
+    while answers.len() < count {
+        let ServerFrame::Answers(more) = stream.next().await.unwrap() else { panic!() };
+        answers.extend(more);
+    }
+    answers
+}
+
+pub fn all(transfers: &[(u64, Bytes)], answer: Answer) -> Vec<(u64, Answer)> {
+    transfers.iter().map(|(tag, _)| (*tag, answer)).collect()
+}
