@@ -2,15 +2,15 @@
 
 mod address;
 mod balance;
-mod claim;
 mod card;
+mod claim;
 mod client;
 mod close;
 mod configure;
 mod demo;
 mod deposit;
-mod exit;
 mod devnet;
+mod exit;
 mod keygen;
 mod ledger;
 mod manifest;

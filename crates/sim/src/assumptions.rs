@@ -28,7 +28,7 @@ impl World {
     pub(crate) fn on_status(&mut self, node: usize, status: &Status) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let same_key = self.nodes.iter().filter(|it| (it.head, it.member) == (head, member));
-        let is_alone = same_key.filter(|it| it.process.is_some()).count() == 1;
+        let is_alone = same_key.filter(|it| !it.is_gone).count() == 1;
         let (this, head) = (&mut self.nodes[node], &self.heads[head]);
         if this.has_lost_data
             && is_alone

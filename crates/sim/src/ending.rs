@@ -6,6 +6,7 @@ use headwater_format::{Answer, Phase};
 use headwater_head::{Condition, Request};
 use headwater_ledger::Flood;
 
+use crate::node::Node;
 use crate::{Fault, Lie, NO_STALL_LIMIT, Verdict, World};
 
 /// From a close request to the payout, on top of the window.
@@ -28,6 +29,10 @@ impl World {
         self.heal_all()?;
         for head in 0..self.heads.len() {
             self.require_progress(head)?;
+            if self.heads[head].model.certificates.is_empty() {
+                self.paths.reach("ending: closed before it was opened");
+                return Ok(());
+            }
             if !self.heads[head].may_close && self.dice.percent(70) {
                 for node in self.heads[head].seats.clone() {
                     self.ask(node, Request::End);
@@ -47,6 +52,10 @@ impl World {
         self.run_until(2 * FINALITY_BLOCKS + self.ledger.flood().blocks, is_final)?;
         self.ledger.set_flood(Flood::default());
         self.run_blocks(1)?;
+        let is_pruned = |node: &Node| {
+            node.is_intact() && node.archive().is_some_and(|it| it.rounds().start > 1)
+        };
+        self.paths.reach_if(self.nodes.iter().any(is_pruned), "history cut short");
         // Each member is asked once more, as outcomes and reads now need no peer.
         let mut has_pages = true;
         for head in 0..self.heads.len() {
@@ -119,6 +128,12 @@ impl World {
                 let outcome = self.pay(node, 4)?;
                 if matches!(outcome, Some(Answer::Saved { .. })) {
                     break;
+                }
+                let this = &mut self.heads[head];
+                if this.data_losses > 1 && this.model.has_rival_rounds() {
+                    this.may_close = true;
+                    self.paths.reach("lost data left two versions of a round");
+                    return Ok(());
                 }
                 if self.now_us() > limit_us {
                     let status = self.status(node)?;

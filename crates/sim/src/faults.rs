@@ -155,7 +155,7 @@ impl World {
             Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
             Fault::TowerDown { node } => self.set_tower_down(node, true),
             Fault::Lie { head, lie, victims } => {
-                self.heads[head].plot.lies.push((lie, victims));
+                self.heads[head].plot.lies.insert((lie, victims));
                 self.heads[head].may_close |= !lie.is_survivable();
             }
         }
@@ -243,6 +243,7 @@ impl World {
 
     fn mark_data_lost(&mut self, node: usize) {
         self.nodes[node].has_lost_data = true;
+        self.heads[self.nodes[node].head].data_losses += 1;
         self.heads[self.nodes[node].head].history.forget(node);
     }
 
@@ -278,6 +279,7 @@ impl World {
             twin.disk = self.nodes[node].disk.copy();
         }
         self.paths.reach("second process with the same key");
+        self.heads[head].data_losses += 1;
         self.heads[head].seats[member] = self.nodes.len();
         self.nodes.push(twin);
         self.start(self.nodes.len() - 1)

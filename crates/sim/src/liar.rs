@@ -3,7 +3,7 @@
 //! They pool all that they see, so they have a certificate as soon as every honest member has
 //! signed its header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
@@ -15,7 +15,7 @@ use headwater_head::{Found, Incarnation, LinkId, Message};
 use crate::traffic::Errand;
 use crate::world::World;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lie {
     /// Sends no signature and no certificate, so that only the liars have the newest ones.
     HideCertificates,
@@ -80,7 +80,7 @@ impl Lie {
 #[derive(Default)]
 pub struct Plot {
     /// Each with a bit for every member that it is told to.
-    pub(crate) lies: Vec<(Lie, u16)>,
+    pub(crate) lies: BTreeSet<(Lie, u16)>,
     /// Their cores are not shown a close, and so go on signing and holding.
     pub ignores_close: bool,
     /// Contest with the highest certificate that they can make, in the window's last block.
@@ -169,7 +169,7 @@ impl World {
             }
             (Lie::InRecovery, Message::Part { member, mut part }) => {
                 if usize::from(member) == self.nodes[node].member {
-                    part.seal.clock_ms += 1;
+                    part.seal.clock_ms ^= 1;
                     part.signature = self
                         .head_key(node)
                         .sign(Domain::Seal, &part.seal.digest(self.heads[head].id));
@@ -233,11 +233,11 @@ impl World {
                     1 => round.inputs.forged.insert(0, 0),
                     2 => round.inputs.parts.iter_mut().for_each(|part| part.chunks.clear()),
                     3 => {
-                        round.inputs.parts[0].seal.clock_ms += 1;
+                        round.inputs.parts[0].seal.clock_ms ^= 1;
                         (round.header.inputs, round.certificate) = (round.inputs.digest(), None);
                     }
                     4 => {
-                        round.inputs.parts[0].seal.clock_ms += 1;
+                        round.inputs.parts[0].seal.clock_ms ^= 1;
                         round.header.inputs = round.inputs.digest();
                         round
                             .certificate

@@ -177,7 +177,10 @@ impl World {
             best >= had || this.has_lost_data,
             "node {node} synced {had}, and found {best}"
         );
-        (this.durable_best, this.has_rot) = (best, false);
+        this.durable_best = best;
+        if std::mem::take(&mut this.has_rot) {
+            (this.signed, this.logged) = Default::default();
+        }
         self.paths.reach_if(!summary.repairs.is_empty(), "log repaired at a start");
         self.paths
             .reach_if(!summary.pending.is_empty(), "pending transfers offered again at a start");

@@ -62,7 +62,8 @@ impl World {
         let is_funded = |world: &Self| !world.heads[0].model.last_saved().entries.is_empty();
         self.run_until(40, is_funded)?;
         let fault_percent = self.dice.one_of(&[2, 5, 10, 25]);
-        for _ in 0..self.dice.within(6..=24) {
+        let most_bursts = if self.dice.percent(10) { 80 } else { 24 };
+        for _ in 0..self.dice.within(6..=most_bursts) {
             // Faults fall among requests, where they meet rounds that are under way.
             let round_us = 2 * (self.setup.delay_us + self.setup.sync_us);
             for _ in 0..self.dice.within(1..=10) {
@@ -141,6 +142,17 @@ impl World {
             }
             Trouble::LostData => {
                 let damage = self.dice.one_of(&[Damage::Wipe, Damage::OldCopy, Damage::Rot]);
+                if self.setup.liars > 0 && self.dice.percent(60) {
+                    let lie = self.dice.one_of(&[
+                        Lie::InRecovery,
+                        Lie::InStateTransfer,
+                        Lie::InStateTransfer,
+                    ]);
+                    self.inject_for(
+                        Fault::Lie { head, lie, victims: u16::MAX },
+                        lasts_us + 8 * block_us,
+                    )?;
+                }
                 Fault::LoseData { node, damage }
             }
             Trouble::BadDisks => self.dice.one_of(&[

@@ -16,6 +16,8 @@ pub enum Errand {
     Pay,
     /// Each spends the output of the one before, on one connection.
     Chain,
+    /// Enough to be checked in batches, away from the member's thread.
+    LongChain,
     /// Two spends of one entry, for two members.
     Rivals,
     /// The same bytes, for two members.
@@ -37,6 +39,7 @@ impl Errand {
     pub fn draw(dice: &mut Dice) -> Self {
         use Errand::*;
         match dice.index(10) {
+            0 if dice.percent(2) => LongChain,
             0..4 => Pay,
             4..8 => dice.one_of(&[Chain, Rivals, Twice, Withdraw]),
             _ => dice.one_of(&[
@@ -84,7 +87,8 @@ impl Wallets<'_> {
         let transfer = self.sign(body, &coins);
         let bytes = encode(&transfer);
         match errand {
-            Errand::Chain => vec![self.chain(transfer)],
+            Errand::Chain => vec![self.chain(transfer, 3)],
+            Errand::LongChain => vec![self.chain(transfer, 300)],
             Errand::Rivals => vec![vec![bytes], vec![encode(&self.pay(&coins))]],
             Errand::Twice => vec![vec![bytes.clone()], vec![bytes]],
             Errand::ForgedThenGood => vec![vec![encode(&forged(transfer))], vec![bytes]],
@@ -127,9 +131,9 @@ impl Wallets<'_> {
         body.sign(keys.iter().map(|address| self.cast.secret(key(address))))
     }
 
-    fn chain(&mut self, mut link: Transfer) -> Vec<Vec<u8>> {
+    fn chain(&mut self, mut link: Transfer, most_links: u64) -> Vec<Vec<u8>> {
         let mut chain = vec![encode(&link)];
-        for _ in 0..self.dice.within(1..=3) {
+        for _ in 0..self.dice.within(1..=most_links) {
             link = self.pay(&[(EntryId::of_output(link.id(), 0), link.body.outputs[0].entry())]);
             chain.push(encode(&link));
         }

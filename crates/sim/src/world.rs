@@ -50,6 +50,9 @@ pub struct Head {
     pub(crate) closed_since_us: Option<u64>,
     /// Someone asked for a close, or did what the head cannot survive.
     pub(crate) may_close: bool,
+    /// One loss of data is always survived. After two, or a second process, a member's seal may
+    /// exist in two versions, and such a head closes.
+    pub(crate) data_losses: u32,
 }
 
 pub struct World {
@@ -149,6 +152,7 @@ impl World {
             towers: cast.firms[..towers].iter().map(tower).collect(),
             deposits: BTreeMap::new(),
             closed_since_us: None,
+            data_losses: 0,
             may_close: terms.stall_limit_blocks < crate::NO_STALL_LIMIT,
             cast,
         });
