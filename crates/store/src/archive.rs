@@ -46,8 +46,22 @@ pub(crate) struct Catalog {
     pub stock: Stock,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     first: Option<Arc<Certificate>>,
+    /// Whoever pages through a large old round should not decode it for each page.
+    pub last_read: Option<(SegmentId, Arc<Round>)>,
     rounds: Recent<Round>,
     certificates: Recent<Certificate>,
+}
+
+impl Catalog {
+    fn cached(&self, id: SegmentId, kind: Kind, number: u64) -> Option<Record> {
+        if kind != Kind::Round {
+            return self.certificates.get(number).map(Record::Certified);
+        }
+        let last_read = self.last_read.clone();
+        let last_read =
+            last_read.filter(|(from, round)| (*from, round.header.number) == (id, number));
+        self.rounds.get(number).or(last_read.map(|(_, round)| round)).map(Record::Round)
+    }
 }
 
 impl std::fmt::Debug for Archive {
@@ -69,11 +83,12 @@ impl Archive {
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
         let certificates = Recent::new(budget(CACHED_CERTIFICATE_BYTES));
-        let segments = BTreeMap::new();
+        let (segments, last_read) = (BTreeMap::new(), None);
+        let catalog = Catalog { history, stock, segments, first, last_read, rounds, certificates };
         let shared = Shared {
             disk,
             config,
-            catalog: Mutex::new(Catalog { history, stock, segments, first, rounds, certificates }),
+            catalog: Mutex::new(catalog),
             checkpoints,
             open_logs: OpenFiles::default(),
             open_indexes: OpenFiles::default(),
@@ -96,8 +111,7 @@ impl Archive {
     }
 
     pub fn round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
-        let cached = |catalog: &Catalog| catalog.rounds.get(number).map(Record::Round);
-        Ok(match self.record(Kind::Round, number, cached)? {
+        Ok(match self.record(Kind::Round, number)? {
             Some(Record::Round(round)) => Some(round),
             _ => None,
         })
@@ -108,8 +122,7 @@ impl Archive {
         if number == 0 {
             return Ok(self.catalog().first.clone());
         }
-        let cached = |catalog: &Catalog| catalog.certificates.get(number).map(Record::Certified);
-        Ok(match self.record(Kind::Certified, number, cached)? {
+        Ok(match self.record(Kind::Certified, number)? {
             Some(Record::Certified(certificate)) => Some(certificate),
             _ => None,
         })
@@ -123,18 +136,13 @@ impl Archive {
         })
     }
 
-    fn record(
-        &self,
-        kind: Kind,
-        number: u64,
-        cached: impl Fn(&Catalog) -> Option<Record>,
-    ) -> io::Result<Option<Record>> {
+    fn record(&self, kind: Kind, number: u64) -> io::Result<Option<Record>> {
         loop {
             let mut catalog = self.catalog();
             let Some(span) = catalog.history.span_of(kind, number).cloned() else {
                 return Ok(None);
             };
-            if let Some(record) = cached(&catalog) {
+            if let Some(record) = catalog.cached(span.id, kind, number) {
                 return Ok(Some(record));
             }
             let (id, start) = (span.id, catalog.history.rounds.start);
@@ -146,6 +154,11 @@ impl Archive {
                     if is_damage(&error)
                         && (self.span(id).is_none()
                             || (start + 1..=number).contains(&self.rounds().start)) => {}
+                Ok(Some(Record::Round(round))) => {
+                    let _freed_after_unlocking =
+                        self.catalog().last_read.replace((id, round.clone()));
+                    return Ok(Some(Record::Round(round)));
+                }
                 other => return other,
             }
         }

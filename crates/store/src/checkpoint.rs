@@ -251,10 +251,12 @@ impl Archive {
         let first_round = self.rounds().start;
         let complete = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
         let fallback = complete.filter(|&it| it < certified && it + 1 >= first_round).max();
+        // A member that is catching up may be writing one that is already out of date.
+        let in_hand = self.shared.checkpoints.partial.lock().keys().next_back().copied();
         let names = self.shared.disk.list()?;
         numbers(COMPLETE, &names)
             .chain(numbers(PARTIAL, &names))
-            .filter(|&number| number < certified && Some(number) != fallback)
+            .filter(|&number| number < certified && ![fallback, in_hand].contains(&Some(number)))
             .try_for_each(|number| self.trash_checkpoint(number))
     }
 }

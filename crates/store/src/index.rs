@@ -4,7 +4,7 @@
 //! costs only time. On disk it is a hash table of checksummed pages; a look-up reads about one.
 
 use std::collections::HashSet;
-use std::io;
+use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{EntryId, Invalid, Round, TransferId, encode, encoded_len, lane_order};
@@ -132,17 +132,18 @@ impl Slots {
         self.sorted = self.slots.len();
     }
 
-    /// The index file. Page 0 says how many pages the hashes are spread over.
-    pub fn encode(&mut self, span: &Span) -> Vec<u8> {
+    /// The index file. Page 0 says how many pages the hashes are spread over, and which rounds the
+    /// index has in full.
+    pub fn encode(&mut self, span: &Span, whole: Range<u64>) -> Vec<u8> {
         self.sort();
         let homes = self.slots.len().div_ceil(MEAN_PAGE_SLOTS).max(1) as u32;
-        let mut file = Vec::with_capacity((homes as usize + 2) * PAGE_BYTES);
-        put_page(&mut file, span, &homes);
+        let (mut file, seed) = (Vec::with_capacity((homes as usize + 2) * PAGE_BYTES), seed(span));
+        put_page(&mut file, seed, &(homes, whole));
         let mut rest = &self.slots[..];
         for page in 1.. {
             let due = rest.iter().take_while(|slot| home_page(slot.hash, homes) <= page);
             let (slots, later) = rest.split_at(due.take(PAGE_SLOTS).count());
-            put_page(&mut file, span, &slots);
+            put_page(&mut file, seed, &slots);
             rest = later;
             // A reader goes on from a full page, so the last must not be one.
             if page >= homes.into() && slots.len() < PAGE_SLOTS {
@@ -183,24 +184,23 @@ fn home_page(hash: u32, homes: u32) -> u64 {
 }
 
 /// An index passes only for the very bytes that it was made from.
-fn page_check(span: &Span, page: u64, contents: &[u8]) -> [u8; CHECK_BYTES] {
-    let seed = checksum(span.id.tag, span.bytes.start.into(), &span.bytes.end.to_le_bytes());
-    checksum(seed, page, contents).to_le_bytes()
+fn seed(span: &Span) -> u64 {
+    checksum(span.id.tag, span.bytes.start.into(), &span.bytes.end.to_le_bytes())
 }
 
-fn put_page(file: &mut Vec<u8>, span: &Span, contents: &impl BorshSerialize) {
+fn put_page(file: &mut Vec<u8>, seed: u64, contents: &impl BorshSerialize) {
     let start = file.len();
     file.extend([0; CHECK_BYTES]);
     contents.serialize(file).expect("writing to a Vec cannot fail");
     file.resize(start + PAGE_BYTES, 0);
     let (check, contents) = file[start..].split_at_mut(CHECK_BYTES);
-    check.copy_from_slice(&page_check(span, (start / PAGE_BYTES) as u64, contents));
+    check.copy_from_slice(&checksum(seed, (start / PAGE_BYTES) as u64, contents).to_le_bytes());
 }
 
-fn read_page(file: &dyn DiskFile, span: &Span, page: u64) -> io::Result<[u8; PAGE_BYTES]> {
+fn read_page(file: &dyn DiskFile, seed: u64, page: u64) -> io::Result<[u8; PAGE_BYTES]> {
     let mut bytes = [0; PAGE_BYTES];
     file.read_at(page * PAGE_BYTES as u64, &mut bytes)?;
-    if bytes[..CHECK_BYTES] != page_check(span, page, &bytes[CHECK_BYTES..]) {
+    if bytes[..CHECK_BYTES] != checksum(seed, page, &bytes[CHECK_BYTES..]).to_le_bytes() {
         return Err(damaged("an index page fails its checksum"));
     }
     Ok(bytes)
@@ -209,22 +209,26 @@ fn read_page(file: &dyn DiskFile, span: &Span, page: u64) -> io::Result<[u8; PAG
 /// All that is kept in memory of an index file.
 #[derive(Debug, Clone, Copy)]
 pub struct IndexFile {
+    seed: u64,
     homes: u32,
 }
 
 impl IndexFile {
-    pub fn open(file: &dyn DiskFile, span: &Span) -> io::Result<Self> {
-        Ok(Self { homes: u32::deserialize(&mut &read_page(file, span, 0)?[CHECK_BYTES..])? })
+    /// Also returns the rounds that it has in full.
+    pub fn open(file: &dyn DiskFile, span: &Span) -> io::Result<(Self, Range<u64>)> {
+        let (seed, page) = (seed(span), read_page(file, seed(span), 0)?);
+        let (homes, whole) = BorshDeserialize::deserialize(&mut &page[CHECK_BYTES..])?;
+        Ok((Self { seed, homes }, whole))
     }
 
     pub fn bytes(self) -> u64 {
         (u64::from(self.homes) + 1) * PAGE_BYTES as u64
     }
 
-    pub fn find(self, file: &dyn DiskFile, span: &Span, hash: u32) -> io::Result<Vec<Slot>> {
+    pub fn find(self, file: &dyn DiskFile, hash: u32) -> io::Result<Vec<Slot>> {
         let mut found = Vec::new();
         for page in home_page(hash, self.homes).. {
-            let bytes = read_page(file, span, page)?;
+            let bytes = read_page(file, self.seed, page)?;
             let mut rest = &bytes[CHECK_BYTES..];
             let count = u32::deserialize(&mut rest)? as usize;
             for mut slot in rest.chunks_exact(SLOT_BYTES).take(count) {

@@ -35,7 +35,7 @@ pub use verdict::Horizon;
 pub struct StoreConfig {
     /// Bounds the log and its indexes. Checkpoints and spare segments come on top.
     pub history_bytes: u64,
-    /// Segments start small and double up to this size, or an eighth of `history_bytes`.
+    /// Segments start small and grow to this size, or an eighth of `history_bytes`.
     pub segment_bytes: u64,
 }
 

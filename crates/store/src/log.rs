@@ -111,8 +111,8 @@ impl Log {
 
     fn next_segment(&mut self) -> io::Result<Writer> {
         self.flush()?;
-        let mean_write_bytes = self.writer.as_ref().map_or(0, |old| old.synced / old.syncs.max(1));
-        let (id, file, capacity) = self.archive.take_segment(mean_write_bytes)?;
+        let (filled, writes) = self.writer.as_ref().map_or((0, 0), |old| (old.synced, old.syncs));
+        let (id, file, capacity) = self.archive.take_segment(filled, writes)?;
         let (buffer, staged) = (Vec::new(), Vec::new());
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };

@@ -2,11 +2,13 @@
 
 use std::io;
 
-use crate::{Archive, Cursor, Horizon, Movement, Party, movements};
+use crate::{Archive, Cursor, Horizon, Movement, MovementKind, Party, movements};
 
 const MAX_MOVEMENTS: usize = 10_000;
 /// A call takes up no further round once it has looked at this many transfers.
 const WORK_TRANSFERS: usize = 50_000;
+/// Bounds an answer's size: a movement weighs one, and one more for each item that it lists.
+const MAX_WEIGHT: usize = 100_000;
 /// What reading one round costs, in transfers.
 const ROUND_WORK: usize = 25;
 
@@ -44,13 +46,15 @@ impl Archive {
         if next.snapshot < self.rounds().start {
             return Err(self.pruned());
         }
+        let mut weight = 0;
         while next.snapshot < end && work < WORK_TRANSFERS {
             let round = self.round(next.snapshot)?.ok_or_else(|| self.pruned())?;
             for movement in movements(&round, party, next.position) {
-                if found.len() == limit {
+                if found.len() == limit || weight >= MAX_WEIGHT {
                     let next = movement.cursor;
                     return Ok(Payments { movements: found, next, caught_up: false });
                 }
+                weight += 1 + listed_items(&movement.kind);
                 found.push(movement);
             }
             work += ROUND_WORK + round.results.ids.len();
@@ -76,5 +80,13 @@ impl Archive {
 
     fn pruned(&self) -> HistoryError {
         HistoryError::Pruned { first: self.rounds().start }
+    }
+}
+
+fn listed_items(kind: &MovementKind) -> usize {
+    match kind {
+        MovementKind::Deposit { .. } => 0,
+        MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => from.len(),
+        MovementKind::Spent { inputs, outputs } => inputs.len() + outputs.len(),
     }
 }

@@ -11,7 +11,7 @@ pub enum Record {
     /// Numbers rise by one from the base. A number at or below the last replaces that round and
     /// drops all later ones, but never a certified one.
     Round(Arc<Round>),
-    /// For a logged round, or number 0. Rising; may skip numbers only at a head's end.
+    /// For a logged round, the base, or number 0. Rising; may skip numbers.
     Certified(Arc<Certificate>),
     /// A certificate ahead of the log.
     Best(Arc<Certificate>),

@@ -51,7 +51,7 @@ pub fn open(
 #[derive(Default)]
 struct Recovery {
     facts: Summary,
-    /// Stretches of the log with no damage inside, oldest first.
+    /// Stretches of the log with no round missing, oldest first.
     runs: Vec<History>,
     /// The next frame follows the last run directly.
     in_run: bool,
@@ -98,15 +98,15 @@ impl Recovery {
         // A hole below this was once synced, so it is damage. One above is a write cut short.
         let synced = frames.iter().map(|(frame, _)| frame.synced).max().unwrap_or(0);
         let (mut expected, mut torn) = (0, false);
-        for (frame, record) in frames {
-            if frame.offset != expected && frame.offset <= synced {
-                self.in_run = false;
-                self.repairs.push(format!("{id} is damaged at byte {expected}"));
-            } else if frame.offset != expected && expected < synced {
-                self.repairs.push(format!("{id} is damaged at byte {expected}, near its end"));
-                torn = true;
-            } else if frame.offset != expected {
-                torn = true;
+        for (index, (frame, record)) in frames.iter().enumerate() {
+            if frame.offset != expected {
+                if expected < synced {
+                    self.repairs.push(format!("{id} is damaged at byte {expected}"));
+                }
+                torn |= frame.offset > synced;
+                // Only a segment's first record can rebase, or replace a round. A later hole that
+                // hides a round shows in the numbers.
+                self.in_run &= index >= 2;
             }
             expected = frame.end;
             if torn {
@@ -122,11 +122,17 @@ impl Recovery {
     }
 
     fn extend_run(&mut self, id: SegmentId, frame: &Frame) {
-        if !self.in_run && matches!(frame.kind, Kind::Round | Kind::Rebase) {
-            self.runs.push(History::starting_at(frame.number));
-            self.in_run = true;
+        let next = self.runs.last().filter(|_| self.in_run).map(|run| run.rounds.end);
+        let is_beyond = |limit: u64| next.is_none_or(|next| frame.number >= next + limit);
+        match frame.kind {
+            Kind::Certified if is_beyond(0) => return,
+            Kind::Round if is_beyond(1) => self.runs.push(History::starting_at(frame.number)),
+            Kind::Rebase if next.is_none() => self.runs.push(History::starting_at(frame.number)),
+            _ if next.is_none() => return,
+            _ => {}
         }
-        if let Some(run) = self.runs.last_mut().filter(|_| self.in_run) {
+        self.in_run = true;
+        if let Some(run) = self.runs.last_mut() {
             run.apply(id, frame);
         }
     }

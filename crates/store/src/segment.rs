@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use headwater_format::decode;
 use headwater_format::limits::MAX_CHUNK_BYTES;
@@ -38,8 +38,11 @@ struct Frames {
 #[derive(Default)]
 struct Building {
     slots: Slots,
-    /// How many of the segment's rounds `slots` covers.
+    /// How many of the segment's rounds `slots` has been through.
     rounds: usize,
+    /// The rounds that it has in full: none before the last damaged one.
+    whole: Range<u64>,
+    has_frames: bool,
 }
 
 impl Frames {
@@ -193,23 +196,33 @@ impl Reader<'_> {
     /// None if there is no usable index file. One found damaged is left for upkeep to replace.
     fn find_in_file(&self, key: Key) -> io::Result<Option<Vec<Slot>>> {
         let Some(index) = *self.segment.file.lock() else { return Ok(None) };
-        let Some(span) = self.archive.span(self.span.id) else { return Err(self.pruned()) };
-        let hash = key.hash(span.id.tag);
-        match self.index_file().and_then(|file| index.find(&*file, &span, hash)) {
+        match self.index_file().and_then(|file| index.find(&*file, key.hash(self.span.id.tag))) {
             Err(error) if is_damage(&error) => {
                 let _building = self.segment.building.lock();
-                // Or the next look-up would take up the same file again.
-                let scanned = self.scan();
+                self.scan()?;
                 *self.segment.file.lock() = None;
                 self.archive.ask_for_upkeep();
-                scanned.map(|()| None)
+                Ok(None)
             }
             other => other.map(Some),
         }
     }
 
-    fn pruned(&self) -> io::Error {
-        damaged(format!("{} was pruned during a read", self.span.id))
+    /// The span as it is now, which may have fewer rounds, or more.
+    fn current_span(&self) -> io::Result<Span> {
+        let pruned = || damaged(format!("{} was pruned during a read", self.span.id));
+        self.archive.span(self.span.id).ok_or_else(pruned)
+    }
+
+    /// Cuts the history so that it needs none of this segment's rounds outside `whole`. An index
+    /// with a hole would pass for proof that a transfer was never saved.
+    fn require(&self, whole: &Range<u64>) -> io::Result<()> {
+        let needed = self.current_span()?.rounds;
+        if !needed.is_empty() && (whole.start > needed.start || whole.end < needed.end) {
+            let first = if whole.end < needed.end { needed.end } else { whole.start };
+            self.archive.forget_through(self.span.id, first.min(needed.end) - 1);
+        }
+        Ok(())
     }
 
     /// Makes sure of an index file or a list of frames. The caller has locked `building`.
@@ -219,43 +232,33 @@ impl Reader<'_> {
         }
         let opened = self.disk().open(&self.span.id.index_name());
         match opened.and_then(|file| IndexFile::open(&*file, &self.span)) {
-            Ok(index) => *self.segment.file.lock() = Some(index),
-            Err(error) if is_damage(&error) => self.scan()?,
-            Err(error) => return Err(error),
+            Ok((index, whole)) => {
+                self.require(&whole)?;
+                *self.segment.file.lock() = Some(index);
+                Ok(())
+            }
+            Err(error) if is_damage(&error) => self.scan(),
+            Err(error) => Err(error),
         }
-        Ok(())
     }
 
-    /// Lists the frames of a segment that the log has left, as far back as they have no hole.
+    /// Lists the frames of a segment that the log has left.
     fn scan(&self) -> io::Result<()> {
-        let span = self.archive.span(self.span.id).ok_or_else(|| self.pruned())?;
+        let span = self.current_span()?;
         let found = match self.log_file().and_then(|file| Scan::of(&*file, span.id.tag)) {
             Err(error) if is_damage(&error) => Vec::new(),
             other => other?.frames,
         };
-        let (mut frames, mut expected, mut is_whole) = (Frames::default(), span.bytes.start, true);
+        let (mut frames, mut whole) = (Frames::default(), 0..0);
         for frame in found.into_iter().filter(|frame| span.bytes.contains(&frame.offset)) {
-            if frame.offset != expected {
-                (frames, is_whole) = (Frames::default(), false);
-            }
             frames.push(frame);
-            expected = frame.end;
+            if frame.kind == Kind::Round && span.rounds.contains(&frame.number) {
+                extend(&mut whole, frame.number);
+            }
         }
-        if expected != span.bytes.end {
-            (frames, is_whole) = (Frames::default(), false);
-        }
-        let lost_below = |frames: &[Frame], all: &std::ops::Range<u64>| {
-            let first = frames.first().map_or(all.end, |frame| frame.number.min(all.end));
-            if is_whole || first <= all.start { 0 } else { first }
-        };
-        let first = lost_below(&frames.rounds, &span.rounds)
-            .max(lost_below(&frames.certificates, &span.certificates));
-        let result = match first.checked_sub(1) {
-            Some(last_lost) => self.guard(last_lost, Err(damaged("records are missing"))),
-            None => Ok(()),
-        };
+        self.require(&whole)?;
         *self.segment.frames.lock() = Some(frames);
-        result
+        Ok(())
     }
 
     /// Indexes, in memory, the rounds logged since last time. False if an index file has them all.
@@ -265,7 +268,6 @@ impl Reader<'_> {
             Some(frames) => frames.rounds.get(building.rounds..).unwrap_or_default().to_vec(),
             None => return Ok(false),
         };
-        let counted = self.archive.rounds();
         for frame in fresh {
             let record = match self.archive.cached_round(self.span.id, frame.number) {
                 Some(round) => Ok(Record::Round(round)),
@@ -274,9 +276,10 @@ impl Reader<'_> {
             match record {
                 Ok(Record::Round(round)) => {
                     building.slots.add_transfers(self.span.id.tag, &frame, &round);
+                    extend(&mut building.whole, frame.number);
                 }
-                // An index that lacks this round must never outlive the knowledge that it does.
-                Err(error) if is_damage(&error) && !counted.contains(&frame.number) => {}
+                // The history now starts after this round, unless the whole segment has left it.
+                Err(error) if is_damage(&error) => drop(self.current_span()?),
                 other => drop(other?),
             }
             building.rounds += 1;
@@ -290,17 +293,19 @@ impl Reader<'_> {
         if !self.catch_up(&mut building)? {
             return Ok(());
         }
-        if let Some(frames) = &*self.segment.frames.lock() {
+        if let Some(frames) = self.segment.frames.lock().as_ref().filter(|_| !building.has_frames) {
             let all = frames.rounds.iter().chain(&frames.certificates);
             all.for_each(|frame| building.slots.add_frame(self.span.id.tag, frame));
         }
-        let bytes = building.slots.encode(&self.span);
+        building.has_frames = true;
+        let whole = building.whole.clone();
+        let bytes = building.slots.encode(&self.span, whole);
         drop(building);
 
         let file = self.disk().create(SCRATCH)?;
         files::write_in_steps(&*file, 0, &bytes)?;
         self.disk().rename(SCRATCH, &self.span.id.index_name())?;
-        let index = IndexFile::open(&*file, &self.span)?;
+        let (index, _) = IndexFile::open(&*file, &self.span)?;
 
         let mut building = self.segment.building.lock();
         self.archive.shared.open_indexes.keep(|id| id != self.span.id);
@@ -309,4 +314,9 @@ impl Reader<'_> {
         *building = Building::default();
         Ok(())
     }
+}
+
+/// Adds `number` to a run of consecutive numbers, or starts a new run with it.
+fn extend(run: &mut Range<u64>, number: u64) {
+    *run = if run.end == number { run.start } else { number }..number + 1;
 }

@@ -1,11 +1,12 @@
 //! Background work: the next segment, index files, and pruning.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, atomic::Ordering};
-use std::{io, mem};
 
 use crate::archive::Catalog;
 use crate::files::{self, SCRATCH, STEP_BYTES, SegmentId};
+use crate::frame::BLOCK_BYTES;
 use crate::history::Span;
 use crate::{Archive, DiskFile, is_damage};
 
@@ -31,7 +32,8 @@ pub(crate) struct Stock {
     active: Option<SegmentId>,
     spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
     next_sequence: u64,
-    active_bytes: u64,
+    /// How much the log wrote to the segment before that.
+    filled_bytes: u64,
     writes_are_large: bool,
 }
 
@@ -44,7 +46,7 @@ impl Stock {
             active: None,
             spare: None,
             next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
-            active_bytes: 0,
+            filled_bytes: 0,
             writes_are_large: false,
         }
     }
@@ -110,21 +112,23 @@ impl Archive {
         Ok(Usage { bytes, limit_bytes: self.shared.config.history_bytes })
     }
 
-    /// The log's next segment, and how much it should hold.
+    /// The log's next segment and how much it should hold, given what went into the last.
     pub(crate) fn take_segment(
         &self,
-        mean_write_bytes: u32,
+        filled_bytes: u32,
+        writes: u32,
     ) -> io::Result<(SegmentId, Arc<dyn DiskFile>, u64)> {
         let secret = self.shared.disk.secret();
         let mut catalog = self.catalog();
+        catalog.stock.filled_bytes = filled_bytes.into();
         let planned_bytes = self.next_segment_bytes(&catalog.stock);
         let stock = &mut catalog.stock;
         let spare = stock.spare.take();
         let id = spare.as_ref().map_or_else(|| next_id(stock, secret), |(id, ..)| *id);
         let bytes = spare.as_ref().map_or(planned_bytes, |(.., bytes)| *bytes);
         stock.used.insert(id);
-        (stock.active, stock.active_bytes) = (Some(id), bytes);
-        stock.writes_are_large = mean_write_bytes >= LARGE_WRITE_BYTES;
+        stock.active = Some(id);
+        stock.writes_are_large = filled_bytes / writes.max(1) >= LARGE_WRITE_BYTES;
         drop(catalog);
         if let Some(spare) = spare {
             return Ok(spare);
@@ -136,7 +140,8 @@ impl Archive {
 
     fn next_segment_bytes(&self, stock: &Stock) -> u64 {
         let config = &self.shared.config;
-        (2 * stock.active_bytes)
+        (4 * stock.filled_bytes)
+            .next_multiple_of(BLOCK_BYTES as u64)
             .clamp(config.smallest_segment_bytes(), config.largest_segment_bytes())
     }
 
@@ -214,33 +219,31 @@ impl Archive {
                 other => other?,
             }
         }
-        // A restart leaves a segment mostly empty.
         for reader in readers {
             if !self.catalog().stock.is_pinned(reader.span.id) && reader.segment.is_untrimmed() {
-                let end = u64::from(reader.span.bytes.end);
-                files::ignore_missing(self.shared.disk.open(&reader.span.id.log_name()).and_then(
-                    |file| match file.size()? > 2 * end {
-                        true => files::shrink_in_steps(&*file, end),
-                        false => Ok(()),
-                    },
-                ))?;
+                files::ignore_missing(self.trim(&reader.span))?;
             }
         }
         Ok(())
+    }
+
+    /// A restart leaves a segment mostly empty.
+    fn trim(&self, span: &Span) -> io::Result<()> {
+        let (file, end) = (self.shared.disk.open(&span.id.log_name())?, span.bytes.end.into());
+        if file.size()? > 2 * end { files::shrink_in_steps(&*file, end) } else { Ok(()) }
     }
 
     fn remove_unused(&self) -> io::Result<()> {
         let disk = &*self.shared.disk;
         let mut catalog = self.catalog();
         let live: BTreeSet<_> = catalog.history.spans.iter().map(|span| span.id).collect();
-        let (kept, dropped) =
-            mem::take(&mut catalog.segments).into_iter().partition(|(id, _)| live.contains(id));
-        catalog.segments = kept;
+        let dropped: Vec<_> = catalog.segments.extract_if(.., |id, _| !live.contains(id)).collect();
+        let last_read = catalog.last_read.take();
         let mut free = catalog.free_segments();
         free.truncate(free.len().saturating_sub(KEPT_FREE));
         free.iter().for_each(|id| _ = catalog.stock.used.remove(id));
         drop(catalog);
-        drop::<std::collections::BTreeMap<_, _>>(dropped);
+        drop((dropped, last_read));
 
         self.shared.open_logs.keep(|id| live.contains(&id));
         self.shared.open_indexes.keep(|id| live.contains(&id));

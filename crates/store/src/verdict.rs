@@ -93,6 +93,10 @@ impl Archive {
         let transfer = match bytes.map(Transfer::decode_with_id) {
             None => None,
             Some(Ok((own_id, transfer))) if own_id == id => Some(transfer),
+            // The caller did not decode them, as they are too long for a transfer.
+            Some(Ok((own_id, _))) if id == TransferId::default() => {
+                return self.verdict(own_id, bytes, skipped, at);
+            }
             Some(Ok(_)) => return Err(misuse(format!("those bytes are not transfer {id}"))),
             Some(Err(_)) => return Ok(Answer::for_invalid(Flaw::Undecodable.into())),
         };

@@ -1,0 +1,110 @@
+//! Checkpoint files.
+
+use std::io;
+
+use headwater_format::{CheckpointRef, Hash};
+use headwater_store::{Archive, Disk, FakeDisk, checkpoint_digest, piece_hash};
+
+use crate::model::*;
+
+pub fn pieces(number: u64) -> Vec<Vec<u8>> {
+    (0..5).map(|index| vec![number as u8 + index; 300 * usize::from(index)]).collect()
+}
+
+fn hashes(number: u64) -> Vec<Hash> {
+    pieces(number).iter().map(|piece| piece_hash(piece)).collect()
+}
+
+/// Resumes where it can.
+pub fn write_checkpoint(archive: &Archive, number: u64) -> io::Result<CheckpointRef> {
+    let kept = archive.begin_checkpoint(number, &hashes(number))?;
+    pieces(number)[kept..].iter().try_for_each(|piece| archive.put_piece(number, piece))?;
+    archive.finish_checkpoint(number)
+}
+
+pub fn read_checkpoint(archive: &Archive, number: u64) -> io::Result<Vec<Vec<u8>>> {
+    (0..).map_while(|index| archive.piece(number, index).transpose()).collect()
+}
+
+fn numbers(archive: &Archive) -> Vec<u64> {
+    archive.checkpoints().iter().map(|checkpoint| checkpoint.number).collect()
+}
+
+#[test]
+fn a_crash_at_any_write_leaves_a_checkpoint_whole_or_resumable() {
+    let expected = CheckpointRef { number: 7, digest: checkpoint_digest(&hashes(7)) };
+    for (writes, seed) in (0..14).flat_map(|writes| (0..20).map(move |seed| (writes, seed))) {
+        let disk = FakeDisk::new(seed);
+        let archive = open_fake(&disk, TINY).1;
+        disk.fail_after_writes(writes);
+        let finished = write_checkpoint(&archive, 7).is_ok();
+        assert!(finished || writes < 13);
+        disk.crash();
+        let (_, archive, summary) = open_fake(&disk, TINY);
+        assert!(summary.repairs.is_empty());
+        if archive.checkpoints().is_empty() {
+            assert!(!finished);
+            write_checkpoint(&archive, 7).unwrap();
+        }
+        assert_eq!(archive.checkpoints(), [expected]);
+        assert_eq!(archive.checkpoint_index(7).unwrap(), Some(hashes(7)));
+        assert_eq!(read_checkpoint(&archive, 7).unwrap(), pieces(7));
+    }
+}
+
+#[test]
+fn resuming_keeps_only_the_pieces_that_match() {
+    let disk = FakeDisk::new(1);
+    let archive = open_fake(&disk, TINY).1;
+    assert!(archive.put_piece(7, b"not begun").is_err());
+    archive.begin_checkpoint(7, &[]).unwrap();
+    for piece in [&pieces(7)[0], &pieces(7)[1], &vec![0xee; 9000]] {
+        archive.put_piece(7, piece).unwrap();
+    }
+    assert_eq!(archive.begin_checkpoint(7, &hashes(7)).unwrap(), 2);
+    write_checkpoint(&archive, 7).unwrap();
+
+    // Writing it again does not put the complete one at risk.
+    assert_eq!(archive.begin_checkpoint(7, &[]).unwrap(), 0);
+    disk.crash();
+    assert_eq!(read_checkpoint(&open_fake(&disk, TINY).1, 7).unwrap(), pieces(7));
+}
+
+#[test]
+fn rot_anywhere_in_a_checkpoint_is_found_and_can_be_mended() {
+    let whole = FakeDisk::new(1);
+    write_checkpoint(&open_fake(&whole, TINY).1, 7).unwrap();
+    let name = "checkpoint-000000000007";
+    for offset in 0..whole.open(name).unwrap().size().unwrap() {
+        let disk = whole.copy();
+        assert!(disk.rot_at(name, offset));
+        let (_, archive, summary) = open_fake(&disk, TINY);
+        assert!(!summary.repairs.is_empty() || read_checkpoint(&archive, 7).is_err());
+        assert_eq!(numbers(&archive), [0; 0]);
+        write_checkpoint(&archive, 7).unwrap();
+        assert_eq!(read_checkpoint(&archive, 7).unwrap(), pieces(7));
+    }
+}
+
+#[test]
+fn upkeep_keeps_the_certified_checkpoint_the_newer_and_one_usable_older() {
+    let disk = FakeDisk::new(1);
+    let (mut log, archive, _) = open_fake(&disk, TINY);
+    (1..=20).for_each(|number| log.append(&certified_round(number)).unwrap());
+    for number in [4, 8, 12, 16, 20] {
+        write_checkpoint(&archive, number).unwrap();
+    }
+    archive.upkeep(12).unwrap();
+    assert_eq!(numbers(&archive), [8, 12, 16, 20]);
+
+    (21..=200).for_each(|number| log.append(&certified_round(number)).unwrap());
+    archive.upkeep(16).unwrap();
+    assert!((14..=17).contains(&archive.rounds().start));
+    assert_eq!(numbers(&archive), [16, 20]);
+
+    archive.drop_checkpoint(20).unwrap();
+    archive.upkeep(16).unwrap();
+    assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("trash")));
+    disk.crash();
+    assert_eq!(numbers(&open_fake(&disk, TINY).1), [16]);
+}

@@ -1,0 +1,258 @@
+//! Crashes, failed syncs and full disks, against the model.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, thread};
+
+use headwater_format::{Answer, Chunk, encode};
+use headwater_store::{Archive, Disk, FakeDisk, Log, Record, StoreConfig};
+use proptest::prelude::*;
+use rand::RngExt;
+
+use crate::model::*;
+
+/// A store, and every state that a crash may leave it in.
+struct Trial {
+    disk: FakeDisk,
+    log: Log,
+    archive: Archive,
+    script: Script,
+    allowed: Vec<Model>,
+    /// The highest checkpoint that upkeep was told of, since the last rebase.
+    checkpoint: u64,
+}
+
+impl Trial {
+    fn new(disk_seed: u64, script_seed: u64) -> Self {
+        let (disk, script) = (FakeDisk::new(disk_seed), Script::new(script_seed));
+        let (log, archive, _) = open_fake(&disk, TINY);
+        Self { disk, log, archive, script, allowed: vec![Model::default()], checkpoint: 0 }
+    }
+
+    fn step(&mut self) -> io::Result<()> {
+        let (records, states) = self.script.batch(&self.allowed[0]);
+        self.allowed = states;
+        self.log.append(&records)?;
+        self.allowed.drain(..records.len());
+        if records.iter().any(|record| matches!(record, Record::Rebase(_))) {
+            self.checkpoint = 0;
+        }
+        if self.archive.needs_upkeep() && self.script.0.random_bool(0.7) {
+            self.checkpoint = self.checkpoint.max(self.allowed[0].certified().saturating_sub(3));
+            self.archive.upkeep(self.checkpoint)?;
+        }
+        Ok(())
+    }
+
+    /// Requires all that was acknowledged, and then a prefix of the append that failed.
+    fn reopen(&mut self) {
+        let (log, archive, summary) = open_fake(&self.disk, TINY);
+        let found = self.allowed.iter().rposition(|model| model.is_in(&archive, &summary));
+        let found = found.unwrap_or_else(|| panic!("{archive:?} after {:?}", summary.repairs));
+        let (least, most) = (&self.allowed[0], self.allowed.last().unwrap());
+        let best = summary.best.as_ref().map(|best| best.number());
+        assert!((least.best()..=most.best()).contains(&best));
+        assert!((least.facts.closing..=most.facts.closing).contains(&summary.closing));
+        assert!((least.facts.ending..=most.facts.ending).contains(&summary.ending));
+        assert!(least.facts.first.is_none() || least.facts.first == summary.first);
+        assert!(!summary.repairs.iter().any(|repair| repair.contains("is damaged")), "{summary:?}");
+
+        let mut model = self.allowed.swap_remove(found);
+        assert!(archive.rounds().start <= self.checkpoint.max(model.base) + 1, "pruned too far");
+        model.check_answers(&archive);
+        model.facts = summary;
+        (self.log, self.archive, self.allowed) = (log, archive, vec![model]);
+    }
+}
+
+#[test]
+fn a_crash_at_any_write_keeps_all_that_was_acknowledged() {
+    const STEPS: usize = 70;
+    for script in 0..2 {
+        let mut whole = Trial::new(0, script);
+        (0..STEPS).try_for_each(|_| whole.step()).unwrap();
+        assert!(whole.archive.rounds().start > 1, "the script must reach pruning");
+        for writes in 0..whole.disk.writes() {
+            let mut trial = Trial::new(writes, script);
+            trial.disk.fail_after_writes(writes);
+            let _ = (0..STEPS).try_for_each(|_| trial.step());
+            trial.disk.crash();
+            trial.reopen();
+            (0..3).try_for_each(|_| trial.step()).unwrap();
+            trial.disk.crash();
+            trial.reopen();
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_series_of_faults_leaves_what_the_model_allows(
+        seed: u64,
+        faults in prop::collection::vec((0..4u8, 0..120u64), 1..10),
+    ) {
+        let mut trial = Trial::new(seed, seed);
+        for (fault, writes) in faults {
+            match fault {
+                0 => trial.disk.fail_next_sync(),
+                1 => trial.disk.set_capacity(Some(trial.disk.used_bytes() + 100 * writes)),
+                _ => trial.disk.fail_after_writes(writes),
+            }
+            if (0..40).try_for_each(|_| trial.step()).is_ok() {
+                let model = &trial.allowed[0];
+                prop_assert!(model.is_in(&trial.archive, &model.facts));
+                model.check_answers(&trial.archive);
+            }
+            trial.disk.set_capacity(None);
+            if fault == 2 {
+                // What a start shows after a mere kill must then survive a power cut.
+                trial.disk.kill();
+                trial.reopen();
+            }
+            trial.disk.crash();
+            trial.reopen();
+        }
+    }
+}
+
+fn fill(log: &mut Log, archive: &Archive, rounds: std::ops::Range<u64>, checkpoint: u64) {
+    for number in rounds {
+        log.append(&certified_round(number)).unwrap();
+        if archive.needs_upkeep() {
+            archive.upkeep(checkpoint.min(number)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_failed_sync_is_never_followed_by_a_success() {
+    let disk = FakeDisk::new(1);
+    let (mut log, archive, _) = open_fake(&disk, TINY);
+    log.append(&certified_round(1)).unwrap();
+    disk.fail_next_sync();
+    assert!(log.append(&certified_round(2)).is_err());
+    assert!(log.append(&[Record::Closing]).is_err());
+    assert_eq!((archive.rounds(), archive.certified()), (1..2, Some(1)));
+}
+
+#[test]
+fn a_full_or_dead_disk_still_gives_its_certificate() {
+    let disk = FakeDisk::new(1);
+    let (mut log, archive, _) = open_fake(&disk, TINY);
+    fill(&mut log, &archive, 1..10, 0);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let last = (10..).find(|&number| log.append(&certified_round(number)).is_err()).unwrap() - 1;
+    assert_eq!(log.append(&[]).unwrap_err().kind(), io::ErrorKind::StorageFull);
+
+    disk.crash();
+    disk.fail_after_writes(0);
+    let (mut log, archive, summary) = open_fake(&disk, TINY);
+    assert_eq!(summary.best.unwrap().number(), last);
+    assert!(archive.round(last).unwrap().is_some());
+    assert!(log.append(&[Record::Closing]).is_err());
+}
+
+#[test]
+fn records_out_of_order_are_refused() {
+    let [round, certified] = certified_round(1);
+    let wrong = [
+        vec![certified_round(2)[0].clone()],
+        vec![certified.clone()],
+        vec![round.clone(), certified, round],
+        vec![Record::Rebase(u64::MAX)],
+    ];
+    for records in wrong {
+        let (mut log, ..) = open_fake(&FakeDisk::new(1), TINY);
+        assert_eq!(log.append(&records).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
+fn an_append_is_one_write_and_one_sync_even_into_a_new_segment() {
+    let disk = FakeDisk::new(1);
+    let (mut log, archive, _) = open_fake(&disk, TINY);
+    for number in 1..200 {
+        archive.upkeep(number - 1).unwrap();
+        let before = disk.writes();
+        log.append(&certified_round(number)[..1]).unwrap();
+        assert_eq!(disk.writes() - before, 2);
+    }
+}
+
+#[test]
+fn disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
+    let disk = FakeDisk::new(1);
+    let (mut log, archive, _) = open_fake(&disk, TINY);
+    let mut model = Model::default();
+    let (mut facts, _) = Script::new(0).batch(&model);
+    facts.truncate(1);
+    let chunks = Chunk::pack([&encode(&transfer(0))[..]]);
+    facts.extend([Record::Closing, Record::Ending, Record::Pending { replaces: false, chunks }]);
+    log.append(&facts).unwrap();
+
+    fill(&mut log, &archive, 1..200, 20);
+    let usage = archive.upkeep(20).unwrap();
+    assert!(usage.bytes > usage.limit_bytes, "rounds above the checkpoint must stay");
+    assert!((2..=21).contains(&archive.rounds().start));
+
+    fill(&mut log, &archive, 200..600, u64::MAX);
+    let usage = archive.upkeep(599).unwrap();
+    assert!((usage.limit_bytes / 2..=usage.limit_bytes).contains(&usage.bytes));
+    assert!(disk.used_bytes() < 2 * TINY.history_bytes);
+
+    facts.iter().chain(&certified_round(599)[1..]).for_each(|record| model.apply(record));
+    disk.crash();
+    let (_, archive, summary) = open_fake(&disk, TINY);
+    assert_eq!(summary, model.facts);
+    assert_eq!(archive.certificate(0).unwrap(), model.facts.first);
+}
+
+#[test]
+fn restarts_do_not_pile_up_files() {
+    let disk = FakeDisk::new(1);
+    for _ in 0..50 {
+        let (mut log, archive, _) = open_fake(&disk, StoreConfig::default());
+        archive.upkeep(0).unwrap();
+        log.append(&[Record::Holds(Vec::new())]).unwrap();
+        archive.upkeep(0).unwrap();
+        disk.crash();
+    }
+    assert!(disk.list().unwrap().len() < 10 && disk.used_bytes() < 4 << 20);
+}
+
+#[test]
+fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
+    const ROUNDS: u64 = 1500;
+    let (mut log, archive, _) = open_fake(&FakeDisk::new(1), TINY);
+    let logged = AtomicU64::new(0);
+    let until_done = || Some(logged.load(Ordering::SeqCst)).filter(|&last| last < ROUNDS);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while let Some(last) = until_done() {
+                archive.upkeep(last.saturating_sub(20)).unwrap();
+                thread::yield_now();
+            }
+        });
+        for back in [0, 15, 35] {
+            let (archive, until_done) = (&archive, &until_done);
+            scope.spawn(move || {
+                while let Some(last) = until_done() {
+                    let snapshot = last.saturating_sub(back);
+                    let id = transfer(3 * snapshot).id();
+                    let answer = archive.verdict(id, None, None, saved(last)).unwrap();
+                    let round = archive.round(snapshot).unwrap().map(Record::Round);
+                    if snapshot >= archive.rounds().start {
+                        assert_eq!(answer, Answer::Saved { snapshot });
+                        assert_eq!(round.as_ref(), certified_round(snapshot).first());
+                    }
+                }
+            });
+        }
+        for number in 1..=ROUNDS {
+            log.append(&certified_round(number)).unwrap();
+            logged.store(number, Ordering::SeqCst);
+        }
+    });
+    assert!(archive.rounds().start <= ROUNDS - 19, "a race was taken for damage");
+}

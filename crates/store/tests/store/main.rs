@@ -1,0 +1,11 @@
+//! The store, through its public interface.
+
+mod answers;
+mod checkpoints;
+mod damage;
+mod disks;
+mod faults;
+mod head;
+mod model;
+mod payments;
+mod stored_format;

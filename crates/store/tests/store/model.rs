@@ -1,0 +1,211 @@
+//! A log in plain vectors, and made-up records to drive it and the store alike.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use headwater_format::*;
+use headwater_store::{Archive, FakeDisk, Horizon, Log, Record, StoreConfig, Summary, open};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+/// Small enough that a few dozen rounds rotate, recycle and prune.
+pub const TINY: StoreConfig = StoreConfig { history_bytes: 96 << 10, segment_bytes: 8 << 10 };
+pub const UNPRUNED: StoreConfig = StoreConfig { history_bytes: 1 << 30, ..TINY };
+
+pub fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+pub static MANIFEST: LazyLock<Manifest> = LazyLock::new(|| Manifest {
+    version: VERSION,
+    ledger: LedgerId([1; 32]),
+    nonce: Hash([2; 32]),
+    terms: Terms::default(),
+    members: (0..3).map(|at| MemberCard::new(&key(at), &key(10 + at), &key(20 + at))).collect(),
+});
+
+pub fn open_fake(disk: &FakeDisk, config: StoreConfig) -> (Log, Archive, Summary) {
+    open(Arc::new(disk.clone()), MANIFEST.head_id(), config).expect("the store opens")
+}
+
+pub fn saved(snapshot: u64) -> Horizon {
+    Horizon { saved: snapshot, settled: false }
+}
+
+/// A well-formed transfer that spends an entry of its own. The store checks no signature.
+pub fn transfer(nonce: u64) -> Transfer {
+    let input = EntryId::of_genesis(LedgerId::default(), nonce);
+    let output = Output::new(1, Address::owner_only(MANIFEST.members[0].keys.funds));
+    let witness = Witness { key: output.address.owner, signature: Signature([7; 64]) };
+    Transfer { body: Body::new(vec![input], vec![output]), witnesses: vec![witness] }
+}
+
+pub fn part(round: u64, transfers: &[Vec<u8>]) -> Part {
+    let chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
+    let (hashes, proposals) = (chunks.iter().map(Chunk::hash).collect(), Proposals::default());
+    let seal = Seal { round, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+    Part { seal, signature: Signature([5; 64]), chunks }
+}
+
+/// Applies them all, spread over three lanes.
+pub fn round_of(number: u64, transfers: &[Vec<u8>]) -> Arc<Round> {
+    let mut lanes = transfers.chunks(transfers.len().div_ceil(3).max(1));
+    let parts = (0..3).map(|_| part(number, lanes.next().unwrap_or_default())).collect();
+    let inputs = RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() };
+    let id = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
+    let results = RoundResults { ids: inputs.transfers().map(id).collect(), ..Default::default() };
+    let header = Header { number, inputs: inputs.digest(), ..Header::first(&MANIFEST) };
+    Arc::new(Round { header, inputs, results })
+}
+
+pub fn certificate(header: Header) -> Arc<Certificate> {
+    Arc::new(Certificate { header, signatures: vec![Signature([9; 64]); 3], unpaid: Vec::new() })
+}
+
+/// Round `number` with three transfers, and its certificate.
+pub fn certified_round(number: u64) -> [Record; 2] {
+    let transfers: Vec<_> = (0..3).map(|at| encode(&transfer(3 * number + at))).collect();
+    let round = round_of(number, &transfers);
+    [Record::Round(round.clone()), Record::Certified(certificate(round.header.clone()))]
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Model {
+    pub base: u64,
+    pub rounds: Vec<Arc<Round>>,
+    pub certificates: BTreeMap<u64, Arc<Certificate>>,
+    pub facts: Summary,
+}
+
+impl Model {
+    pub fn end(&self) -> u64 {
+        self.base + 1 + self.rounds.len() as u64
+    }
+
+    pub fn certified(&self) -> u64 {
+        self.certificates.keys().next_back().copied().unwrap_or(self.base)
+    }
+
+    pub fn round(&self, number: u64) -> &Arc<Round> {
+        &self.rounds[(number - self.base - 1) as usize]
+    }
+
+    pub fn best(&self) -> Option<u64> {
+        self.facts.best.as_ref().map(|best| best.number())
+    }
+
+    pub fn apply(&mut self, record: &Record) {
+        match record.clone() {
+            Record::Round(round) => {
+                self.rounds.truncate((round.header.number - self.base - 1) as usize);
+                self.rounds.push(round);
+            }
+            Record::Certified(certificate) if certificate.number() == 0 => {
+                self.facts.first = Some(certificate.clone());
+                self.apply(&Record::Best(certificate));
+            }
+            Record::Certified(certificate) => {
+                self.certificates.insert(certificate.number(), certificate.clone());
+                self.apply(&Record::Best(certificate));
+            }
+            Record::Best(certificate) if Some(certificate.number()) > self.best() => {
+                self.facts.best = Some(certificate);
+            }
+            Record::Best(_) => {}
+            Record::Holds(holds) => self.facts.holds = holds,
+            Record::Pending { replaces: true, chunks } => self.facts.pending = chunks,
+            Record::Pending { replaces: false, chunks } => self.facts.pending.extend(chunks),
+            Record::Closing => self.facts.closing = true,
+            Record::Ending => self.facts.ending = true,
+            Record::Rebase(base) => {
+                *self = Self { base, facts: self.facts.clone(), ..Self::default() };
+            }
+        }
+    }
+
+    /// Whether the store has exactly these rounds, bar a pruned prefix, and these holds and pending.
+    pub fn is_in(&self, archive: &Archive, summary: &Summary) -> bool {
+        let rounds = archive.rounds();
+        (rounds.start > self.base && rounds.end == self.end())
+            && (&summary.holds, &summary.pending) == (&self.facts.holds, &self.facts.pending)
+            && rounds.into_iter().all(|number| {
+                archive.round(number).unwrap().as_ref() == Some(self.round(number))
+                    && archive.certificate(number).unwrap().as_ref()
+                        == self.certificates.get(&number)
+            })
+    }
+
+    /// Looks up every transfer, and a rival for its input.
+    pub fn check_answers(&self, archive: &Archive) {
+        let (at, first) = (saved(self.certified()), archive.rounds().start);
+        for round in &self.rounds {
+            let snapshot = round.header.number;
+            for bytes in round.inputs.transfers() {
+                let (id, mut rival) = Transfer::decode_with_id(bytes).unwrap();
+                rival.body.outputs[0].amount += 1;
+                let answers = (
+                    archive.verdict(id, None, None, at).unwrap(),
+                    archive.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap(),
+                );
+                let expected = if (first..=at.saved).contains(&snapshot) {
+                    (Answer::Saved { snapshot }, Answer::Rejected(Rejection::Spent { by: id }))
+                } else {
+                    (Answer::Unknown, Answer::Unknown)
+                };
+                assert_eq!(answers, expected, "round {snapshot} in {archive:?}");
+            }
+        }
+    }
+}
+
+/// Draws records that the log must accept.
+pub struct Script(pub Xoshiro256PlusPlus);
+
+impl Script {
+    pub fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// The records, and the model before and after each of them.
+    pub fn batch(&mut self, model: &Model) -> (Vec<Record>, Vec<Model>) {
+        let (mut records, mut states) = (Vec::new(), vec![model.clone()]);
+        for index in 0..self.0.random_range(1..6) {
+            let mut next = states[index].clone();
+            records.push(self.record(&next));
+            next.apply(&records[index]);
+            states.push(next);
+        }
+        (records, states)
+    }
+
+    fn transfers(&mut self) -> Vec<Vec<u8>> {
+        let most = if self.0.random_bool(0.03) { 80 } else { 6 };
+        (0..self.0.random_range(0..most)).map(|_| encode(&transfer(self.0.random()))).collect()
+    }
+
+    fn record(&mut self, model: &Model) -> Record {
+        let uncertified = model.certified() + 1..model.end();
+        let header = |number| Header { number, ..Header::first(&MANIFEST) };
+        match self.0.random_range(0..200) {
+            _ if model.facts.first.is_none() => Record::Certified(certificate(header(0))),
+            0..70 if !uncertified.is_empty() => {
+                let number = self.0.random_range(uncertified);
+                Record::Certified(certificate(model.round(number).header.clone()))
+            }
+            70..78 if !uncertified.is_empty() => {
+                Record::Round(round_of(self.0.random_range(uncertified), &self.transfers()))
+            }
+            80..90 => {
+                Record::Holds(vec![Hold { number: self.0.random(), signature: Signature([3; 64]) }])
+            }
+            90..100 => {
+                let chunks = Chunk::pack(self.transfers().iter().map(Vec::as_slice));
+                Record::Pending { replaces: self.0.random_bool(0.5), chunks }
+            }
+            100..104 => Record::Best(certificate(header(model.end() + 2))),
+            104 => Record::Closing,
+            105 => Record::Ending,
+            106 => Record::Rebase(self.0.random_range(0..model.end() + 9)),
+            _ => Record::Round(round_of(model.end(), &self.transfers())),
+        }
+    }
+}

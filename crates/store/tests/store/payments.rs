@@ -1,0 +1,113 @@
+//! The feed of payments.
+
+use headwater_format::*;
+use headwater_store::{Cursor, HistoryError, Movement, MovementKind, Party};
+
+use crate::head::*;
+use crate::model::{key, saved};
+
+const DESK: u8 = 42;
+
+fn desk() -> Address {
+    Address { account: Some(key(DESK).public()), ..address(BOB) }
+}
+
+fn withdrawal(amount: u64, to: u8) -> Output {
+    Output { to_main_ledger: true, ..Output::new(amount, address(to)) }
+}
+
+/// Six rounds, with change, references, two payers at once, withdrawals and a skipped transfer.
+fn busy_head() -> Head {
+    let mut head = Head::new();
+    for coins in head.coins.clone().chunks(4) {
+        let bobs = head.deposit(vec![Entry { amount: 7, address: address(BOB) }]);
+        let invoice = Output { reference: b"invoice".to_vec(), ..Output::new(30, desk()) };
+        let outputs = vec![invoice, withdrawal(5, 50), Output::new(165, address(ALICE))];
+        let split = by_alice(Body::new(coins[..2].to_vec(), outputs));
+        let outputs = vec![withdrawal(6, BOB), Output::new(100, desk()), withdrawal(1, 50)];
+        let joint = Body::new(vec![coins[2], bobs[0]], outputs).sign([&key(ALICE), &key(BOB)]);
+        head.save(&[&split, &split, &joint, &by_alice(pay(&coins[3..], 100, BOB))]);
+    }
+    head.restart();
+    head
+}
+
+fn read_all(head: &Head, party: Party, limit: usize, last: u64) -> Vec<Movement> {
+    let (mut all, mut cursor) = (Vec::new(), Cursor::default());
+    loop {
+        let page = head.archive.payments(party, cursor, limit, saved(last)).unwrap();
+        assert!(page.movements.len() <= limit);
+        all.extend(page.movements);
+        cursor = page.next.to_string().parse().unwrap();
+        if page.caught_up {
+            assert_eq!(cursor, Cursor::start_of(last + 1));
+            return all;
+        }
+    }
+}
+
+#[test]
+fn movements_add_up_to_the_balance() {
+    let head = busy_head();
+    let total = |party| read_all(&head, party, 1000, 6).iter().map(Movement::change).sum::<i128>();
+    for address in [address(ALICE), address(BOB), desk(), address(50)] {
+        assert_eq!(total(Party::Address(address)), head.state.balance(&address).0.into());
+    }
+    let bob = key(BOB).public();
+    assert_eq!(total(Party::Owner(bob)), head.state.owner_total(&bob).into());
+    assert_eq!(total(Party::Everyone), head.state.header().held() as i128);
+}
+
+#[test]
+fn pages_of_any_size_give_the_same_movements_with_the_same_cursors() {
+    let head = busy_head();
+    let all = read_all(&head, Party::Everyone, 1000, 6);
+    assert!(all.is_sorted_by(|a, b| a.cursor < b.cursor));
+    for limit in 1..8 {
+        assert_eq!(read_all(&head, Party::Everyone, limit, 6), all);
+    }
+    let own = read_all(&head, Party::Address(desk()), 3, 6);
+    assert!(own.iter().eq(all.iter().filter(|movement| movement.address == desk())));
+    let rest = head.archive.payments(Party::Address(desk()), own[0].cursor.after(), 99, saved(6));
+    assert_eq!(rest.unwrap().movements, own[1..]);
+    assert!(read_all(&head, Party::Everyone, 9, 3).iter().all(|it| it.cursor.snapshot <= 3));
+
+    let MovementKind::Received { entry, reference, from } = &own[0].kind else { panic!() };
+    assert_eq!((&reference[..], &from[..]), (&b"invoice"[..], &[address(ALICE)][..]));
+    assert!(head.state.entries(&desk(), None, 99).0.contains(&(*entry, 30)));
+    assert_eq!(own[0].time_ms, 2000);
+}
+
+#[test]
+fn withdrawals_carry_their_numbers_for_payers_and_payees() {
+    let head = busy_head();
+    let unpaid = head.state.unpaid();
+    for (party, count) in [(ALICE, 15), (BOB, 10), (50, 10)] {
+        let movements = read_all(&head, Party::Address(address(party)), 1, 6);
+        let withdrawals = movements.iter().filter_map(|movement| match movement.kind {
+            MovementKind::Withdrawal { number, .. } => Some((number as usize, movement)),
+            _ => None,
+        });
+        let checked = withdrawals.inspect(|&(number, &Movement { amount, address, .. })| {
+            assert_eq!(unpaid[number], Entry { amount, address });
+        });
+        assert_eq!(checked.count(), count);
+    }
+}
+
+#[test]
+fn times_map_to_snapshots_until_history_is_pruned() {
+    let mut head = busy_head();
+    for (time_ms, snapshot) in [(0, 0), (999, 0), (1000, 1), (3999, 3), (4000, 4), (u64::MAX, 5)] {
+        assert_eq!(head.archive.snapshot_at(time_ms, saved(5)).unwrap(), snapshot);
+    }
+    head.forget();
+    let last = head.save(&[]);
+    let read =
+        |from| head.archive.payments(Party::Everyone, Cursor::start_of(from), 9, saved(last));
+    assert!(matches!(read(6), Err(HistoryError::Pruned { first: 7 })));
+    assert!(read(7).unwrap().caught_up && read(u64::MAX).unwrap().caught_up);
+    let pruned = head.archive.snapshot_at(6999, saved(last));
+    assert!(matches!(pruned, Err(HistoryError::Pruned { first: 7 })));
+    assert_eq!(head.archive.snapshot_at(7000, saved(last)).unwrap(), 7);
+}
