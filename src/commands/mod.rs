@@ -1,7 +1,9 @@
 //! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
 
 mod address;
+mod audit;
 mod balance;
+mod bench;
 mod card;
 mod claim;
 mod client;
@@ -44,6 +46,8 @@ commands! {
     Demo => demo,
     Devnet => devnet,
     Keygen => keygen,
+    Bench => bench,
+    Audit => audit,
     Card => card,
     Manifest => manifest,
     Configure => configure,

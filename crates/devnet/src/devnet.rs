@@ -91,12 +91,17 @@ impl Devnet {
 
     /// A new client with every scope. For another host's member, its `tls` must be the plan's.
     pub fn client(&self, id: MemberId) -> Result<Client> {
+        self.client_at(id, &self.plan.member(id).api_url())
+    }
+
+    /// For reaching the member through a proxy.
+    pub fn client_at(&self, id: MemberId, url: &str) -> Result<Client> {
         let member = self.plan.member(id);
         let ca_file = member.tls.as_ref().map(|_| match member.is_local {
             true => self.folder(id).join(layout::TLS_CERTIFICATE),
             false => self.root.join(layout::LEDGER_CA),
         });
-        Ok(Client::new(&member.api_url(), &member.token, ca_file.as_deref())?)
+        Ok(Client::new(url, &member.token, ca_file.as_deref())?)
     }
 
     pub fn ledger_client(&self) -> &LedgerClient {

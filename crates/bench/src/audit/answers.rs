@@ -1,0 +1,122 @@
+//! Rules 1, 4 and 5, as far as they concern answers: each is true, and none is owed.
+
+use std::collections::BTreeSet;
+
+use super::model::Model;
+use super::{Breaches, Case, Findings};
+use crate::history::{NEVER, Verdict};
+use crate::plan::Kind;
+use crate::workload::micros;
+
+pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings: &mut Findings) {
+    saved(case, model, breaches, findings);
+    rejected(case, model, breaches);
+    rivals(case, breaches);
+    owed(case, breaches);
+    expected(case, findings);
+}
+
+fn saved(case: Case, model: &Model, breaches: &mut Breaches, findings: &mut Findings) {
+    let (fetched, all_gone) = (case.head.snapshots.len() as u64, case.survivors().is_empty());
+    let mut unchecked = 0;
+    for (step, member, snapshot) in case.head.saved_answers() {
+        if snapshot > fetched && all_gone {
+            unchecked += 1;
+        } else if snapshot == 0 || model.applied_in[step] != snapshot {
+            let claim = format_args!("member {member} said {} was saved", case.name(step));
+            breaches.add(1, format_args!("{claim} in {snapshot}, which no certificate shows"));
+        }
+    }
+    if unchecked > 0 {
+        let why = "every member was gone before their snapshots could be fetched";
+        findings.record.notes.push(format!("{unchecked} saved answers are unchecked: {why}"));
+    }
+}
+
+fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
+    let head = case.head;
+    let took_effect = |step: usize| model.applied_in[step] != 0 || head.traces[step].is_saved();
+    for heard in &head.heard {
+        let step = heard.step as usize;
+        let kind = head.plan.steps[step].kind;
+        let has_cause = match (heard.verdict, kind) {
+            (Verdict::Spent, Kind::Contested) => took_effect(step + 1),
+            (Verdict::Spent, Kind::Rival) => took_effect(step - 1),
+            (Verdict::Spent | Verdict::Faulty, _) => kind.is_bad(),
+            (Verdict::TooLate, _) => head.settled_number().is_some(),
+            _ => continue,
+        };
+        if took_effect(step) || !has_cause {
+            let why = if took_effect(step) { "was saved" } else { "is valid" };
+            let (member, name, verdict) = (heard.member, case.name(step), heard.verdict);
+            breaches
+                .add(4, format_args!("member {member} rejected {name} as {verdict:?}; it {why}"));
+        }
+    }
+}
+
+fn rivals(case: Case, breaches: &mut Breaches) {
+    let (head, until_us) = (case.head, micros(case.workload.expect.saved_until_s));
+    for step in head.plan.steps_of(Kind::Contested) {
+        let winners = head.traces[step..=step + 1].iter().filter(|trace| trace.is_saved()).count();
+        if winners == 2 || winners == 0 && head.plan.steps[step].due_us < until_us {
+            let name = case.name(step);
+            breaches.add(4, format_args!("of {name} and its rival, {winners} were saved"));
+        }
+    }
+}
+
+/// Rule 5. A member has taken a transfer once it answers `pending`.
+fn owed(case: Case, breaches: &mut Breaches) {
+    let mut owed = BTreeSet::new();
+    for heard in &case.head.heard {
+        let debt = (heard.step as usize, heard.member);
+        match heard.verdict {
+            Verdict::Pending => owed.insert(debt),
+            Verdict::Unknown => false,
+            _ => owed.remove(&debt),
+        };
+    }
+    let survivors = case.survivors();
+    for (step, member) in owed {
+        let trace = &case.head.traces[step];
+        if survivors.contains(&member.into()) && !(trace.is_saved() && trace.saved_by == member) {
+            let name = case.name(step);
+            breaches.add(5, format_args!("member {member} took {name}, and gave no outcome"));
+        }
+    }
+}
+
+/// What `[expect]` asks of the answers.
+fn expected(case: Case, findings: &mut Findings) {
+    let (head, plan, until_s) = (case.head, &case.head.plan, case.workload.expect.saved_until_s);
+    let mut answered = vec![false; plan.steps.len()];
+    head.heard.iter().for_each(|heard| answered[heard.step as usize] = true);
+    let unsaved: Vec<_> = (0..plan.steps.len()).filter(|&s| !head.traces[s].is_saved()).collect();
+    let mut report = |what: &str, test: &dyn Fn(usize) -> bool| {
+        let mut steps = unsaved.iter().filter(|&&step| test(step));
+        if let Some(&first) = steps.next() {
+            let (count, first) = (steps.count() + 1, case.name(first));
+            findings.missed.push(format!("{count} {what}; the first is {first}"));
+        }
+    };
+    report(&format!("valid transfers due before {until_s} s were not saved"), &|step| {
+        let kind = plan.steps[step].kind;
+        matches!(kind, Kind::Payment | Kind::Chained | Kind::Withdrawal)
+            && plan.steps[step].due_us < micros(until_s)
+    });
+    report("of the last transfers through each member were not saved", &|step| {
+        plan.steps[step].kind == Kind::Farewell
+            && case.workload.vanishes_us(head.head, plan.member(step)).is_none()
+    });
+    let survivors = case.survivors();
+    report("transfers sent to surviving members got no answer", &|step| {
+        head.traces[step].sent_us != NEVER
+            && !answered[step]
+            && survivors.contains(&plan.member(step))
+    });
+    if plan.unfunded > 0 {
+        let (count, advice) = (plan.unfunded, "give the head more entries or a lower rate");
+        findings.missed.push(format!("{count} transfers found no entry to spend; {advice}"));
+    }
+}

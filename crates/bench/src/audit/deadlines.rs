@@ -1,0 +1,96 @@
+//! The limits that are counted in blocks: funding and the exit.
+
+use headwater_format::Phase;
+
+use super::model::Model;
+use super::{Case, Findings, HeadSummary};
+use crate::history::{Fate, NEVER, PaidFor};
+use crate::workload::{Ending, Fault};
+
+pub(super) fn check(case: Case, model: &Model, summary: &mut HeadSummary, findings: &mut Findings) {
+    let (head, expect) = (case.head, &case.workload.expect);
+    let faults = || case.workload.faults_of(head.head);
+    let asked_us = faults().filter(|fault| fault.kind.asks_to_close()).map(Fault::at_us).min();
+    let vanished_us = faults().filter(|fault| fault.kind.removes_member()).map(Fault::at_us).min();
+    let cut_us = asked_us.into_iter().chain(vanished_us).min();
+    let cut_height = cut_us.map_or(head.ledger.height, |at_us| case.history.height_at(at_us));
+    funding(case, model, cut_height, summary, findings);
+
+    // With no request from the workload, a member's own decision after a stall is the request.
+    let closing_us = head.probes.iter().find(|probe| probe.says_closing).map(|probe| probe.at_us);
+    let asked_height = asked_us.or(closing_us).map(|at_us| case.history.height_at(at_us));
+    let span = head.ledger.settled_height().zip(asked_height);
+    summary.exit_blocks = span.map(|(settled, asked)| settled.saturating_sub(asked));
+    let phase = &head.ledger.head.phase;
+    match (expect.ending, phase) {
+        (Ending::Open, Phase::Open) | (Ending::Settled, Phase::Settled { .. }) => {}
+        (Ending::Open, _) => findings.missed.push(format!("it should be open, and is {phase:?}")),
+        (Ending::Settled, _) => findings.missed.push(format!("it has not settled: {phase:?}")),
+    }
+    let most = expect.max_exit_blocks;
+    if let Some(blocks) = summary.exit_blocks.filter(|&blocks| blocks > most) {
+        findings.missed.push(format!("the exit took {blocks} blocks, over {most}"));
+    }
+}
+
+/// Only what was made at least the limit before `cut_height` is held to it.
+fn funding(
+    case: Case,
+    model: &Model,
+    cut_height: u64,
+    summary: &mut HeadSummary,
+    findings: &mut Findings,
+) {
+    let (head, most) = (case.head, case.workload.expect.max_funding_blocks);
+    let known_us = known_saved_us(case);
+    let deposits = head.ledger.deposits.iter().filter(|d| d.step > 0 && d.fate != Fate::Dropped);
+    let deposits = deposits.map(|deposit| {
+        let credited = Some(model.applied_in[deposit.step]).filter(|&snapshot| snapshot > 0);
+        let height = credited.map(|snapshot| case.history.height_at(known_us[snapshot as usize]));
+        (deposit.step, deposit.offered_height, height)
+    });
+    let paid_heights: foldhash::HashMap<_, _> =
+        head.ledger.payouts.iter().map(|payout| (payout.reason, payout.height)).collect();
+    let withdrawals = (0..).zip(&model.withdrawals).map(|(number, &step)| {
+        let made_height = case.history.height_at(head.plan.steps[step].due_us);
+        (step, made_height, paid_heights.get(&PaidFor::Withdrawal { number }).copied())
+    });
+    let mut late = Vec::new();
+    let mut worst = |made: Vec<(usize, u64, Option<u64>)>| {
+        let mut worst = None;
+        for (step, made_height, done_height) in made {
+            let blocks = done_height.map(|height| height.saturating_sub(made_height));
+            if made_height.saturating_add(most) <= cut_height {
+                worst = worst.max(blocks);
+                late.extend(blocks.is_none_or(|blocks| blocks > most).then_some((step, blocks)));
+            }
+        }
+        worst
+    };
+    summary.deposit_blocks = worst(deposits.collect());
+    summary.withdrawal_blocks = worst(withdrawals.collect());
+    if let Some(&(step, blocks)) = late.first() {
+        let took = blocks.map_or("never arrived".into(), |blocks| format!("took {blocks}"));
+        let (count, name) = (late.len(), case.name(step));
+        findings.missed.push(format!(
+            "{count} deposits or withdrawals took over {most} blocks; {name} {took}"
+        ));
+    }
+}
+
+/// By snapshot number: when a client first knew of it, or of a later one.
+fn known_saved_us(case: Case) -> Vec<u64> {
+    let fetched = case.head.snapshots.iter().map(|snapshot| snapshot.fetched_us);
+    let mut known_us: Vec<u64> = [0].into_iter().chain(fetched).collect();
+    for trace in &case.head.traces {
+        if let Some(at_us) = known_us.get_mut(trace.snapshot as usize) {
+            *at_us = trace.saved_us.min(*at_us);
+        }
+    }
+    let mut earliest_us = NEVER;
+    for at_us in known_us.iter_mut().rev() {
+        earliest_us = earliest_us.min(*at_us);
+        *at_us = earliest_us;
+    }
+    known_us
+}

@@ -1,0 +1,125 @@
+//! Checks a history against the ten rules and the workload's limits.
+
+mod answers;
+mod chain;
+mod deadlines;
+mod findings;
+mod funds;
+mod model;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use anyhow::ensure;
+use headwater_format::limits::MAX_OUTPUTS;
+use rayon::prelude::*;
+
+pub use findings::*;
+
+use crate::history::{HeadHistory, History};
+use crate::workload::Workload;
+
+/// Further breaches of a rule in one head are only counted.
+const EXAMPLES_PER_RULE: usize = 3;
+
+/// Everything that the checks of one head read.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    workload: &'a Workload,
+    history: &'a History,
+    head: &'a HeadHistory,
+}
+
+#[derive(Default)]
+struct Breaches(BTreeMap<u8, (usize, Vec<String>)>);
+
+impl Breaches {
+    fn add(&mut self, rule: u8, text: impl Display) {
+        let (count, examples) = self.0.entry(rule).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES_PER_RULE {
+            examples.push(text.to_string());
+        }
+    }
+
+    fn lines(self, place: &str) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (rule, (count, mut examples)) in self.0 {
+            let more = count - examples.len();
+            examples.extend((more > 0).then(|| format!("and {more} more")));
+            lines.extend(examples.iter().map(|text| format!("rule {rule}, {place}: {text}")));
+        }
+        lines
+    }
+}
+
+/// Fails only if the history is not one that a run could have written.
+pub fn audit(history: &History) -> anyhow::Result<Findings> {
+    let workload = &Workload::parse(&history.run.workload, history.run.scale)?;
+    for head in &history.heads {
+        ensure!(
+            head.head < workload.head_count() && head.is_whole(workload.group(head.head).members),
+            "the history of head {} is damaged",
+            head.head
+        );
+    }
+    let mut findings = Findings::new(history.run.clone(), history.host.clone());
+    let cases = history.heads.par_iter().map(|head| Case { workload, history, head });
+    for head in cases.map(audit_head).collect::<Vec<_>>() {
+        findings.absorb(head);
+    }
+    findings.violations.extend(blocks(workload, history).lines("ledger"));
+    Ok(findings)
+}
+
+fn audit_head(case: Case) -> Findings {
+    let mut findings = Findings::new(case.history.run.clone(), Default::default());
+    let breaches = &mut Breaches::default();
+    chain::check(case, breaches);
+    let model = model::Model::replay(case, breaches);
+    answers::check(case, &model, breaches, &mut findings);
+    funds::check(case, &model, breaches, &mut findings);
+    let mut summary = HeadSummary::new(case.head.head, case.head.manifest.members.len());
+    waits::measure(case, &mut summary, &mut findings);
+    deadlines::check(case, &model, &mut summary, &mut findings);
+    findings.heads.push(summary);
+    let place = format!("head {}", case.head.head);
+    findings.violations = std::mem::take(breaches).lines(&place);
+    for text in findings.missed.iter_mut().chain(&mut findings.record.notes) {
+        *text = format!("{place}: {text}");
+    }
+    findings
+}
+
+/// Rule 10.
+fn blocks(workload: &Workload, history: &History) -> Breaches {
+    let mut breaches = Breaches::default();
+    for block in &history.host.blocks {
+        let count = block.operations.values().fold(block.outside_tx, |a, &b| a.saturating_add(b));
+        for (what, used, most) in [
+            ("transactions", count, workload.ledger.tx_per_block),
+            ("bytes in one transaction", block.largest_tx_bytes, workload.ledger.max_tx_bytes),
+            ("outputs in one transaction", block.most_outputs, MAX_OUTPUTS),
+        ] {
+            if used > most {
+                let height = block.height;
+                breaches.add(10, format_args!("block {height} has {used} {what}, over {most}"));
+            }
+        }
+    }
+    breaches
+}
+
+impl Case<'_> {
+    /// Names a step for a person who wants to look it up.
+    fn name(&self, step: usize) -> String {
+        let planned = &self.head.plan.steps[step];
+        let (kind, due_s) = (planned.kind, planned.due_us as f64 / 1e6);
+        format!("{} ({kind:?}, due at {due_s:.3} s)", self.head.ids[step])
+    }
+
+    fn survivors(&self) -> Vec<usize> {
+        self.workload.survivors(self.head.head)
+    }
+}

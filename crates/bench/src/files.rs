@@ -1,0 +1,44 @@
+//! Histories and findings as files.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+use crate::audit::{Findings, audit};
+use crate::history::History;
+
+const HISTORY_MARK: &[u8] = b"headwater history 1\n";
+
+pub fn write_history(file: File, history: &History) -> Result<()> {
+    let mut writer = BufWriter::new(file);
+    writer.write_all(HISTORY_MARK)?;
+    borsh::to_writer(&mut writer, history)?;
+    Ok(writer.flush()?)
+}
+
+pub fn write_findings(file: File, findings: &Findings) -> Result<()> {
+    let mut writer = BufWriter::new(file);
+    serde_json::to_writer(&mut writer, findings)?;
+    Ok(writer.flush()?)
+}
+
+pub fn read_history(path: &Path) -> Result<Option<History>> {
+    let mut reader = BufReader::new(File::open(path)?);
+    if !reader.fill_buf()?.starts_with(HISTORY_MARK) {
+        return Ok(None);
+    }
+    reader.consume(HISTORY_MARK.len());
+    Ok(Some(borsh::from_reader(&mut reader).context("the history is damaged or cut short")?))
+}
+
+/// Audits a history, or reads the findings of a host that audited its own.
+pub fn findings_in(path: &Path) -> Result<Findings> {
+    let findings = || match read_history(path)? {
+        Some(history) => audit(&history),
+        None => serde_json::from_reader(BufReader::new(File::open(path)?))
+            .context("it is not from `headwater bench --history` or `--findings`"),
+    };
+    findings().with_context(|| format!("cannot audit {}", path.display()))
+}

@@ -1,0 +1,74 @@
+//! Each key's unspent entries while a plan is made.
+
+use std::collections::VecDeque;
+
+use super::draws::Draws;
+
+/// After this many payers in a row with nothing to spend, take the next key that has something.
+const PAYER_DRAWS: usize = 64;
+/// How long a member that has nothing to spend is left alone.
+const DRY_SPELL_US: u64 = 10_000;
+
+pub(super) struct Purses {
+    /// By key, oldest first: a coin, and the millisecond from which it may be spent.
+    coins: Vec<VecDeque<(u32, u32)>>,
+    /// By member.
+    sweeps: Vec<Sweep>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sweep {
+    offset: u32,
+    dry_until_us: u64,
+}
+
+impl Purses {
+    pub fn new(keys: usize, members: usize) -> Self {
+        Self { coins: vec![VecDeque::new(); keys], sweeps: vec![Sweep::default(); members] }
+    }
+
+    pub fn put(&mut self, key: u32, coin: u32, ripe_us: u64) {
+        self.coins[key as usize].push_back((coin, ripe_us.div_ceil(1000) as u32));
+    }
+
+    /// Takes up to `count` of the oldest ripe coins of one of `member`'s keys.
+    pub fn take(
+        &mut self,
+        draws: &mut Draws,
+        member: usize,
+        count: usize,
+        now_us: u64,
+    ) -> Option<Vec<u32>> {
+        let key = self.payer(draws, member, now_us)?;
+        let mut taken = Vec::with_capacity(count);
+        while taken.len() < count && self.can_pay(key, now_us) {
+            taken.extend(self.coins[key as usize].pop_front().map(|(coin, _)| coin));
+        }
+        Some(taken)
+    }
+
+    fn payer(&mut self, draws: &mut Draws, member: usize, now_us: u64) -> Option<u32> {
+        let Sweep { offset, dry_until_us } = self.sweeps[member];
+        if now_us < dry_until_us {
+            return None;
+        }
+        let keys = draws.keys(member);
+        let count = keys.len() as u32;
+        let mut drawn = (0..PAYER_DRAWS).map(|_| draws.payer(member));
+        if let Some(key) = drawn.find(|&key| self.can_pay(key, now_us)) {
+            return Some(key);
+        }
+        let mut swept = (0..count).map(|step| keys.start + (offset + step) % count);
+        let found = swept.find(|&key| self.can_pay(key, now_us));
+        match found {
+            Some(key) => self.sweeps[member].offset = key - keys.start,
+            None => self.sweeps[member].dry_until_us = now_us + DRY_SPELL_US,
+        }
+        found
+    }
+
+    fn can_pay(&self, key: u32, now_us: u64) -> bool {
+        let oldest = self.coins[key as usize].front();
+        oldest.is_some_and(|&(_, ripe_ms)| u64::from(ripe_ms) * 1000 <= now_us)
+    }
+}

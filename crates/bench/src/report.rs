@@ -1,0 +1,180 @@
+//! The findings of all hosts, as JSON or as a table.
+
+use std::fmt;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+
+use crate::audit::{Findings, HeadSummary, Recovery, Second};
+use crate::history::{BlockUse, Usage};
+use crate::workload::{FaultKind, Workload};
+
+/// The JSON has them all.
+const LINES_PER_LIST: usize = 30;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub scale: f64,
+    pub violations: Vec<String>,
+    pub missed: Vec<String>,
+    pub notes: Vec<String>,
+    pub phases: Vec<PhaseReport>,
+    pub exit_blocks: Option<u64>,
+    pub deposit_blocks: Option<u64>,
+    pub withdrawal_blocks: Option<u64>,
+    pub peak_member_rss_mib: f64,
+    pub member_cpu_us_per_transfer: f64,
+    pub driver_cores: f64,
+    pub recoveries: Vec<RecoveryReport>,
+    pub heads: Vec<HeadSummary>,
+    pub seconds: Vec<Second>,
+    pub usage: Vec<Usage>,
+    pub blocks: Vec<BlockUse>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PhaseReport {
+    pub offered_per_s: f64,
+    pub saved_per_s: f64,
+    pub refused: u64,
+    pub unsaved: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    /// The part of the wait that passed before the first send: holds, and the driver's lateness.
+    pub send_delay_p99_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RecoveryReport {
+    pub kinds: Vec<FaultKind>,
+    pub at_s: f64,
+    #[serde(flatten)]
+    pub recovery: Recovery,
+}
+
+impl Report {
+    /// Adds up the findings of one run's hosts. With `is_whole`, a head left out is a miss.
+    pub fn new(parts: Vec<Findings>, is_whole: bool) -> anyhow::Result<Self> {
+        let mut parts = parts.into_iter();
+        let mut all = parts.next().context("there is nothing to report on")?;
+        let mut hosts = vec![all.run.host];
+        for part in parts {
+            let (run, host) = (&all.run, part.run.host);
+            let is_same_run = (&part.run.workload, part.run.scale, part.run.hosts)
+                == (&run.workload, run.scale, run.hosts);
+            ensure!(is_same_run, "the files are from different workloads, scales or host lists");
+            ensure!(!hosts.contains(&host), "two files are from host {host}; give only one");
+            hosts.push(host);
+            all.absorb(part);
+        }
+        let workload = Workload::parse(&all.run.workload, all.run.scale)?;
+        let Findings { run, violations, mut missed, mut heads, mut record, .. } = all;
+        missed.append(&mut record.failures);
+        if hosts.len() < run.hosts {
+            let (some, all) = (hosts.len(), run.hosts);
+            record.notes.push(format!("this covers {some} of {all} hosts; see `headwater audit`"));
+        }
+        if is_whole && heads.len() < workload.head_count() {
+            let (some, all) = (heads.len(), workload.head_count());
+            missed.push(format!("only {some} of {all} heads were audited; add the other hosts"));
+        }
+        heads.sort_by_key(|head| head.head);
+
+        let phases = all.phases.iter().zip(&workload.phases).map(|(tally, phase)| PhaseReport {
+            offered_per_s: tally.offered as f64 / phase.for_s,
+            saved_per_s: tally.saved as f64 / phase.for_s,
+            refused: tally.refused,
+            unsaved: tally.unsaved,
+            p50_ms: tally.waits.quantile_ms(0.5),
+            p99_ms: tally.waits.quantile_ms(0.99),
+            p999_ms: tally.waits.quantile_ms(0.999),
+            max_ms: tally.waits.quantile_ms(1.0),
+            send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
+        });
+        let recoveries = all.recoveries.into_iter().map(|recovery| {
+            let faults = || recovery.faults.iter().filter_map(|&index| workload.faults.get(index));
+            let at_s = faults().next().map_or(0.0, |fault| fault.at_s);
+            RecoveryReport { kinds: faults().map(|fault| fault.kind).collect(), at_s, recovery }
+        });
+        let checks: f64 = heads.iter().map(|h| h.members as f64 * h.saved_in_traffic as f64).sum();
+        let worst = |of: fn(&HeadSummary) -> Option<u64>| heads.iter().filter_map(of).max();
+        let per = |total: u64, count: f64| if count > 0.0 { total as f64 / count } else { 0.0 };
+        Ok(Self {
+            name: workload.name.clone(),
+            scale: run.scale,
+            violations,
+            missed,
+            notes: record.notes,
+            phases: phases.collect(),
+            exit_blocks: worst(|head| head.exit_blocks),
+            deposit_blocks: worst(|head| head.deposit_blocks),
+            withdrawal_blocks: worst(|head| head.withdrawal_blocks),
+            peak_member_rss_mib: record.peak_member_rss_mib,
+            member_cpu_us_per_transfer: per(record.member_cpu_us, checks),
+            driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
+            recoveries: recoveries.collect(),
+            heads,
+            seconds: all.seconds,
+            usage: record.usage,
+            blocks: record.blocks,
+        })
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.missed.is_empty()
+    }
+
+    fn table(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "phase  offered/s    saved/s  refused   p50 ms   p99 ms p99.9 ms   max ms")?;
+        for (index, phase) in self.phases.iter().enumerate() {
+            let PhaseReport { offered_per_s, saved_per_s, refused, .. } = phase;
+            write!(f, "{index:5} {offered_per_s:10.0} {saved_per_s:10.0} {refused:8}")?;
+            for wait_ms in [phase.p50_ms, phase.p99_ms, phase.p999_ms, phase.max_ms] {
+                write!(f, " {wait_ms:8.1}")?;
+            }
+            writeln!(f)?;
+        }
+        writeln!(f)?;
+        for RecoveryReport { kinds, at_s, recovery } in &self.recoveries {
+            let kinds: Vec<_> = kinds.iter().map(ToString::to_string).collect();
+            let again = recovery.saving_again_ms.map_or("never".into(), |ms| format!("{ms:.0} ms"));
+            let (kinds, all_ms) = (kinds.join(" + "), recovery.all_saved_ms);
+            writeln!(f, "{kinds} at {at_s} s: saving again {again}, backlog {all_ms:.0} ms after")?;
+        }
+        for (what, blocks) in [
+            ("slowest deposit", self.deposit_blocks),
+            ("slowest withdrawal", self.withdrawal_blocks),
+            ("slowest exit", self.exit_blocks),
+        ] {
+            blocks.map_or(Ok(()), |blocks| writeln!(f, "{what:20}{blocks} blocks"))?;
+        }
+        writeln!(f, "member memory       {:.0} MiB at most", self.peak_member_rss_mib)?;
+        writeln!(f, "member CPU          {:.1} us a transfer", self.member_cpu_us_per_transfer)?;
+        writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.name)?;
+        if self.scale != 1.0 {
+            write!(f, ", with rates, keys and entries scaled by {}", self.scale)?;
+        }
+        writeln!(f, "\n")?;
+        self.table(f)?;
+        let lists =
+            [("note", &self.notes), ("MISSED", &self.missed), ("VIOLATION", &self.violations)];
+        for (label, lines) in lists {
+            for line in lines.iter().take(LINES_PER_LIST) {
+                writeln!(f, "{label}: {line}")?;
+            }
+            if lines.len() > LINES_PER_LIST {
+                writeln!(f, "{label}: {} more, which --json lists", lines.len() - LINES_PER_LIST)?;
+            }
+        }
+        write!(f, "\n{} violations, {} limits missed", self.violations.len(), self.missed.len())
+    }
+}

@@ -1,0 +1,272 @@
+//! All that one head's clients do: transfers, deposits, close requests and the final reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::{join_all, try_join_all};
+use headwater_client::Client;
+use headwater_format::{Entry, HeadId, HeadView, Phase, TransferId, ViewQuery};
+use parking_lot::Mutex;
+
+use super::Stage;
+use super::board::Board;
+use super::clock::Clock;
+use super::ledger::patiently;
+use super::line::Line;
+use super::observer::Observer;
+use super::outbox::Outbox;
+use super::purse::{self, Grant, Purse};
+use crate::history::{DepositRecord, Fate, HeadHistory, Heard, NEVER, OnLedger};
+use crate::plan::Kind;
+use crate::workload::{Fault, FaultKind, micros};
+
+/// Wide transfers that one connection may have out while a head is loaded.
+const LOAD_WINDOW: usize = 8;
+const LOAD_RETRY_US: u64 = 2_000_000;
+/// After `duration_s`, for answers to the last transfers.
+const GRACE_US: u64 = 15_000_000;
+const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
+
+pub struct Clients {
+    head: usize,
+    id: HeadId,
+    pub board: Arc<Board>,
+    /// By member.
+    clients: Vec<Client>,
+    purse: Purse,
+    observer: Observer,
+    /// By step.
+    deposit_grants: BTreeMap<usize, Grant>,
+    close_grants: Mutex<Vec<Grant>>,
+    deposits: Mutex<Vec<(TransferId, DepositRecord)>>,
+    heard: Vec<Heard>,
+}
+
+impl Clients {
+    pub async fn new(
+        stage: &Stage,
+        head: usize,
+        board: Arc<Board>,
+        clients: Vec<Client>,
+        purse: Purse,
+        observer: Observer,
+        first_deposit: (TransferId, DepositRecord),
+    ) -> Result<Self> {
+        let (plan, manifest) = (&board.signed.plan, &stage.devnet.plan().manifests[head]);
+        let steps: Vec<_> = plan.steps_of(Kind::Deposit).skip(1).collect();
+        let values: Vec<_> = steps.iter().map(|&step| plan.sole_coin(step).amount).collect();
+        let deposit_grants = steps.into_iter().zip(purse.grants(stage, &values).await?).collect();
+        let stale = stage.workload.faults_of(head).filter(|f| f.kind == FaultKind::StaleClose);
+        let values = vec![0; stale.count()];
+        let close_grants =
+            purse.grants_at(stage, &values, manifest.terms.dispute_fee).await?.into();
+        let (id, deposits, heard) = (manifest.head_id(), vec![first_deposit].into(), Vec::new());
+        Ok(Self {
+            head,
+            id,
+            board,
+            clients,
+            purse,
+            observer,
+            deposit_grants,
+            close_grants,
+            deposits,
+            heard,
+        })
+    }
+
+    pub async fn send_load(&mut self, stage: &Stage, clock: Clock, give_up_us: u64) -> Result<()> {
+        let outboxes = self.outboxes(|kind| kind == Kind::Load, LOAD_RETRY_US, LOAD_WINDOW);
+        self.heard = self.run_lines(stage, clock, outboxes, give_up_us, |_| give_up_us).await?;
+        self.heard.iter_mut().for_each(|heard| heard.at_us = 0);
+        self.board.backdate();
+        Ok(())
+    }
+
+    pub fn traffic(&self, stage: &Stage) -> Vec<Outbox> {
+        let retry_us = micros(stage.workload.traffic.retry_ms / 1e3);
+        let is_traffic = |kind| !matches!(kind, Kind::Load | Kind::Deposit);
+        let mut outboxes = self.outboxes(is_traffic, retry_us, usize::MAX);
+        for copy in &self.board.signed.plan.duplicates {
+            outboxes[usize::from(copy.line)].schedule_duplicate(copy.due_us, copy.step);
+        }
+        outboxes
+    }
+
+    fn outboxes(&self, wanted: fn(Kind) -> bool, retry_us: u64, window: usize) -> Vec<Outbox> {
+        let plan = &self.board.signed.plan;
+        let mut schedules = vec![Vec::new(); plan.lines.len()];
+        for (index, step) in (0..).zip(&plan.steps).filter(|(_, step)| wanted(step.kind)) {
+            schedules[usize::from(step.line)].push(index);
+        }
+        let outbox = |(line, steps)| {
+            let mut outbox = Outbox::new(self.board.clone(), line, retry_us, window);
+            outbox.schedule(steps);
+            outbox
+        };
+        schedules.into_iter().enumerate().map(outbox).collect()
+    }
+
+    async fn run_lines(
+        &self,
+        stage: &Stage,
+        clock: Clock,
+        outboxes: Vec<Outbox>,
+        wind_up_us: u64,
+        give_up_us: impl Fn(usize) -> u64,
+    ) -> Result<Vec<Heard>> {
+        let spawn = |(index, outbox)| {
+            let member = usize::from(self.board.signed.plan.lines[index]);
+            let (board, client) = (self.board.clone(), self.clients[member].clone());
+            let give_up_us = give_up_us(member);
+            let line = Line { board, index, client, clock, wind_up_us, give_up_us };
+            stage.punctual.spawn(line.run(outbox))
+        };
+        let lines = try_join_all(outboxes.into_iter().enumerate().map(spawn)).await?;
+        let mut heard = lines.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        heard.sort_by_key(|heard| heard.at_us);
+        Ok(heard)
+    }
+
+    /// Runs until the end checks are done. The history still lacks the ledger's payouts.
+    pub async fn run(
+        mut self,
+        stage: Arc<Stage>,
+        clock: Clock,
+        outboxes: Vec<Outbox>,
+    ) -> Result<HeadHistory> {
+        let end_us = micros(stage.workload.duration_s);
+        // A second more, for answers that were on their way when the member vanished.
+        let gone_us = |member| Some(stage.workload.vanishes_us(self.head, member)? + 1_000_000);
+        let give_up_us = |member| gone_us(member).unwrap_or(NEVER).min(end_us + GRACE_US);
+        let lines = self.run_lines(&stage, clock, outboxes, end_us, give_up_us);
+        let side_work = async {
+            let closes = stage.workload.faults_of(self.head).filter(|f| f.kind.asks_to_close());
+            let closes = join_all(closes.map(|fault| self.close(&stage, clock, fault)));
+            let deposits = self.deposit_grants.iter();
+            let deposits = join_all(deposits.map(|(&s, &g)| self.deposit(&stage, clock, s, g)));
+            tokio::join!(self.observer.watch(clock), closes, deposits)
+        };
+        let (heard, ()) = tokio::select! {
+            ended = async { tokio::join!(lines, clock.sleep_until(end_us)) } => ended,
+            _ = side_work => unreachable!("the observer never stops"),
+        };
+        self.heard.extend(heard?);
+        self.conclude(&stage, clock).await
+    }
+
+    async fn deposit(&self, stage: &Stage, clock: Clock, step: usize, grant: Grant) {
+        let (signed, refund) = (&self.board.signed, self.purse.address());
+        clock.sleep_until(signed.plan.steps[step].due_us).await;
+        let coin = signed.plan.sole_coin(step);
+        let entry = Entry { amount: coin.amount, address: signed.addresses[coin.key as usize] };
+        let offered_height = stage.height();
+        let deadline = offered_height + stage.workload.ledger.deposit_deadline_blocks;
+        let transfer = self.purse.deposit(grant, entry, deadline);
+        let record = DepositRecord { step, offered_height, deadline, refund, fate: Fate::Absent };
+        self.deposits.lock().push((transfer.id(), record));
+        if let Err(error) = purse::queue(stage, &transfer).await {
+            stage.fail(format!("head {}: a deposit could not be made: {error:#}", self.head));
+        }
+    }
+
+    async fn close(&self, stage: &Stage, clock: Clock, fault: &Fault) {
+        clock.sleep_until(fault.at_us()).await;
+        let mut members = (0..self.clients.len()).filter(|&member| fault.hits_member(member));
+        if fault.kind == FaultKind::StaleClose {
+            return self.close_stale(stage, fault, members.next().unwrap_or(0)).await;
+        }
+        let ask = async |member: usize| {
+            let client = &self.clients[member];
+            for attempt in 0.. {
+                let outcome = match fault.kind {
+                    FaultKind::End => client.end(self.id).await,
+                    _ => client.close(self.id).await,
+                };
+                let Err(error) = outcome else { return };
+                if attempt == 0 {
+                    let (head, kind) = (self.head, fault.kind);
+                    stage.note(format!("head {head}: `{kind}` had to be repeated: {error}"));
+                }
+                tokio::time::sleep(ASK_AGAIN_DELAY).await;
+            }
+        };
+        let is_there = |&member: &usize| {
+            stage.workload.vanishes_us(self.head, member).is_none_or(|at| at > fault.at_us())
+        };
+        join_all(members.filter(is_there).map(ask)).await;
+    }
+
+    async fn close_stale(&self, stage: &Stage, fault: &Fault, member: usize) {
+        let saved_by_us = fault.at_us().saturating_sub(micros(fault.value));
+        let stale = {
+            let snapshots = &self.observer.seen.lock().snapshots;
+            let old = snapshots.partition_point(|snapshot| snapshot.fetched_us <= saved_by_us);
+            snapshots.get(old.saturating_sub(1)).map(|snapshot| snapshot.certificate.clone())
+        };
+        let grant = self.close_grants.lock().pop().expect("each stale close has a grant");
+        let key = &stage.devnet.plan().head(self.head)[member].head_key;
+        let transfer = self.purse.close(grant, key, stale);
+        if let Err(error) = stage.ledger.offer(&transfer).await {
+            stage.note(format!("head {}: the stale close was put off: {error}", self.head));
+        }
+        purse::insist(stage, &transfer).await;
+    }
+
+    /// The ledger's view at the end. Members give a settled head's last snapshots only once the
+    /// `Settle` is final, so this waits for that.
+    async fn last_view(&self, stage: &Stage) -> Result<HeadView> {
+        let fuel = self.purse.address().owner;
+        let query = ViewQuery { head: self.id, fuel, events_after: u64::MAX, known_final: None };
+        loop {
+            let view = patiently(|| stage.ledger.view(&query, None)).await?;
+            let is_settled = matches!(view.phase(), Some(Phase::Settled { .. }));
+            if !is_settled || view.final_certificate().is_some() {
+                return Ok(view);
+            }
+            stage.next_tip().await;
+        }
+    }
+
+    async fn conclude(self, stage: &Stage, clock: Clock) -> Result<HeadHistory> {
+        let Self { head, observer, .. } = &self;
+        let view = self.last_view(stage).await?;
+        let (height, on_ledger) = (view.tip.height, view.head.context("the ledger lost the head")?);
+        let mut deposits = self.deposits.lock().clone();
+        for (id, record) in &mut deposits {
+            let is_over = height > record.deadline || on_ledger.phase != Phase::Open;
+            record.fate = self.purse.fate(stage, *id, height, is_over).await?;
+        }
+        let is_closed = matches!(on_ledger.phase, Phase::Closed { .. });
+        observer.catch_up(if is_closed { 0 } else { on_ledger.certificate.number() }, clock).await;
+        let pages = if is_closed { Vec::new() } else { observer.pages(clock).await };
+        observer.sight_all(clock).await;
+        let mut seen = std::mem::take(&mut *observer.seen.lock());
+        if let Some(error) = seen.last_error {
+            stage.note(format!("head {head}: some snapshots could not be fetched: {error}"));
+        }
+        seen.probes.sort_by_key(|probe| probe.at_us);
+
+        let Self { head, board, observer, heard, .. } = self;
+        drop(observer);
+        let (mut signed, traces) = Arc::into_inner(board).context("a line is left")?.into_traces();
+        deposits.iter().for_each(|(id, record)| signed.ids[record.step] = *id);
+        let deposits = deposits.into_iter().map(|(_, record)| record).collect();
+        Ok(HeadHistory {
+            head,
+            manifest: stage.devnet.plan().manifests[head].clone(),
+            plan: signed.plan,
+            addresses: signed.addresses,
+            ids: signed.ids,
+            traces,
+            heard,
+            snapshots: seen.snapshots,
+            probes: seen.probes,
+            sightings: seen.sightings,
+            pages,
+            ledger: OnLedger { height, head: on_ledger, payouts: Vec::new(), deposits },
+        })
+    }
+}

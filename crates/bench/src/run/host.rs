@@ -1,0 +1,280 @@
+//! One host's part in a run, from starting its processes to its finished history.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use headwater_ledger_net::ConfigChange;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::clients::Clients;
+use super::clock::Clock;
+use super::milestones::{Milestone, Milestones};
+use super::outbox::Outbox;
+use super::{Progress, Stage, ledger, members, setup, usage};
+use crate::history::HeadHistory;
+use crate::plan::Plan;
+use crate::workload::{FaultKind, micros};
+
+/// Between the set-up's extra blocks, with a little more for each member that must follow them.
+const SET_UP_BLOCK: Duration = Duration::from_millis(40);
+const SET_UP_BLOCK_PER_MEMBER: Duration = Duration::from_micros(300);
+/// From announcing the start until traffic, for hosts to learn of it and clients to connect.
+const START_LEAD: Duration = Duration::from_secs(2);
+/// The ledger stays up this long after the end, so that every host sees the end.
+const LINGER: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL_US: u64 = 10_000_000;
+/// With more members than this, usage is read less often than every second.
+const MEMBERS_METERED_PER_S: usize = 200;
+
+pub struct Host<'a> {
+    pub stage: Arc<Stage>,
+    pub milestones: Milestones,
+    pub all_hosts: BTreeSet<usize>,
+    pub client_hosts: BTreeSet<usize>,
+    /// The proxies read it.
+    pub clock: Arc<OnceLock<Clock>>,
+    pub progress: Progress<'a>,
+}
+
+type Ready = (Clients, Vec<Outbox>);
+
+impl Host<'_> {
+    /// `plans` has one for each of the stage's `client_heads`.
+    pub async fn run(&self, plans: Vec<Plan>) -> Result<Vec<HeadHistory>> {
+        let stage = &self.stage;
+        stage.devnet.start_ledger().await?;
+        let is_rejoining = self.milestones.has_started().await?;
+        let heads = if is_rejoining {
+            let advice = "clients cannot rejoin it, so start all hosts again with empty folders";
+            ensure!(plans.is_empty(), "this run has begun before: {advice}");
+            Vec::new()
+        } else {
+            let set_up = tokio::select! {
+                heads = self.set_up(plans) => heads,
+                crash = self.first_crash() => Err(crash),
+            };
+            if set_up.is_err() && self.all_hosts.len() > 1 {
+                let _ = self.milestones.reach(Milestone::Failed).await;
+            }
+            set_up?
+        };
+        let clock = Clock::starting_at(self.milestones.start_unix_ms().await?);
+        self.clock.get_or_init(|| clock);
+        if is_rejoining {
+            self.rejoin(clock)?;
+        }
+
+        let mut background = self.faults(clock);
+        let (follower, meter) = (Arc::clone(stage), Arc::clone(stage));
+        background.spawn(async move { ledger::follow_tip(&follower, clock).await });
+        let metering = tokio::spawn(measure(meter, clock));
+        let histories = self.traffic(heads, clock).await?;
+        metering.await??;
+        background.shutdown().await;
+        self.finish(histories).await
+    }
+
+    async fn first_crash(&self) -> anyhow::Error {
+        loop {
+            if let Some(crash) = self.stage.crashes().into_iter().next() {
+                return anyhow::anyhow!(crash);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn set_up(&self, plans: Vec<Plan>) -> Result<Vec<Ready>> {
+        let (stage, milestones, began) = (&self.stage, &self.milestones, Instant::now());
+        let say = |what: &str| (self.progress)(&format!("{what} ({:.1?})", began.elapsed()));
+        let starter = Arc::clone(stage);
+        spawn_blocking(move || starter.devnet.start_members()).await??;
+        milestones.reach(Milestone::Up).await?;
+        say(&format!("started {} members", stage.devnet.members().count()));
+
+        let clients = async {
+            let heads = stage.client_heads.iter().zip(plans);
+            let funded =
+                each(heads, |(&head, plan)| setup::fund(stage.clone(), head, plan)).await?;
+            milestones.reach(Milestone::Funded).await?;
+            // Loading is slow, and while blocks race a slow round would count as a long stall.
+            milestones.wait_for(Milestone::Funded, &self.all_hosts).await?;
+            say("heads are open and funded");
+            let loaded = each(funded, |head| setup::load(stage.clone(), head)).await?;
+            let with_traffic = |clients: Clients| {
+                let outboxes = clients.traffic(stage);
+                (clients, outboxes)
+            };
+            let ready = loaded.into_iter().map(with_traffic).collect();
+            milestones.reach(Milestone::Loaded).await?;
+            say("heads are loaded, and traffic is signed");
+            Ok(ready)
+        };
+        Ok(tokio::try_join!(clients, self.lead_set_up())?.0)
+    }
+
+    /// The ledger's host hurries the blocks until all heads are funded, and names the start.
+    async fn lead_set_up(&self) -> Result<()> {
+        let (stage, milestones) = (&self.stage, &self.milestones);
+        if !stage.devnet.plan().ledger_is_local() {
+            return Ok(());
+        }
+        milestones.wait_for(Milestone::Up, &self.all_hosts).await?;
+        let members = stage.devnet.plan().members().count() as u32;
+        let hurry = async {
+            loop {
+                tokio::time::sleep(SET_UP_BLOCK + SET_UP_BLOCK_PER_MEMBER * members).await;
+                if let Err(error) = stage.admin.mine(1).await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            funded = milestones.wait_for(Milestone::Funded, &self.all_hosts) => funded?,
+            error = hurry => bail!(error),
+        }
+        milestones.wait_for(Milestone::Loaded, &self.all_hosts).await?;
+        let background_tx = Some(stage.workload.ledger.background_tx as u32);
+        stage.admin.configure(ConfigChange { background_tx, ..ConfigChange::default() }).await?;
+        milestones.announce_start(START_LEAD).await
+    }
+
+    /// After this host was lost in mid-run.
+    fn rejoin(&self, clock: Clock) -> Result<()> {
+        let (stage, now_us) = (&self.stage, clock.now_us());
+        for (id, process) in stage.devnet.members() {
+            if stage.workload.vanishes_us(id.head, id.member).is_none_or(|at_us| now_us < at_us) {
+                process.start()?;
+            }
+        }
+        let (host, now_s) = (self.milestones.this_host, now_us / 1_000_000);
+        stage.note(format!("host {host} rejoined at {now_s} s; its figures count from then"));
+        (self.progress)(&format!("rejoined the run at {now_s} s"));
+        Ok(())
+    }
+
+    /// Schedules the faults of this host's processes. Proxies and clients see to the others.
+    fn faults(&self, clock: Clock) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        let to_come = self.stage.workload.faults.iter().enumerate();
+        for (index, fault) in to_come.filter(|(_, fault)| fault.at_us() >= clock.now_us()) {
+            let mut targets = Vec::new();
+            if fault.kind.is_on_ledger() {
+                targets.extend(self.stage.devnet.ledger().map(|_| None));
+            } else if !matches!(
+                fault.kind,
+                FaultKind::Partition | FaultKind::Close | FaultKind::End
+            ) {
+                let ids = self.stage.devnet.members().map(|(id, _)| id);
+                let hit = ids.filter(|id| fault.hits_head(id.head) && fault.hits_member(id.member));
+                targets.extend(hit.map(Some));
+            }
+            for target in targets {
+                let stage = Arc::clone(&self.stage);
+                tasks.spawn(async move {
+                    let fault = &stage.workload.faults[index];
+                    let outcome = match target {
+                        Some(id) => members::inflict(stage.clone(), clock, index, id).await,
+                        None => ledger::inflict(&stage, clock, fault).await,
+                    };
+                    if let Err(error) = outcome {
+                        let (kind, at_s) = (fault.kind, fault.at_s);
+                        stage.fail(format!("the {kind} at {at_s} s could not be made: {error:#}"));
+                    }
+                });
+            }
+        }
+        tasks
+    }
+
+    async fn traffic(&self, heads: Vec<Ready>, clock: Clock) -> Result<Vec<HeadHistory>> {
+        let stage = &self.stage;
+        let boards: Vec<_> = heads.iter().map(|(head, _)| Arc::downgrade(&head.board)).collect();
+        let end_us = micros(stage.workload.duration_s);
+        let tell = async {
+            let ticks =
+                (clock.now_us() / PROGRESS_INTERVAL_US + 1..).map(|n| n * PROGRESS_INTERVAL_US);
+            for at_us in ticks.take_while(|&at_us| at_us + 1_000_000 < end_us) {
+                clock.sleep_until(at_us).await;
+                let boards = boards.iter().filter_map(|board| board.upgrade());
+                let saved: u64 = boards.map(|board| board.saved_count.load(Relaxed)).sum();
+                let (at_s, height) = (at_us / 1_000_000, stage.height());
+                (self.progress)(&format!("{at_s:4} s: {saved} saved, ledger at block {height}"));
+            }
+            clock.sleep_until(end_us).await;
+            Ok(())
+        };
+        let run = each(heads, |(head, outboxes)| head.run(stage.clone(), clock, outboxes));
+        Ok(tokio::try_join!(run, tell)?.0)
+    }
+
+    async fn finish(&self, mut histories: Vec<HeadHistory>) -> Result<Vec<HeadHistory>> {
+        let stage = &self.stage;
+        let has_ledger = stage.devnet.plan().ledger_is_local();
+        if has_ledger || !histories.is_empty() {
+            let ids: Vec<_> = histories.iter().map(|head| head.manifest.head_id()).collect();
+            let mut chain = ledger::read_chain(stage, &ids).await?;
+            for (head, id) in histories.iter_mut().zip(&ids) {
+                head.ledger.payouts = chain.payouts.remove(id).unwrap_or_default();
+                head.ledger.payouts.retain(|payout| payout.height <= head.ledger.height);
+            }
+            let first_height = stage.tips.borrow().first().map_or(0, |&(_, height)| height);
+            chain.blocks.retain(|block| has_ledger && block.height > first_height);
+            stage.record.lock().blocks = chain.blocks;
+        }
+        let crashes = stage.crashes();
+        stage.record.lock().failures.extend(crashes);
+        if self.all_hosts.len() > 1 {
+            // Other hosts' clients may still be reading from this one's members or ledger.
+            let wait = async {
+                self.milestones.reach(Milestone::Done).await?;
+                self.milestones.wait_for(Milestone::Done, &self.client_hosts).await
+            };
+            if let Err(error) = wait.await {
+                (self.progress)(&format!("not waiting for the other hosts: {error:#}"));
+            }
+            tokio::time::sleep(if has_ledger { LINGER } else { Duration::ZERO }).await;
+        }
+        Ok(histories)
+    }
+}
+
+/// Runs `work` on all the items at once, each in a task of its own.
+async fn each<I: IntoIterator, T, F>(items: I, work: impl Fn(I::Item) -> F) -> Result<Vec<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let tasks: Vec<_> = items.into_iter().map(|item| tokio::spawn(work(item))).collect();
+    try_join_all(tasks.into_iter().map(async |task| task.await.context("a task failed")?)).await
+}
+
+/// Records usage until the end of the run, and the CPU time spent while the phases ran.
+async fn measure(stage: Arc<Stage>, clock: Clock) -> Result<()> {
+    let (traffic_us, end_us) = (stage.workload.traffic_end_us(), micros(stage.workload.duration_s));
+    let interval_us =
+        1_000_000 * stage.devnet.members().count().div_ceil(MEMBERS_METERED_PER_S).max(1);
+    let first_us = clock.now_us().next_multiple_of(1_000_000);
+    let mut times_us: BTreeSet<u64> = (first_us..end_us).step_by(interval_us).collect();
+    times_us.extend([traffic_us, end_us]);
+    let mut at_start = None;
+    for at_us in times_us {
+        clock.sleep_until(at_us).await;
+        let reader = Arc::clone(&stage);
+        let read = move || reader.meter.lock().read_all(&reader.devnet, at_us / 1_000_000);
+        let usage = spawn_blocking(read).await?;
+        let (meter, mut record) = (stage.meter.lock(), stage.record.lock());
+        record.usage.push(usage);
+        record.peak_member_rss_mib = meter.peak_rss_mib;
+        let cpu_us = (meter.total_cpu_us(), usage::cpu_us(std::process::id()).unwrap_or(0));
+        let start_us = *at_start.get_or_insert(cpu_us);
+        if at_us <= traffic_us {
+            (record.member_cpu_us, record.driver_cpu_us) =
+                (cpu_us.0 - start_us.0, cpu_us.1 - start_us.1);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! The faults that strike this host's member processes and their disks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use headwater_devnet::MemberId;
+use rustix::process::Signal;
+use tokio::task::spawn_blocking;
+
+use super::Stage;
+use super::clock::Clock;
+use crate::workload::{Fault, FaultKind, micros};
+
+/// A file's time of change is only this fine, so a file that changed this lately may change unseen.
+const MTIME_GRAIN: Duration = Duration::from_millis(20);
+
+/// How many faults are in force on a member. Overlapping ones end with the last.
+#[derive(Default)]
+pub struct Afflictions {
+    down: usize,
+    paused: usize,
+    slow_syncs_ms: Vec<u64>,
+}
+
+impl Afflictions {
+    pub fn is_down(&self) -> bool {
+        self.down > 0
+    }
+}
+
+pub async fn inflict(stage: Arc<Stage>, clock: Clock, index: usize, id: MemberId) -> Result<()> {
+    let fault = &stage.workload.faults[index];
+    let (process, data) = (stage.devnet.member(id), stage.devnet.data_folder(id));
+    let copy = stage.devnet.folder(id).join(format!("old-disk-{index}"));
+    if fault.kind == FaultKind::OldDisk {
+        clock.sleep_until(fault.at_us().saturating_sub(micros(fault.value))).await;
+        let (stage, copy) = (Arc::clone(&stage), copy.clone());
+        spawn_blocking(move || copy_disk(&stage, &stage.workload.faults[index], id, &copy))
+            .await?
+            .with_context(|| format!("cannot copy the disk of {id}"))?;
+    }
+    clock.sleep_until(fault.at_us()).await;
+    match fault.kind {
+        FaultKind::Pause => {
+            pause(&stage, id);
+            clock.sleep_until(fault.end_us()).await;
+            resume(&stage, id);
+        }
+        FaultKind::SlowDisk => {
+            let delay_ms = fault.value.round() as u64;
+            slow_disk(&stage, id, |delays| delays.push(delay_ms))?;
+            clock.sleep_until(fault.end_us()).await;
+            slow_disk(&stage, id, |delays| {
+                delays.iter().position(|&ms| ms == delay_ms).map(|at| delays.remove(at));
+            })?;
+        }
+        kind => {
+            stage.afflict(id, |state| state.down += 1);
+            stage.meter.lock().read(&stage.devnet, id);
+            process.signal(Signal::KILL);
+            let dying = Arc::clone(&stage);
+            let discarded = copy.with_extension("discarded");
+            let doomed = discarded.clone();
+            spawn_blocking(move || {
+                dying.devnet.member(id).kill();
+                if matches!(kind, FaultKind::OldDisk | FaultKind::EmptyDisk) && data.exists() {
+                    std::fs::rename(&data, doomed)?;
+                }
+                if kind == FaultKind::OldDisk { std::fs::rename(copy, data) } else { Ok(()) }
+            })
+            .await??;
+            if !kind.removes_member() {
+                clock.sleep_until(fault.end_us()).await;
+                restart(&stage, id)?;
+                // Only now, as deleting gigabytes would put off the restart.
+                let _ = tokio::fs::remove_dir_all(discarded).await;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn restart(stage: &Stage, id: MemberId) -> Result<()> {
+    stage.afflict(id, |state| {
+        state.down -= 1;
+        let process = stage.devnet.member(id);
+        if !state.is_down() {
+            process.start()?;
+        }
+        if state.paused > 0 {
+            process.pause();
+        }
+        Ok(())
+    })
+}
+
+fn pause(stage: &Stage, id: MemberId) {
+    stage.afflict(id, |state| {
+        state.paused += 1;
+        stage.devnet.member(id).pause();
+    });
+}
+
+fn resume(stage: &Stage, id: MemberId) {
+    stage.afflict(id, |state| {
+        state.paused -= 1;
+        if state.paused == 0 {
+            stage.devnet.member(id).resume();
+        }
+    });
+}
+
+fn slow_disk(stage: &Stage, id: MemberId, change: impl FnOnce(&mut Vec<u64>)) -> Result<()> {
+    stage.afflict(id, |state| {
+        change(&mut state.slow_syncs_ms);
+        stage.devnet.set_sync_delay(id, Duration::from_millis(state.slow_syncs_ms.iter().sum()))
+    })
+}
+
+/// Copies the running member's data, then freezes it just long enough to copy what changed.
+fn copy_disk(stage: &Stage, fault: &Fault, id: MemberId, copy: &Path) -> io::Result<()> {
+    let data = stage.devnet.data_folder(id);
+    let mut copied = BTreeMap::new();
+    for _ in 0..2 {
+        mirror(&data, copy, &mut copied)?;
+    }
+    let began = Instant::now();
+    pause(stage, id);
+    stage.devnet.member(id).pid().into_iter().for_each(wait_until_frozen);
+    let outcome = mirror(&data, copy, &mut copied);
+    resume(stage, id);
+    let (frozen_ms, at_s) = (began.elapsed().as_millis(), (fault.at_s - fault.value).max(0.0));
+    stage.note(format!("old_disk: {id} was frozen for {frozen_ms} ms near {at_s} s, to copy it"));
+    outcome
+}
+
+/// A thread that is in a write stops only once that ends.
+fn wait_until_frozen(pid: u32) {
+    let is_running = |thread: &std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['R', 'S', 'D']))
+    };
+    let threads = || std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    while threads().any(|thread| is_running(&thread)) {
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+/// `copied` has the time at which each file's copy was begun.
+fn mirror(from: &Path, to: &Path, copied: &mut BTreeMap<PathBuf, SystemTime>) -> io::Result<()> {
+    let mut present = BTreeMap::new();
+    std::fs::create_dir_all(to)?;
+    for file in walkdir::WalkDir::new(from).into_iter().flatten() {
+        let target = to.join(file.path().strip_prefix(from).map_err(io::Error::other)?);
+        if file.file_type().is_dir() {
+            std::fs::create_dir_all(target)?;
+            continue;
+        }
+        let changed = file.metadata().ok().and_then(|metadata| metadata.modified().ok());
+        let is_current = |at: &SystemTime| changed.is_some_and(|c| c + MTIME_GRAIN < *at);
+        let mut began = copied.get(&target).copied().filter(is_current);
+        if began.is_none() {
+            began = Some(SystemTime::now());
+            match std::fs::copy(file.path(), &target) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                outcome => outcome?,
+            };
+        }
+        present.extend(began.map(|began| (target, began)));
+    }
+    let earlier = std::mem::replace(copied, present);
+    earlier.into_keys().filter(|file| !copied.contains_key(file)).try_for_each(std::fs::remove_file)
+}

@@ -1,0 +1,166 @@
+//! Runs a workload against real processes, and records what happened.
+
+mod board;
+mod clients;
+mod clock;
+mod host;
+mod ledger;
+mod line;
+mod members;
+mod milestones;
+mod network;
+mod observer;
+mod outbox;
+mod placement;
+mod proxy;
+mod purse;
+mod setup;
+mod stage;
+mod usage;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use headwater_devnet::Devnet;
+use rayon::prelude::*;
+use tokio::runtime::{Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use placement::{Cluster, Host, Spread};
+
+use crate::history::{History, Run};
+use crate::plan::Plan;
+use crate::workload::{FaultKind, Workload};
+use milestones::Milestones;
+use placement::Placement;
+use stage::Stage;
+
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+pub type Progress<'a> = &'a (dyn Fn(&str) + Sync);
+
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The workload file's text.
+    pub workload: String,
+    pub scale: f64,
+    /// The `headwater` program to run the members and the ledger with.
+    pub binary: PathBuf,
+    /// For the processes' data and logs. Without one, a temporary folder is used and removed.
+    pub folder: Option<PathBuf>,
+    pub member_cores: Option<usize>,
+    pub member_history_mib: Option<u64>,
+    pub cluster: Option<Cluster>,
+}
+
+/// Does this host's part of the run. All its processes have ended when this returns.
+pub fn run(options: &Options, progress: Progress) -> Result<History> {
+    let workload = Workload::parse(&options.workload, options.scale)?;
+    let placement = Placement::new(&workload, options.cluster.as_ref())?;
+    let (host, hosts) = options.cluster.as_ref().map_or((0, 1), |c| (c.this_host, c.hosts.len()));
+    let run = Run { workload: options.workload.clone(), scale: options.scale, host, hosts };
+    let temporary;
+    let folder = match &options.folder {
+        Some(folder) => {
+            let is_used = folder.read_dir().is_ok_and(|mut files| files.next().is_some());
+            if is_used && options.cluster.is_none() {
+                bail!("{} is not empty; give --dir a new folder", folder.display());
+            }
+            std::fs::create_dir_all(folder)
+                .with_context(|| format!("cannot make {}", folder.display()))?;
+            folder.as_path()
+        }
+        None => {
+            temporary = tempfile::Builder::new().prefix("headwater-bench-").tempdir()?;
+            temporary.path()
+        }
+    };
+    // Declared after the folder, so that the processes end before it is removed.
+    let (punctual, runtime) = (Runtime::new()?, Runtime::new()?);
+    let driver = Driver { options, placement, run, folder, progress };
+    runtime.block_on(driver.drive(workload, punctual.handle()))
+}
+
+struct Driver<'a> {
+    options: &'a Options,
+    placement: Placement,
+    run: Run,
+    folder: &'a Path,
+    progress: Progress<'a>,
+}
+
+impl Driver<'_> {
+    async fn drive(self, workload: Workload, punctual: &Handle) -> Result<History> {
+        let Self { options, placement, run, folder, progress } = self;
+        let is_ours = |head: &usize| placement.clients[*head] == run.host;
+        let client_heads: Vec<_> = (0..workload.head_count()).filter(is_ours).collect();
+        let plans = client_heads.par_iter().map(|&head| Plan::new(&workload, head));
+        let plans = plans.collect::<Result<Vec<_>>>()?;
+        let steps: usize = plans.iter().map(|plan| plan.steps.len()).sum();
+        progress(&format!(
+            "{}: planned {steps} transfers for {} heads",
+            workload.name,
+            plans.len()
+        ));
+
+        let (mut plan, clock) =
+            (network::devnet_plan(&workload, options, &placement)?, Arc::default());
+        {
+            let _runtime = punctual.enter();
+            network::route(&mut plan, &workload, &clock)?;
+        }
+        let devnet = Devnet::lay_out(&options.binary, folder, plan)?;
+        let ledger = devnet.ledger_client().clone();
+        let admin = devnet.ledger_admin()?;
+        let milestones =
+            Milestones { ledger: ledger.clone(), admin: admin.clone(), this_host: run.host };
+        let stage = Arc::new(Stage {
+            devnet,
+            punctual: punctual.clone(),
+            workload,
+            ledger,
+            admin,
+            client_heads,
+            tips: Default::default(),
+            meter: Default::default(),
+            afflictions: Default::default(),
+            record: Default::default(),
+        });
+        note_departures(&stage, run.host);
+        let (all_hosts, client_hosts) =
+            ((0..run.hosts).collect(), placement.clients.into_iter().collect());
+        let host = host::Host { stage, milestones, all_hosts, client_hosts, clock, progress };
+        let mut terminate = signal(SignalKind::terminate())?;
+        let heads = tokio::select! {
+            heads = host.run(plans) => heads?,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        };
+        let (tips, host) = (host.stage.tips.borrow().clone(), host.stage.record.lock().clone());
+        Ok(History { run, heads, tips, host })
+    }
+}
+
+/// Names the ways in which this run is known beforehand to differ from its workload.
+fn note_departures(stage: &Stage, host: usize) {
+    let has_members = stage.devnet.members().next().is_some();
+    if has_members
+        && rustix::fs::statfs(stage.devnet.root()).is_ok_and(|fs| fs.f_type == TMPFS_MAGIC)
+    {
+        stage.note(format!("host {host} keeps data in memory, so syncs are free; use --dir"));
+    }
+    let has = |kind| stage.workload.faults.iter().any(|fault| fault.kind == kind);
+    if host != placement::LEDGER_HOST {
+        return;
+    }
+    if has(FaultKind::PowerLoss) {
+        let how = "members keep unsynced writes in their own memory, and are killed";
+        stage.note(format!("power_loss: {how}"));
+    }
+    if has(FaultKind::Kill) && stage.devnet.plan().spec.disk_faults {
+        stage.note(
+            "kill: with power_loss or slow_disk in a run, it too loses unsynced writes".into(),
+        );
+    }
+}

@@ -1,0 +1,251 @@
+//! One connection's bookkeeping: what is due, what is unanswered, and when to send it again.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashMap;
+use headwater_format::{Answer, Refusal, Rejection};
+
+use super::board::Board;
+use crate::history::{Heard, NEVER, Verdict};
+use crate::plan::Kind;
+
+const MAX_RETRY_US: u64 = 5_000_000;
+/// A duplicate of a transfer that is still held is put off by this much.
+const DUPLICATE_DELAY_US: u64 = 100_000;
+const MAX_BATCH: usize = 512;
+
+type Agenda = BinaryHeap<Reverse<(u64, u32)>>;
+
+pub struct Outbox {
+    board: Arc<Board>,
+    member: u8,
+    first_retry_us: u64,
+    /// The most transfers that may be out without an answer.
+    window: usize,
+    /// Steps not yet due, in the order that they will be.
+    schedule: VecDeque<u32>,
+    duplicates: Agenda,
+    /// Steps that are due, and wait for an input.
+    held: usize,
+    open: HashMap<u32, Open>,
+    queue: VecDeque<u32>,
+    /// May name steps whose time has since changed.
+    resends: Agenda,
+    pub heard: Vec<Heard>,
+}
+
+struct Open {
+    stage: Stage,
+    retry_us: u64,
+    resend_us: u64,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Queued,
+    Sent,
+    Pending,
+    Refused,
+}
+
+impl Outbox {
+    pub fn new(board: Arc<Board>, line: usize, first_retry_us: u64, window: usize) -> Self {
+        let member = board.signed.plan.lines[line];
+        let (schedule, duplicates, held, open, queue, resends, heard) = Default::default();
+        Self {
+            board,
+            member,
+            first_retry_us,
+            window,
+            schedule,
+            duplicates,
+            held,
+            open,
+            queue,
+            resends,
+            heard,
+        }
+    }
+
+    pub fn schedule(&mut self, mut steps: Vec<u32>) {
+        steps.sort_by_key(|&step| self.due_us(step));
+        self.schedule = steps.into();
+    }
+
+    pub fn schedule_duplicate(&mut self, due_us: u64, step: u32) {
+        self.duplicates.push(Reverse((due_us, step)));
+    }
+
+    /// Queues all that is due, and returns when something next will be.
+    pub fn advance(&mut self, now_us: u64, released: Vec<u32>) -> u64 {
+        self.held -= released.len();
+        released.into_iter().for_each(|step| self.begin(step, now_us));
+        while let Some(&step) = self.schedule.front().filter(|&&step| self.due_us(step) <= now_us) {
+            self.schedule.pop_front();
+            self.begin(step, now_us);
+        }
+        while let Some(step) = pop_due(&mut self.duplicates, now_us) {
+            if self.board.is_sent(step as usize) {
+                self.enqueue(step);
+            } else {
+                self.schedule_duplicate(now_us + DUPLICATE_DELAY_US, step);
+            }
+        }
+        while let Some(&Reverse((at_us, step))) = self.resends.peek() {
+            match self.open.get_mut(&step).filter(|open| open.resend_us == at_us) {
+                Some(_) if at_us > now_us => break,
+                Some(open) => {
+                    let longest_us = MAX_RETRY_US.max(self.first_retry_us);
+                    open.retry_us = (2 * open.retry_us).min(longest_us);
+                    self.enqueue(step);
+                }
+                None => {}
+            }
+            self.resends.pop();
+        }
+        let agendas = [&self.duplicates, &self.resends].into_iter().filter_map(Agenda::peek);
+        let next_due_us = self.schedule.front().map(|&step| self.due_us(step));
+        // What is queued now gets its resend time only once it is sent.
+        let recheck_us = self.has_queued().then_some(now_us + self.first_retry_us);
+        agendas.map(|next| next.0.0).chain(next_due_us).chain(recheck_us).min().unwrap_or(NEVER)
+    }
+
+    fn begin(&mut self, mut step: u32, now_us: u64) {
+        let board = Arc::clone(&self.board);
+        let steps = &board.signed.plan.steps;
+        if steps[step as usize].kind == Kind::Chained {
+            // Its parent takes it along, if that is held or has just done so.
+            if !board.is_sent(step as usize - 1) || board.is_sent(step as usize) {
+                return;
+            }
+        } else if board.hold(step as usize) {
+            self.held += 1;
+            return;
+        }
+        loop {
+            board.mark_sent(step as usize, now_us);
+            self.enqueue(step);
+            step += 1;
+            let next = steps.get(step as usize);
+            if !next.is_some_and(|next| next.kind == Kind::Chained && next.due_us <= now_us) {
+                return;
+            }
+        }
+    }
+
+    fn enqueue(&mut self, step: u32) {
+        let fresh = Open { stage: Stage::Sent, retry_us: self.first_retry_us, resend_us: NEVER };
+        let open = self.open.entry(step).or_insert(fresh);
+        if open.stage != Stage::Queued {
+            (open.stage, open.resend_us) = (Stage::Queued, NEVER);
+            self.queue.push_back(step);
+        }
+    }
+
+    /// The steps to write next, in order.
+    pub fn take_batch(&mut self, now_us: u64) -> Vec<u32> {
+        let out = self.open.len().saturating_sub(self.queue.len());
+        let room = self.window.saturating_sub(out).min(MAX_BATCH);
+        let mut batch = Vec::new();
+        while batch.len() < room
+            && let Some(step) = self.queue.pop_front()
+        {
+            if let Some(open) = self.open.get_mut(&step).filter(|open| open.stage == Stage::Queued)
+            {
+                (open.stage, open.resend_us) = (Stage::Sent, now_us + open.retry_us);
+                self.resends.push(Reverse((open.resend_us, step)));
+                batch.push(step);
+            }
+        }
+        batch
+    }
+
+    /// No answer will come for what went out on an earlier connection.
+    pub fn reconnected(&mut self) {
+        let lost = self.open.iter().filter(|(_, open)| open.stage != Stage::Refused);
+        let lost: Vec<u32> = lost.map(|(&step, _)| step).collect();
+        lost.into_iter().for_each(|step| self.enqueue(step));
+        self.queue.make_contiguous().sort_unstable();
+    }
+
+    /// Returns whether a resend was set for a new time.
+    pub fn take_answers(&mut self, answers: Vec<(u64, Answer)>, now_us: u64) -> bool {
+        let (mut newest, mut saved_count, mut will_resend) = (0, 0, false);
+        for (tag, answer) in answers {
+            let Some(planned) = self.board.signed.plan.steps.get(tag as usize) else { continue };
+            let (step, member) = (tag as u32, self.member);
+            let verdict = self.settle(step, planned.kind, answer, now_us);
+            will_resend |= matches!(verdict, Verdict::Refused { .. } | Verdict::Unknown);
+            if let Verdict::Saved { snapshot } = verdict {
+                newest = newest.max(snapshot);
+                if self.board.mark_saved(tag as usize, now_us, snapshot, member) {
+                    saved_count += 1;
+                    continue;
+                }
+            }
+            self.heard.push(Heard { at_us: now_us, step, member, verdict });
+        }
+        self.board.told.fetch_max(newest, Relaxed);
+        self.board.saved_count.fetch_add(saved_count, Relaxed);
+        will_resend
+    }
+
+    fn settle(&mut self, step: u32, kind: Kind, answer: Answer, now_us: u64) -> Verdict {
+        let verdict = match answer {
+            Answer::Saved { snapshot } => Verdict::Saved { snapshot },
+            Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
+            Answer::Rejected(Rejection::Spent { .. }) => Verdict::Spent,
+            Answer::Rejected(Rejection::Expired | Rejection::Settled) => Verdict::TooLate,
+            Answer::Refused(Refusal::Invalid(_)) if kind.is_bad() => {
+                Verdict::Refused { resend_us: now_us }
+            }
+            Answer::Refused(_) => return Verdict::Refused { resend_us: self.refuse(step, now_us) },
+            Answer::Unknown => {
+                self.refuse(step, now_us);
+                return Verdict::Unknown;
+            }
+            Answer::Pending => {
+                if let Some(open) = self.open.get_mut(&step) {
+                    (open.stage, open.resend_us) = (Stage::Pending, NEVER);
+                }
+                return Verdict::Pending;
+            }
+        };
+        self.open.remove(&step);
+        verdict
+    }
+
+    /// Returns when the step will be sent again.
+    fn refuse(&mut self, step: u32, now_us: u64) -> u64 {
+        let waiting = self.open.get_mut(&step).filter(|open| open.stage != Stage::Queued);
+        let Some(open) = waiting else { return now_us };
+        (open.stage, open.resend_us) = (Stage::Refused, now_us + open.retry_us);
+        self.resends.push(Reverse((open.resend_us, step)));
+        open.resend_us
+    }
+
+    /// Whether all that has been sent, or is still to come due, has its outcome.
+    pub fn is_answered(&self) -> bool {
+        self.schedule.is_empty() && self.open.is_empty()
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn has_more_to_send(&self) -> bool {
+        self.held > 0 || !self.duplicates.is_empty()
+    }
+
+    fn due_us(&self, step: u32) -> u64 {
+        self.board.signed.plan.steps[step as usize].due_us
+    }
+}
+
+fn pop_due(agenda: &mut Agenda, now_us: u64) -> Option<u32> {
+    agenda.peek().filter(|next| next.0.0 <= now_us)?;
+    agenda.pop().map(|next| next.0.1)
+}

@@ -1,0 +1,129 @@
+//! The driver's own money on the main ledger: it makes deposits, recovers them and closes stale.
+
+use anyhow::Result;
+use headwater_format::{
+    Address, Body, Certificate, Deposit, Entry, EntryId, HeadId, Operation, SecretKey, Transfer,
+    TransferId,
+};
+use headwater_ledger_net::{DepositState, LedgerError, TransferStatus};
+
+use super::Stage;
+use super::ledger::patiently;
+use crate::history::Fate;
+
+/// Above the ledger's least fee, and far below a dispute's.
+const FEE: u64 = 10;
+
+pub struct Purse {
+    key: SecretKey,
+    head: HeadId,
+}
+
+/// An entry that covers exactly one operation and its fee.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    entry: EntryId,
+    fee: u64,
+}
+
+impl Purse {
+    pub fn new(head: HeadId) -> Self {
+        Self { key: SecretKey::generate(), head }
+    }
+
+    pub fn address(&self) -> Address {
+        Address::owner_only(self.key.public())
+    }
+
+    /// One grant for each of `values`.
+    pub async fn grants(&self, stage: &Stage, values: &[u64]) -> Result<Vec<Grant>> {
+        self.grants_at(stage, values, FEE).await
+    }
+
+    pub async fn grants_at(&self, stage: &Stage, values: &[u64], fee: u64) -> Result<Vec<Grant>> {
+        let entry =
+            |value: &u64| Entry { amount: value.saturating_add(fee), address: self.address() };
+        let entries: Vec<_> = values.iter().map(entry).collect();
+        let ids = patiently(|| stage.admin.faucet(&entries)).await?;
+        Ok(ids.into_iter().map(|entry| Grant { entry, fee }).collect())
+    }
+
+    pub fn deposit(&self, grant: Grant, entry: Entry, deadline: u64) -> Transfer {
+        let (head, refund) = (self.head, self.address());
+        let deposit = Deposit { head, entries: vec![entry], refund, deadline };
+        body(grant, Operation::Deposit(deposit)).sign([&self.key])
+    }
+
+    pub fn close(&self, grant: Grant, member: &SecretKey, stale: Option<Certificate>) -> Transfer {
+        let close = Operation::Close { head: self.head, by: member.public(), certificate: stale };
+        body(grant, close).sign([&self.key, member])
+    }
+
+    /// What had become of a deposit by `height`. If it is locked and `is_over`, tries to recover it.
+    pub async fn fate(
+        &self,
+        stage: &Stage,
+        deposit: TransferId,
+        height: u64,
+        is_over: bool,
+    ) -> Result<Fate> {
+        let Some(status) = patiently(|| stage.ledger.deposit(deposit)).await? else {
+            return Ok(Fate::Absent);
+        };
+        Ok(match status.state {
+            DepositState::Dropped => Fate::Dropped,
+            _ if status.made_height > height => Fate::Absent,
+            DepositState::Refunded { number } => Fate::Absorbed { number },
+            DepositState::Open if is_over => {
+                Fate::Locked { recoverable: self.recover(stage, deposit).await? }
+            }
+            DepositState::Open => Fate::Locked { recoverable: false },
+            state if status.height > height => {
+                Fate::Locked { recoverable: state == DepositState::Recovered }
+            }
+            DepositState::Absorbed { number } => Fate::Absorbed { number },
+            DepositState::Recovered => Fate::Refunded,
+        })
+    }
+
+    async fn recover(&self, stage: &Stage, deposit: TransferId) -> Result<bool> {
+        let grant = self.grants(stage, &[0]).await?[0];
+        let transfer = body(grant, Operation::Recover { deposit }).sign([&self.key]);
+        match patiently(|| stage.ledger.offer(&transfer)).await {
+            Err(LedgerError::Refused(why)) if !why.is_competition() => {
+                // A member may have just done it.
+                let status = patiently(|| stage.ledger.deposit(deposit)).await?;
+                Ok(status.is_some_and(|status| status.state == DepositState::Recovered))
+            }
+            Ok(_) | Err(LedgerError::Refused(_)) => Ok(true),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn body(Grant { entry, fee }: Grant, operation: Operation) -> Body {
+    Body { fee, operation: Some(Box::new(operation)), ..Body::new(vec![entry], Vec::new()) }
+}
+
+/// Offers `transfer` at each new tip until the ledger queues it.
+pub async fn queue(stage: &Stage, transfer: &Transfer) -> Result<()> {
+    loop {
+        match patiently(|| stage.ledger.offer(transfer)).await {
+            Err(LedgerError::Refused(why)) if why.is_competition() => stage.next_tip().await,
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+/// Offers `transfer` again whenever it is erased, until it is final.
+pub async fn insist(stage: &Stage, transfer: &Transfer) {
+    let id = transfer.id();
+    loop {
+        match stage.ledger.transfer(id).await {
+            Ok(TransferStatus::Included { is_final: true, .. }) => return,
+            Ok(TransferStatus::Unknown) => drop(stage.ledger.offer(transfer).await),
+            _ => {}
+        }
+        stage.next_tip().await;
+    }
+}

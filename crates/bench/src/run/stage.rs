@@ -1,0 +1,66 @@
+//! What all the tasks of one host's run share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use headwater_devnet::{Devnet, MemberId};
+use headwater_ledger_net::{LedgerAdmin, LedgerClient};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use super::members::Afflictions;
+use super::usage::Meter;
+use crate::history::HostRecord;
+use crate::workload::Workload;
+
+pub struct Stage {
+    pub workload: Workload,
+    pub devnet: Devnet,
+    pub ledger: LedgerClient,
+    pub admin: LedgerAdmin,
+    /// The heads whose clients run here.
+    pub client_heads: Vec<usize>,
+    /// Runs only connections and proxies, so that the driver's other work never delays them.
+    pub punctual: Handle,
+    /// The time and height of each tip since traffic was announced.
+    pub tips: watch::Sender<Vec<(u64, u64)>>,
+    pub meter: Mutex<Meter>,
+    pub afflictions: Mutex<BTreeMap<MemberId, Afflictions>>,
+    pub record: Mutex<HostRecord>,
+}
+
+impl Stage {
+    pub fn note(&self, text: String) {
+        self.record.lock().notes.push(text);
+    }
+
+    pub fn fail(&self, text: String) {
+        self.record.lock().failures.push(text);
+    }
+
+    pub fn afflict<T>(&self, id: MemberId, change: impl FnOnce(&mut Afflictions) -> T) -> T {
+        change(self.afflictions.lock().entry(id).or_default())
+    }
+
+    pub fn height(&self) -> u64 {
+        self.tips.borrow().last().map_or(0, |&(_, height)| height)
+    }
+
+    /// Returns after a second at most, as tips are not followed during the set-up.
+    pub async fn next_tip(&self) {
+        let _ = tokio::time::timeout(Duration::from_secs(1), self.tips.subscribe().changed()).await;
+    }
+
+    /// Says which of this host's processes have ended though no fault struck them.
+    pub fn crashes(&self) -> Vec<String> {
+        let members = self.devnet.members().filter(|&(id, _)| !self.afflict(id, |a| a.is_down()));
+        let members = members.map(|(id, process)| (id.to_string(), process));
+        let ledger = self.devnet.ledger().map(|process| ("the ledger".to_owned(), process));
+        let ended = members.chain(ledger).filter_map(|(name, process)| {
+            let status = process.exit_status()?;
+            Some(format!("{name} ended by itself ({status}). {}", process.log_tail()))
+        });
+        ended.collect()
+    }
+}

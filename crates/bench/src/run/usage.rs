@@ -1,0 +1,63 @@
+//! The CPU time, memory and disk that this host's members use, as the system counts them.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use headwater_devnet::{Devnet, MemberId};
+
+use crate::history::Usage;
+
+const KIB_PER_MIB: f64 = 1024.0;
+
+#[derive(Default)]
+pub struct Meter {
+    /// Of every process that a member has had, by member and process id.
+    cpu_us: BTreeMap<(MemberId, u32), u64>,
+    pub peak_rss_mib: f64,
+}
+
+impl Meter {
+    /// Returns the member's resident memory in MiB, if it is running.
+    pub fn read(&mut self, devnet: &Devnet, id: MemberId) -> Option<f64> {
+        let pid = devnet.member(id).pid()?;
+        self.cpu_us.insert((id, pid), cpu_us(pid)?);
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let mib = |field: &str| {
+            let kib = status.split_once(field)?.1.split_whitespace().next()?;
+            kib.parse::<f64>().ok().map(|kib| kib / KIB_PER_MIB)
+        };
+        self.peak_rss_mib = self.peak_rss_mib.max(mib("VmHWM:")?);
+        mib("VmRSS:")
+    }
+
+    pub fn read_all(&mut self, devnet: &Devnet, at_s: u64) -> Usage {
+        let mut most = Usage { at_s, ..Usage::default() };
+        for (id, _) in devnet.members() {
+            most.rss_mib = most.rss_mib.max(self.read(devnet, id).unwrap_or(0.0));
+            most.disk_mib = most.disk_mib.max(disk_mib(&devnet.data_folder(id)));
+        }
+        most
+    }
+
+    /// All members' together, as of the last reading of each.
+    pub fn total_cpu_us(&self) -> u64 {
+        self.cpu_us.values().sum()
+    }
+}
+
+/// User and system time, of all the process's threads.
+pub fn cpu_us(pid: u32) -> Option<u64> {
+    const FIELDS_FROM_NAME_TO_USER_TIME: usize = 11;
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(FIELDS_FROM_NAME_TO_USER_TIME);
+    let ticks: u64 = times.take(2).map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ticks * 1_000_000 / rustix::param::clock_ticks_per_second())
+}
+
+fn disk_mib(folder: &Path) -> f64 {
+    const BLOCKS_PER_KIB: f64 = 2.0;
+    let files = walkdir::WalkDir::new(folder).into_iter().flatten();
+    let blocks: u64 = files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks()).sum();
+    blocks as f64 / BLOCKS_PER_KIB / KIB_PER_MIB
+}

@@ -1,0 +1,151 @@
+//! The values that a workload may hold. Each error names its field.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::limits::{
+    FINALITY_BLOCKS, MAX_INPUTS, MAX_MEMBERS, MAX_TRANSFER_BYTES, MIN_MEMBERS, MIN_WINDOW_BLOCKS,
+};
+
+use super::{Fault, FaultKind, HeadGroup, Phase, Traffic, Workload, micros};
+
+const SECONDS: RangeInclusive<f64> = 0.0..=1e6;
+const MILLISECONDS: RangeInclusive<f64> = 0.0..=1e9;
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const SKEW: RangeInclusive<f64> = 0.0..=100.0;
+/// A plan numbers its inputs and outputs in 32 bits.
+const MAX_PLAN_ITEMS: f64 = 1e9;
+
+fn within<T: PartialOrd + Display>(name: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    let (least, most) = (range.start(), range.end());
+    ensure!(range.contains(&value), "{name} is {value}, and must be from {least} to {most}");
+    Ok(())
+}
+
+fn weights(name: &str, mut weights: impl Iterator<Item = f64> + Clone) -> Result<()> {
+    weights.clone().try_for_each(|weight| within(name, weight, 0.0..=1e12))?;
+    ensure!(weights.any(|weight| weight > 0.0), "{name} needs a value above 0");
+    Ok(())
+}
+
+pub(super) fn fields(workload: &Workload) -> Result<()> {
+    let Workload { ledger, network, expect, .. } = workload;
+    within("duration_s", workload.duration_s, SECONDS)?;
+    within("ledger.block_s", ledger.block_s, 0.01..=3600.0)?;
+    within("ledger.tx_per_block", ledger.tx_per_block, 1..=100_000)?;
+    within("ledger.background_tx", ledger.background_tx, 0..=ledger.tx_per_block)?;
+    within("ledger.max_tx_bytes", ledger.max_tx_bytes, 1..=1 << 30)?;
+    within("ledger.contest_blocks", ledger.contest_blocks, MIN_WINDOW_BLOCKS..=1_000_000)?;
+    within("ledger.deposit_deadline_blocks", ledger.deposit_deadline_blocks, 1..=1_000_000)?;
+    let sites = network.rtt_ms.len();
+    ensure!(
+        sites > 0 && network.rtt_ms.iter().all(|row| row.len() == sites),
+        "network.rtt_ms needs one row and one column for each site"
+    );
+    for &rtt_ms in network.rtt_ms.iter().flatten() {
+        within("network.rtt_ms", rtt_ms, MILLISECONDS)?;
+    }
+    within("network.jitter_ms", network.jitter_ms, MILLISECONDS)?;
+    within("expect.saved_until_s", expect.saved_until_s, SECONDS)?;
+    traffic(&workload.traffic).context("in [traffic]")?;
+    for (index, group) in workload.heads.iter().enumerate() {
+        head_group(group).with_context(|| format!("in [[heads]] number {index}"))?;
+    }
+    ensure!(workload.head_count() > 0, "[[heads]] must make at least one head");
+    for (index, each) in workload.phases.iter().enumerate() {
+        phase(each).with_context(|| format!("in [[phases]] number {index}"))?;
+    }
+    ensure!(
+        workload.traffic_end_us() <= micros(workload.duration_s),
+        "the phases last longer than duration_s"
+    );
+    for (index, each) in workload.faults.iter().enumerate() {
+        fault(each, workload).with_context(|| format!("in [[faults]] number {index}"))?;
+    }
+    Ok(())
+}
+
+/// What must hold after scaling.
+pub(super) fn size(workload: &Workload) -> Result<()> {
+    let items = |phase: &Phase| {
+        let widest = phase.shapes.iter().map(|shape| shape.0.max(shape.1)).max().unwrap_or(1);
+        phase.for_s * (phase.rate[0] + phase.rate[1]) / 2.0 * widest as f64
+    };
+    let traffic: f64 = workload.phases.iter().map(items).sum();
+    for group in &workload.heads {
+        let keys: f64 = group.owners.iter().map(|&keys| keys as f64).sum();
+        ensure!(
+            traffic * group.rate_scale + group.entries as f64 + keys <= MAX_PLAN_ITEMS,
+            "a head would need over {MAX_PLAN_ITEMS} entries and keys; shorten the run or lower --scale"
+        );
+    }
+    Ok(())
+}
+
+fn head_group(group: &HeadGroup) -> Result<()> {
+    within("count", group.count, 0..=100_000)?;
+    within("members", group.members, MIN_MEMBERS..=MAX_MEMBERS)?;
+    ensure!(group.weights.len() == group.members, "weights needs one value for each member");
+    ensure!(group.owners.len() == group.members, "owners needs one value for each member");
+    weights("weights", group.weights.iter().copied())?;
+    ensure!(!group.owners.contains(&0), "owners must give each member at least one key");
+    ensure!(group.entries > 0, "entries must be at least 1");
+    within("self_custody_share", group.self_custody_share, SHARE)?;
+    within("entry_skew", group.entry_skew, SKEW)?;
+    within("rate_scale", group.rate_scale, 0.0..=1e6)
+}
+
+fn traffic(traffic: &Traffic) -> Result<()> {
+    within("burst", traffic.burst, 1.0..=1e6)?;
+    within("payer_skew", traffic.payer_skew, SKEW)?;
+    within("payee_skew", traffic.payee_skew, SKEW)?;
+    within("amount_median", traffic.amount_median, 1.0..=1e12)?;
+    within("amount_sigma", traffic.amount_sigma, 0.0..=100.0)?;
+    within("chain_share", traffic.chain_share, SHARE)?;
+    within("chain_depth", traffic.chain_depth, 0..=100_000)?;
+    within("away_share", traffic.away_share, SHARE)?;
+    within("double_spend_share", traffic.double_spend_share, SHARE)?;
+    within("duplicate_share", traffic.duplicate_share, SHARE)?;
+    within("invalid_share", traffic.invalid_share, SHARE)?;
+    within("retry_ms", traffic.retry_ms, 1.0..=1e9)
+}
+
+fn phase(phase: &Phase) -> Result<()> {
+    within("for_s", phase.for_s, 0.001..=*SECONDS.end())?;
+    phase.rate.into_iter().try_for_each(|rate| within("rate", rate, 0.0..=1e8))?;
+    weights("shapes", phase.shapes.iter().map(|shape| shape.2))?;
+    for &(inputs, outputs, _) in &phase.shapes {
+        within("a shape's inputs", inputs, 1..=MAX_INPUTS)?;
+        within("a shape's outputs", outputs, 1..=crate::plan::outputs_that_fit(inputs))
+            .with_context(|| format!("a transfer has at most {MAX_TRANSFER_BYTES} bytes"))?;
+    }
+    within("deposits", phase.deposits, 0..=1_000_000)?;
+    within("withdrawals", phase.withdrawals, 0..=1_000_000)?;
+    within("p99_ms", phase.p99_ms, MILLISECONDS)
+}
+
+fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
+    within("at_s", fault.at_s, 0.0..=workload.duration_s)?;
+    within("for_s", fault.for_s, SECONDS)?;
+    within("value", fault.value, 0.0..=1e12)?;
+    within("recover_ms", fault.recover_ms, MILLISECONDS)?;
+    if matches!(fault.kind, FaultKind::Rollback | FaultKind::RollbackDrop) {
+        within("value", fault.value, 1.0..=FINALITY_BLOCKS as f64)?;
+    }
+    if fault.kind.is_on_ledger() {
+        return Ok(());
+    }
+    let [first, last, step] = fault.heads;
+    let heads = workload.head_count();
+    ensure!(
+        first <= last && last < heads && step > 0,
+        "heads must be [first, last, step], with first <= last < {heads} and a step above 0"
+    );
+    for (_, group) in workload.groups().enumerate().filter(|(head, _)| fault.hits_head(*head)) {
+        for &member in &fault.members {
+            within("a member's number", member, 0..=group.members - 1)?;
+        }
+    }
+    Ok(())
+}

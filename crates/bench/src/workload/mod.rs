@@ -1,0 +1,266 @@
+//! The workload file. `docs/bench.md` describes every field.
+
+mod check;
+
+use std::ops::Range;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    #[serde(default)]
+    pub about: String,
+    #[serde(default)]
+    pub author: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub ledger: Ledger,
+    pub network: Network,
+    pub heads: Vec<HeadGroup>,
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub phases: Vec<Phase>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    pub expect: Expect,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ledger {
+    pub block_s: f64,
+    pub tx_per_block: usize,
+    pub background_tx: usize,
+    pub max_tx_bytes: usize,
+    pub contest_blocks: u64,
+    pub deposit_deadline_blocks: u64,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub rtt_ms: Vec<Vec<f64>>,
+    pub jitter_ms: f64,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HeadGroup {
+    pub count: usize,
+    pub members: usize,
+    pub weights: Vec<f64>,
+    pub owners: Vec<usize>,
+    #[serde(default)]
+    pub self_custody_share: f64,
+    pub entries: usize,
+    pub entry_skew: f64,
+    pub rate_scale: f64,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub burst: f64,
+    pub payer_skew: f64,
+    pub payee_skew: f64,
+    pub amount_median: f64,
+    pub amount_sigma: f64,
+    pub chain_share: f64,
+    pub chain_depth: usize,
+    pub away_share: f64,
+    pub double_spend_share: f64,
+    pub duplicate_share: f64,
+    pub invalid_share: f64,
+    pub retry_ms: f64,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub for_s: f64,
+    pub rate: [f64; 2],
+    /// Inputs, outputs and share.
+    pub shapes: Vec<(usize, usize, f64)>,
+    pub deposits: usize,
+    pub withdrawals: usize,
+    pub p99_ms: f64,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    #[serde(default)]
+    pub for_s: f64,
+    pub kind: FaultKind,
+    #[serde(default)]
+    pub value: f64,
+    /// First, last and step.
+    #[serde(default = "first_head_only")]
+    pub heads: [usize; 3],
+    #[serde(default)]
+    pub members: Vec<usize>,
+    #[serde(default)]
+    pub recover_ms: f64,
+}
+
+fn first_head_only() -> [usize; 3] {
+    [0, 0, 1]
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Pause,
+    Kill,
+    PowerLoss,
+    OldDisk,
+    EmptyDisk,
+    SlowDisk,
+    Partition,
+    Vanish,
+    Rollback,
+    RollbackDrop,
+    Close,
+    StaleClose,
+    Flood,
+    End,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    #[serde(rename = "final")]
+    pub ending: Ending,
+    pub saved_until_s: f64,
+    pub max_funding_blocks: u64,
+    pub max_exit_blocks: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Open,
+    Settled,
+}
+
+/// Seconds as microseconds, the unit of every time in a plan or a history.
+pub fn micros(seconds: f64) -> u64 {
+    (seconds * 1e6).round() as u64
+}
+
+impl Workload {
+    /// Reads a workload file's text, with rates, keys and entries multiplied by `scale`.
+    pub fn parse(text: &str, scale: f64) -> anyhow::Result<Self> {
+        anyhow::ensure!(scale > 0.0 && scale.is_finite(), "--scale must be above 0");
+        let mut workload: Self = toml::from_str(text).context("this is not a workload file")?;
+        check::fields(&workload)?;
+        let scaled = |count: usize| ((count as f64 * scale).round() as usize).max(1);
+        for group in &mut workload.heads {
+            group.rate_scale *= scale;
+            group.entries = scaled(group.entries);
+            group.owners.iter_mut().for_each(|keys| *keys = scaled(*keys));
+        }
+        check::size(&workload)?;
+        Ok(workload)
+    }
+
+    /// Each head's group, by head number.
+    pub fn groups(&self) -> impl Iterator<Item = &HeadGroup> {
+        self.heads.iter().flat_map(|group| std::iter::repeat_n(group, group.count))
+    }
+
+    pub fn head_count(&self) -> usize {
+        self.heads.iter().map(|group| group.count).sum()
+    }
+
+    pub fn group(&self, head: usize) -> &HeadGroup {
+        self.groups().nth(head).expect("head numbers come from this workload")
+    }
+
+    /// Each phase, and the time that it covers.
+    pub fn phase_spans_us(&self) -> impl Iterator<Item = (&Phase, Range<u64>)> {
+        self.phases.iter().scan(0, |end_us, phase| {
+            let start_us = *end_us;
+            *end_us += micros(phase.for_s);
+            Some((phase, start_us..*end_us))
+        })
+    }
+
+    pub fn traffic_end_us(&self) -> u64 {
+        self.phase_spans_us().last().map_or(0, |(_, span)| span.end)
+    }
+
+    /// The faults that touch `head`, the ledger's among them.
+    pub fn faults_of(&self, head: usize) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| fault.hits_head(head))
+    }
+
+    /// When the member is gone for good, if ever.
+    pub fn vanishes_us(&self, head: usize, member: usize) -> Option<u64> {
+        let fatal = |fault: &&Fault| fault.kind.removes_member() && fault.hits_member(member);
+        self.faults_of(head).filter(fatal).map(Fault::at_us).min()
+    }
+
+    pub fn survivors(&self, head: usize) -> Vec<usize> {
+        let members = 0..self.group(head).members;
+        members.filter(|&member| self.vanishes_us(head, member).is_none()).collect()
+    }
+}
+
+impl Ledger {
+    pub fn block_ms(&self) -> u64 {
+        micros(self.block_s) / 1000
+    }
+}
+
+impl Network {
+    /// The round trip to add between two members, unless it is too short to matter.
+    pub fn added_rtt_ms(&self, from: usize, to: usize) -> Option<f64> {
+        let sites = self.rtt_ms.len();
+        Some(self.rtt_ms[from % sites][to % sites]).filter(|&rtt_ms| rtt_ms >= 1.0)
+    }
+}
+
+impl Fault {
+    pub fn at_us(&self) -> u64 {
+        micros(self.at_s)
+    }
+
+    pub fn end_us(&self) -> u64 {
+        micros(self.at_s + self.for_s)
+    }
+
+    pub fn hits_head(&self, head: usize) -> bool {
+        let [first, last, step] = self.heads;
+        self.kind.is_on_ledger()
+            || (first..=last).contains(&head) && (head - first).is_multiple_of(step)
+    }
+
+    pub fn hits_member(&self, member: usize) -> bool {
+        !self.kind.is_on_ledger() && (self.members.is_empty() || self.members.contains(&member))
+    }
+}
+
+impl FaultKind {
+    pub fn is_on_ledger(self) -> bool {
+        matches!(self, Self::Rollback | Self::RollbackDrop | Self::Flood)
+    }
+
+    pub fn removes_member(self) -> bool {
+        matches!(self, Self::Vanish | Self::StaleClose)
+    }
+
+    pub fn asks_to_close(self) -> bool {
+        matches!(self, Self::Close | Self::StaleClose | Self::End)
+    }
+}
+
+impl std::fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
