@@ -1,0 +1,51 @@
+//! A log with any bytes changed opens without a panic, and gives back only what was written.
+#![no_main]
+
+use std::sync::Arc;
+
+use headwater_format::{Chunk, Part, Seal, decode, encode};
+use headwater_fuzz::{HEAD, edit, sample_transfer};
+use headwater_state::{State, check_transfers};
+use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open};
+
+const CONFIG: StoreConfig = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 13 };
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Ok(record) = decode::<Record>(bytes) {
+        assert_eq!(encode(&record), bytes);
+    }
+
+    let (disk, head) = (FakeDisk::new(0), HEAD.manifest.head_id());
+    let (mut log, archive, _) = open(Arc::new(disk.clone()), head, CONFIG).unwrap();
+    let (mut state, mut rounds) = (State::new(&HEAD.manifest, 0), Vec::new());
+    let transfer = sample_transfer();
+    let (chunks, checked) = (Chunk::pack([&transfer[..]]), check_transfers([&transfer[..]]));
+    for round in 1..=8 {
+        let hashes = chunks.iter().map(Chunk::hash).collect();
+        let proposals = Default::default();
+        let seal = Seal { round, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+        let part = Part { seal, signature: Default::default(), chunks: chunks.clone() };
+        let round = Arc::new(state.execute(vec![part; 2], Vec::new(), &[&checked[0]; 2]));
+        let certificate = Arc::new(HEAD.sign(round.header.clone(), Vec::new()));
+        log.append(&[Record::Round(round.clone()), Record::Certified(certificate)]).unwrap();
+        rounds.push(round);
+    }
+    archive.upkeep(0).unwrap();
+    drop((log, archive));
+
+    let names = disk.list().unwrap();
+    for edits in bytes.chunks(16) {
+        let file = disk.open(&names[usize::from(edits[0]) % names.len()]).unwrap();
+        let mut content = file.read_vec(0, file.size().unwrap() as usize).unwrap();
+        if !content.is_empty() {
+            edit(&mut content, &edits[1..]);
+            file.write_at(0, &content).unwrap();
+        }
+    }
+    let Ok((_, archive, _)) = open(Arc::new(disk), head, CONFIG) else { return };
+    for written in rounds {
+        if let Ok(Some(read)) = archive.round(written.header.number) {
+            assert_eq!(read, written);
+        }
+    }
+});
