@@ -1,6 +1,7 @@
 //! Tests of the real program, on real processes, sockets and disks.
 
 mod commands;
+mod exit;
 mod joining;
 mod links;
 mod restarts;

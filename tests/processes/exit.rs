@@ -1,0 +1,236 @@
+//! Getting money out with real processes: the lone exit, the watchtower, and an owner's claim.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use headwater_devnet::{MemberId, Plan, Process, wait_for};
+use headwater_files::{ExitKit, read_secret, write_key, write_manifest};
+use headwater_format::{Address, Certificate, Entry, Output, SecretKey};
+use headwater_guard::fuel_plan;
+use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{Net, background, spec, text, try_run, wait_for_log};
+
+/// Too long to miss on a slow machine. The tests skip over it once the contest is in.
+const WINDOW_BLOCKS: u64 = 900;
+const CHEAT: MemberId = MemberId { head: 0, member: 0 };
+const HONEST: MemberId = MemberId { head: 0, member: 1 };
+const PAYMENT: u64 = 400;
+
+struct Watchtower {
+    process: Process,
+    folder: TempDir,
+}
+
+impl Watchtower {
+    /// For the honest member. The ledger is not up yet.
+    async fn start(plan: &mut Plan) -> Result<Self> {
+        let (folder, fuel) = (tempfile::tempdir()?, SecretKey::generate());
+        let entry = |amount| Entry { amount, address: Address::owner_only(fuel.public()) };
+        plan.spec.extra_genesis.extend(fuel_plan(&plan.spec.terms).into_iter().map(entry));
+        write_key(&folder.path().join("fuel.key"), &fuel)?;
+        write_manifest(&folder.path().join("manifest.json"), &plan.manifests[0])?;
+        let (at, ledger) = (folder.path().display(), plan.ledger_url());
+        let arguments = format!(
+            "watch --json --manifest {at}/manifest.json --fuel-key {at}/fuel.key --data {at}/data \
+             --ledger {ledger} --listen 127.0.0.1:0"
+        );
+        let process =
+            background(&arguments.split(' ').collect::<Vec<_>>(), &folder.path().join("log"));
+        let started: Value = serde_json::from_str(&wait_for_log(&process, "token_file").await)?;
+        let token = read_secret(text(&started["token_file"]).as_ref())?;
+        plan.member_mut(HONEST).tower = Some((text(&started["url"]).into(), token));
+        Ok(Self { process, folder })
+    }
+}
+
+/// A head of three, in which the honest member has nothing yet.
+struct Stage {
+    devnet: Net,
+}
+
+impl Stage {
+    fn plan() -> Result<Plan> {
+        let mut spec = spec(3);
+        spec.terms.window_blocks = WINDOW_BLOCKS;
+        Plan::new(spec)
+    }
+
+    async fn start(plan: Plan) -> Result<Self> {
+        let devnet = Net::lay_out(plan);
+        devnet.start_ledger().await?;
+        devnet.start_members()?;
+        devnet.wait_until_all_saving().await?;
+        devnet.deposit(&[(CHEAT, 1000)]).await?;
+        Ok(Self { devnet })
+    }
+
+    async fn with_watchtower() -> Result<(Self, Watchtower)> {
+        let mut plan = Self::plan()?;
+        let tower = Watchtower::start(&mut plan).await?;
+        Ok((Self::start(plan).await?, tower))
+    }
+
+    /// The cheat pays. Returns the certificate from before, and the number of the one that saved it.
+    async fn pay(&self, to: Address) -> Result<(Certificate, u64)> {
+        let stale = self.devnet.client(CHEAT)?.latest_snapshot().await?;
+        Ok((stale, self.devnet.pay(CHEAT, Output::new(PAYMENT, to)).await?))
+    }
+
+    fn kill_nodes(&self) {
+        self.devnet.members().for_each(|(_, node)| node.kill());
+    }
+
+    async fn wait_for_head(&self, is_there: impl Fn(&HeadStatus) -> bool) -> Result<()> {
+        let probe = || async {
+            let head = self.devnet.plan().manifests[0].head_id();
+            let status = self.devnet.ledger_client().head(head).await?.context("not open")?;
+            ensure!(is_there(&status), "the head is {status:?}");
+            Ok(())
+        };
+        wait_for(self.devnet.ledger(), probe).await
+    }
+
+    async fn wait_for_dispute(&self, snapshot: u64) -> Result<()> {
+        self.wait_for_head(|head| {
+            head.blocks_left.is_some() && head.certificate.number() >= snapshot
+        })
+        .await
+    }
+
+    async fn see_dispute_through(&self, snapshot: u64) -> Result<()> {
+        self.wait_for_dispute(snapshot).await?;
+        self.devnet.ledger_admin()?.mine(WINDOW_BLOCKS).await?;
+        self.wait_for_head(|head| head.settled_height.is_some()).await
+    }
+
+    /// What the main ledger has paid out to `address`, as opposed to what it started with.
+    async fn payouts(&self, address: Address) -> Result<Vec<u64>> {
+        let entries = self.devnet.ledger_client().all_entries(&address).await?;
+        Ok(entries
+            .iter()
+            .filter(|found| found.height > 0)
+            .map(|found| found.entry.amount)
+            .collect())
+    }
+
+    /// Runs `headwater` in the honest member's folder.
+    async fn result_of(&self, arguments: &str) -> Result<Value> {
+        let folder = self.devnet.folder(HONEST);
+        let arguments = format!("{arguments} --ledger {}", self.devnet.plan().ledger_url());
+        let result = tokio::task::spawn_blocking(move || try_run(&folder, &arguments)).await?;
+        result.map_err(|error| anyhow!(error))
+    }
+
+    async fn complaint_of(&self, arguments: &str) -> Result<String> {
+        Ok(self.result_of(arguments).await.err().context("it succeeded")?.to_string())
+    }
+
+    async fn save_kit(&self, name: &str) -> Result<()> {
+        self.devnet.client(HONEST)?.exit_kit().await?.write(&self.devnet.folder(HONEST).join(name))
+    }
+}
+
+#[tokio::test]
+async fn a_member_leaves_with_a_kit_and_its_keys_through_a_rollback() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    stage.save_kit("old.json").await?;
+    let (_, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.save_kit("new.json").await?;
+
+    let dry_run = "exit old.json --key funds.key --dry-run";
+    let alone = stage.result_of(dry_run).await?;
+    assert_eq!(alone["forecast"]["amount"], "0");
+    assert_eq!(alone["forecast"]["blocks_until_paid"], WINDOW_BLOCKS + 2);
+    assert!(alone["warnings"].to_string().contains("may exist"));
+    let node = stage.devnet.plan().member(HONEST).api_url();
+    let helped = stage.result_of(&format!("{dry_run} --ask-node {node},token")).await?;
+    assert_eq!(helped["forecast"]["amount"], PAYMENT.to_string());
+
+    stage.kill_nodes();
+    let (folder, ledger) = (stage.devnet.folder(HONEST), stage.devnet.plan().ledger_url());
+    let at = folder.display();
+    let exit = format!(
+        "exit {at}/old.json {at}/new.json --key {at}/head.key --ask-node {node},{at}/token"
+    );
+    assert!(stage.complaint_of(&format!("{exit} --yes")).await?.contains("--fuel-key"));
+    let exit = format!("{exit} --fuel-key {at}/fuel.key");
+    assert!(stage.complaint_of(&exit).await?.contains("--yes"));
+
+    let confirmed = format!("{exit} --yes --ledger {ledger}");
+    let exiting = background(&confirmed.split(' ').collect::<Vec<_>>(), &folder.join("exit.log"));
+    stage.wait_for_dispute(saved).await?;
+    stage.devnet.ledger_admin()?.roll_back(Rollback::new(10, Erased::Drop)).await?;
+    stage.see_dispute_through(saved).await?;
+    let ended = wait_for(None, || async { exiting.exit_status().context("it still runs") }).await?;
+    ensure!(ended.success(), "{}", exiting.log_tail());
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
+    assert_eq!(
+        stage.result_of(&exit).await?["amount"],
+        PAYMENT.to_string(),
+        "a second run reports it"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_watchtower_beats_a_stale_close_after_its_own_crash() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    tower.process.kill();
+    stage.kill_nodes();
+    stage.devnet.close_with(CHEAT, stale.clone()).await?;
+    stage.wait_for_dispute(stale.number()).await?;
+
+    tower.process.start()?;
+    stage.see_dispute_through(saved).await?;
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
+    tower.process.stop().await?;
+    let kit = ExitKit::read(&tower.folder.path().join("data/exit-kit.json"))?;
+    assert!(kit.certificate.number() >= saved);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_that_lost_its_disk_and_its_peers_wins_with_its_watchtowers_certificate()
+-> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    std::fs::remove_dir_all(stage.devnet.data_folder(HONEST))?;
+    let (node, client) = (stage.devnet.member(HONEST), stage.devnet.client(HONEST)?);
+    node.start()?;
+    let has_it_back = || async {
+        ensure!(client.exit_kit().await?.certificate.number() >= saved, "its certificate is old");
+        Ok(())
+    };
+    wait_for(Some(node), has_it_back).await?;
+
+    tower.process.kill();
+    stage.devnet.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await?;
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_owner_claims_its_page_while_a_flood_holds_up_the_members() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let owner = SecretKey::generate().public();
+    stage.pay(Address::owner_only(owner)).await?;
+    let node = stage.devnet.plan().member(HONEST).api_url();
+    let claim = format!("claim --key funds.key --owner {owner} --url {node} --token-file token");
+    assert!(stage.complaint_of(&claim).await?.contains("the head is open"));
+
+    let admin = stage.devnet.ledger_admin()?;
+    admin.flood(Flood { fee: 50, blocks: 100_000 }).await?;
+    for (id, _) in stage.devnet.members() {
+        stage.devnet.client(id)?.end(stage.devnet.plan().manifests[0].head_id()).await?;
+    }
+    stage.wait_for_head(|head| head.settled_height.is_some()).await?;
+    admin.mine(10).await?;
+    assert_eq!(stage.payouts(Address::owner_only(owner)).await?, [0; 0]);
+    assert_eq!(stage.result_of(&claim).await?["amount"], PAYMENT.to_string());
+    assert_eq!(stage.payouts(Address::owner_only(owner)).await?, [PAYMENT]);
+    Ok(())
+}
