@@ -3,10 +3,28 @@
 //! A proof is checked against a signed leaf count, which fixes the tree's shape, so an inner node
 //! cannot pass for a leaf.
 
+use commonware_cryptography::{Hasher, Sha256};
+use commonware_parallel::Sequential;
+
 use crate::{Hash, hash_bytes};
 
+const NODE_DOMAIN: &str = "node";
+const PREFIX_BYTES: usize = 1 + NODE_DOMAIN.len();
+
 pub fn parent(left: &Hash, right: &Hash) -> Hash {
-    hash_bytes("node", &[&left.0, &right.0])
+    hash_bytes(NODE_DOMAIN, &[&left.0, &right.0])
+}
+
+/// The [`parent`] of each pair. With AVX-512, sixteen are hashed at once.
+pub fn parents(pairs: impl Iterator<Item = [Hash; 2]>) -> Vec<Hash> {
+    let message = |[left, right]: [Hash; 2]| {
+        let mut bytes = [NODE_DOMAIN.len() as u8; PREFIX_BYTES + 64];
+        bytes[1..PREFIX_BYTES].copy_from_slice(NODE_DOMAIN.as_bytes());
+        bytes[PREFIX_BYTES..].copy_from_slice([left.0, right.0].as_flattened());
+        bytes
+    };
+    let messages: Vec<_> = pairs.map(message).collect();
+    Sha256::hash_many(&messages, &Sequential).into_iter().map(|digest| Hash(digest.0)).collect()
 }
 
 /// The root of no leaves is all zeros.
@@ -46,10 +64,8 @@ pub fn root_from_proof(leaf: Hash, mut index: u64, mut count: u64, proof: &[Hash
 }
 
 fn climb(level: &mut Vec<Hash>) {
-    let parents = level.len().div_ceil(2);
-    for index in 0..parents {
-        let left = level[2 * index];
-        level[index] = level.get(2 * index + 1).map_or(left, |right| parent(&left, right));
-    }
-    level.truncate(parents);
+    let (pairs, odd) = level.as_chunks();
+    let mut above = parents(pairs.iter().copied());
+    above.extend(odd);
+    *level = above;
 }

@@ -21,6 +21,16 @@ fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
     OwnerTotal { owner: PublicKey(owner.key), total: owner.total }
 }
 
+/// The hashes of some rising `nodes` of the level above `children`.
+fn parents(children: &Slab<[u8; 32]>, nodes: &[u32]) -> Vec<Hash> {
+    let child = |index| Hash(children[index]);
+    let (paired, odd) = nodes.split_at(nodes.partition_point(|node| 2 * node + 1 < children.len()));
+    let pairs = paired.iter().map(|node| [child(2 * node), child(2 * node + 1)]);
+    let mut hashes = merkle::parents(pairs);
+    hashes.extend(odd.iter().map(|node| child(2 * node)));
+    hashes
+}
+
 impl OwnerTree {
     /// Returns the new leaf.
     pub fn push(&mut self, owner_slot: u32) -> u32 {
@@ -29,6 +39,7 @@ impl OwnerTree {
     }
 
     pub fn mark_changed(&mut self, leaf: u32) {
+        self.leaves.prefetch(leaf);
         self.changed.push(leaf);
     }
 
@@ -55,19 +66,21 @@ impl OwnerTree {
         let height = if width == 0 { 0 } else { width.next_power_of_two().ilog2() as usize + 1 };
         self.levels.resize_with(height, Slab::default);
         for level in 0..height {
-            let (below, above) = self.levels.split_at_mut(level);
-            let nodes = &mut above[0];
-            nodes.resize(width);
+            self.levels[level].resize(width);
+            // The nodes and their siblings arrive while the hashes are worked out.
             for &node in changed.iter() {
-                // The next level reads the sibling, which has the time of this loop to arrive.
-                nodes.prefetch(node ^ 1);
-                nodes[node] = match below.last() {
-                    None => owner_total(&owners[self.leaves[node]]).leaf().0,
-                    Some(children) if 2 * node + 1 == children.len() => children[2 * node],
-                    Some(children) => {
-                        merkle::parent(&Hash(children[2 * node]), &Hash(children[2 * node + 1])).0
-                    }
-                };
+                self.levels[level].prefetch(node);
+                self.levels[level].prefetch(node ^ 1);
+            }
+            let hashes = match self.levels[..level].last() {
+                None => {
+                    let owners = changed.iter().map(|&leaf| &owners[self.leaves[leaf]]);
+                    owners.map(|owner| owner_total(owner).leaf()).collect()
+                }
+                Some(children) => parents(children, changed),
+            };
+            for (&node, hash) in changed.iter().zip(hashes) {
+                self.levels[level][node] = hash.0;
             }
             changed.iter_mut().for_each(|node| *node /= 2);
             changed.dedup();
