@@ -110,7 +110,9 @@ impl Search {
                 sources.push((url.clone(), source));
             }
         }
-        let kits = args.kits.iter().map(|path| ExitKit::read(path)).collect::<Result<Vec<_>>>()?;
+        let kits = args.kits.iter().map(|path| ExitKit::read(path)).collect::<Result<Vec<_>>>();
+        let kits =
+            kits.context("no usable exit kit (nodes and watchtowers keep one as exit-kit.json)")?;
         let search =
             Self { manifest: kits[0].manifest.clone(), sources, best: watch::Sender::new(None) };
         for (kit, path) in kits.into_iter().zip(&args.kits) {
