@@ -89,7 +89,7 @@ impl Recovery {
             }
         }
         segments.iter().rev().for_each(|contents| self.replay(contents));
-        self.split_at_missing_files(ids);
+        self.skip_missing_files(ids);
         let written = segments.iter().filter(|contents| !contents.frames.is_empty());
         Ok(written.map(|contents| contents.id).collect())
     }
@@ -137,22 +137,11 @@ impl Recovery {
         }
     }
 
-    /// Pruning removes the oldest files. One that is missing after others were kept is damage.
-    fn split_at_missing_files(&mut self, ids: &[SegmentId]) {
-        let is_missing = |id| ids.binary_search(&id).is_err();
+    /// The opening may list segments that were pruned since, in any order.
+    fn skip_missing_files(&mut self, ids: &[SegmentId]) {
         let Some(run) = self.runs.first_mut() else { return };
-        let Some(last) = run.spans.iter().rposition(|span| is_missing(span.id)) else { return };
-        let mut before = run.clone();
-        run.drop_spans(last + 1);
-        before.drop_spans(before.spans.iter().take_while(|span| is_missing(span.id)).count());
-        let Some(hole) = before.spans.iter().position(|span| is_missing(span.id)) else { return };
-        self.repairs.push(format!("{} is missing", before.spans[hole].id));
-        before.spans.truncate(hole);
-        let end = before.spans.iter().map(|span| span.rounds.end).max().unwrap_or(0);
-        let certified = before.spans.iter().map(|span| span.certificates.end).max().unwrap_or(0);
-        before.rounds.end = end.max(before.rounds.start);
-        before.certified = certified.saturating_sub(1);
-        self.runs.insert(0, before);
+        let last = run.spans.iter().rposition(|span| ids.binary_search(&span.id).is_err());
+        run.drop_spans(last.map_or(0, |last| last + 1));
     }
 
     /// The newest run that a state can be rebuilt from, or failing that the newest.

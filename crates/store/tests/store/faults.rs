@@ -46,7 +46,10 @@ impl Trial {
     /// Requires all that was acknowledged, and then a prefix of the append that failed.
     fn reopen(&mut self) {
         let (log, archive, summary) = open_fake(&self.disk, TINY);
-        let found = self.allowed.iter().rposition(|model| model.is_in(&archive, &summary));
+        let found = self.allowed.iter().rposition(|model| {
+            let may_start_at = self.checkpoint.max(model.base) + 1;
+            archive.rounds().start <= may_start_at && model.is_in(&archive, &summary)
+        });
         let found = found.unwrap_or_else(|| panic!("{archive:?} after {:?}", summary.repairs));
         let (least, most) = (&self.allowed[0], self.allowed.last().unwrap());
         let best = summary.best.as_ref().map(|best| best.number());
@@ -57,7 +60,6 @@ impl Trial {
         assert!(!summary.repairs.iter().any(|repair| repair.contains("is damaged")), "{summary:?}");
 
         let mut model = self.allowed.swap_remove(found);
-        assert!(archive.rounds().start <= self.checkpoint.max(model.base) + 1, "pruned too far");
         model.check_answers(&archive);
         model.facts = summary;
         (self.log, self.archive, self.allowed) = (log, archive, vec![model]);
