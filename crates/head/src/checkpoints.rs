@@ -30,7 +30,7 @@ pub(crate) struct Checkpoints {
     upkeep_records: u64,
     pub history_from: u64,
     /// History is over its limit and cannot be cut: first new transfers stop, and then rounds.
-    pub is_history_full: bool,
+    is_history_full: bool,
     pub is_history_overfull: bool,
 }
 
@@ -66,6 +66,13 @@ impl Checkpoints {
 impl Member {
     pub(crate) fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
         self.checkpoints.find(self.state.as_ref()?.pending_checkpoint()?)
+    }
+
+    /// Only transfers make the next checkpoint fall due. Refusing them before it has would leave a
+    /// full history full for good.
+    pub(crate) fn is_out_of_history(&self) -> bool {
+        let awaits_cut = self.state.as_ref().is_some_and(|it| it.pending_checkpoint().is_some());
+        self.checkpoints.is_history_overfull || (self.checkpoints.is_history_full && awaits_cut)
     }
 
     pub(crate) fn write_checkpoint(&mut self) {

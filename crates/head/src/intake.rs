@@ -79,7 +79,7 @@ impl Member {
         if self.ledger.closing.is_some() || has_ended {
             Some(Refusal::Closing)
         } else {
-            (self.halted.is_some() || self.checkpoints.is_history_full).then_some(Refusal::Stalled)
+            (self.halted.is_some() || self.is_out_of_history()).then_some(Refusal::Stalled)
         }
     }
 

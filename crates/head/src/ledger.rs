@@ -14,6 +14,9 @@ const LEASE_BLOCKS: u64 = 5;
 /// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
 const CLOSE_GRACE_US: u64 = 200_000;
 
+/// How long after a final `Settle` clients wait for this member to obtain the final snapshot.
+const SETTLE_PATIENCE_US: u64 = 10_000_000;
+
 pub(crate) struct Follower {
     guard: Guard,
     pub is_guard_due: bool,
@@ -30,6 +33,7 @@ pub(crate) struct Follower {
     stall_mark: Option<(u64, u64)>,
     postponed_to: u64,
     pub final_certificate: Option<Arc<Certificate>>,
+    final_since_us: u64,
     /// State and history now stand at the final certificate.
     is_settled: bool,
 }
@@ -56,6 +60,7 @@ impl Follower {
             stall_mark: None,
             postponed_to: 0,
             final_certificate: None,
+            final_since_us: 0,
             is_settled: false,
         }
     }
@@ -140,6 +145,7 @@ impl Member {
         }
         if self.ledger.final_certificate.is_none() {
             self.ledger.final_certificate = view.final_certificate().cloned().map(Arc::new);
+            self.ledger.final_since_us = now_us;
         }
         let (is_broken, is_closed) = (view.final_erased, view.shows_close());
         (self.ledger.view, self.ledger.view_sent_us) = (Some(view), sent_us);
@@ -229,6 +235,12 @@ impl Member {
             self.reads.forget_values();
             self.mark_saved(number);
         }
+    }
+
+    /// A member that lost data may find nobody left to give it the final snapshot.
+    pub(crate) fn has_waited_in_vain(&mut self) -> bool {
+        self.ledger.final_certificate.is_some()
+            && self.is_due(self.ledger.final_since_us + SETTLE_PATIENCE_US)
     }
 
     /// How far history may be shown to clients.

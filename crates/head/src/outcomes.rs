@@ -148,7 +148,8 @@ impl Member {
         let (mut answers, mut cases) = (Vec::new(), Vec::new());
         let saved_round =
             |open: &Open| open.placed.clone().filter(|it| it.0.header.number <= saved);
-        while let Some(open) = self.outcomes.pop_if(|open| settled || saved_round(open).is_some()) {
+        let is_over = settled || self.has_waited_in_vain();
+        while let Some(open) = self.outcomes.pop_if(|open| is_over || saved_round(open).is_some()) {
             let placed = saved_round(&open);
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
             if !settled {

@@ -25,6 +25,8 @@ impl World {
         }
     }
 
+    /// A member has recovered once it has a certificate for every round that it ever signed. Until
+    /// then, it may have signed two versions of one.
     pub(crate) fn on_status(&mut self, node: usize, status: &Status) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let same_key = self.nodes.iter().filter(|it| (it.head, it.member) == (head, member));
@@ -34,7 +36,7 @@ impl World {
             && is_alone
             && !this.has_rot
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
-            && this.durable_best >= head.model.saved
+            && this.durable_best >= head.model.saved.max(head.highest_signed[member])
         {
             this.has_lost_data = false;
             self.paths.reach("recovered after losing data");

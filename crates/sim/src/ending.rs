@@ -62,8 +62,10 @@ impl World {
             for _ in 0..6 {
                 self.use_head(head);
             }
-            let survivors: Vec<_> =
-                self.intact(head).filter(|it| self.nodes[*it].process.is_some()).collect();
+            let survivors: Vec<_> = self
+                .intact(head)
+                .filter(|it| self.nodes[*it].is_up() && !self.nodes[*it].had_rot)
+                .collect();
             has_pages &= !survivors.is_empty();
             for node in survivors {
                 let condition = self.await_condition(node, Condition::Settled)?;
@@ -129,6 +131,7 @@ impl World {
                 if matches!(outcome, Some(Answer::Saved { .. })) {
                     break;
                 }
+                self.make_room(head)?;
                 let this = &mut self.heads[head];
                 if this.data_losses > 1 && this.model.has_rival_rounds() {
                     this.may_close = true;
@@ -145,6 +148,19 @@ impl World {
         let head = &self.heads[head];
         let dropped = head.history.dropped(&head.model).map(|(ticket, _)| ticket);
         require!(P4, dropped.is_none(), "ticket {dropped:?} was pending, and lost in a restart");
+        Ok(())
+    }
+
+    /// A history too small for the rounds between two checkpoints is the operator's to enlarge.
+    fn make_room(&mut self, head: usize) -> Verdict {
+        let limit_bytes = self.setup.store.history_bytes;
+        for node in self.heads[head].seats.clone() {
+            if self.nodes[node].disk.used_bytes() > 2 * limit_bytes {
+                self.paths.reach("history had to be enlarged");
+                self.setup.store.history_bytes = 64 << 20;
+                return (0..self.nodes.len()).try_for_each(|node| self.restart(node));
+            }
+        }
         Ok(())
     }
 

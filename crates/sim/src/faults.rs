@@ -268,7 +268,7 @@ impl World {
         let flipped = self.nodes[node].disk.rot();
         trace!(self, "node {node}: rot at {flipped:?}");
         self.paths.reach("bit rot");
-        self.nodes[node].has_rot = true;
+        (self.nodes[node].has_rot, self.nodes[node].had_rot) = (true, true);
     }
 
     fn start_twin(&mut self, node: usize, has_copy: bool) -> Verdict {
@@ -276,7 +276,7 @@ impl World {
         let mut twin = Node::new(head, member, lies, &mut self.dice);
         twin.has_lost_data = true;
         if has_copy {
-            twin.disk = self.nodes[node].disk.copy();
+            (twin.disk, twin.had_rot) = (self.nodes[node].disk.copy(), self.nodes[node].had_rot);
         }
         self.paths.reach("second process with the same key");
         self.heads[head].data_losses += 1;

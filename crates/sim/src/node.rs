@@ -75,6 +75,8 @@ pub struct Node {
     pub(crate) has_lost_data: bool,
     /// Its disk was damaged since it last started.
     pub(crate) has_rot: bool,
+    /// Some of the damage may not have been found yet.
+    pub(crate) had_rot: bool,
     /// Exempt from faults from now on.
     pub(crate) is_spared: bool,
     /// Never to return.
@@ -106,6 +108,7 @@ impl Node {
             troubled_until_us: 0,
             has_lost_data: false,
             has_rot: false,
+            had_rot: false,
             is_spared: false,
             is_gone: false,
             signed: BTreeMap::new(),

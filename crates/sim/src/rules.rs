@@ -39,6 +39,8 @@ impl World {
 
     fn on_signature(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
         let this = &mut self.nodes[node];
+        let highest = &mut self.heads[this.head].highest_signed[this.member];
+        *highest = number.max(*highest);
         let earlier = this.signed.insert(number, signature);
         require!(
             P1,

@@ -69,7 +69,7 @@ impl Setup {
         let heads = if members < 4 && dice.percent(3) { 2 } else { 1 };
         let stall_limit_blocks =
             if dice.percent(15) { dice.within(8..=30) } else { NO_STALL_LIMIT };
-        let history_bytes = dice.one_of(&[16, 32, 64, 256]) * members as u64 * 1024;
+        let history_bytes = dice.one_of(&[24, 32, 64, 256]) * members as u64 * 1024;
         Self {
             heads,
             members,

@@ -53,6 +53,8 @@ pub struct Head {
     /// One loss of data is always survived. After two, or a second process, a member's seal may
     /// exist in two versions, and such a head closes.
     pub(crate) data_losses: u32,
+    /// By each member's key, in any process.
+    pub(crate) highest_signed: Vec<u64>,
 }
 
 pub struct World {
@@ -153,6 +155,7 @@ impl World {
             deposits: BTreeMap::new(),
             closed_since_us: None,
             data_losses: 0,
+            highest_signed: vec![0; members],
             may_close: terms.stall_limit_blocks < crate::NO_STALL_LIMIT,
             cast,
         });
