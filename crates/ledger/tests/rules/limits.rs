@@ -53,12 +53,14 @@ fn the_largest_of_each_operation_fits_one_transaction() {
     assert_eq!(run_bulky(&mut world, Operation::Recover { deposit }), 1);
 
     let deposits: Vec<_> = (0..MAX_APPROVED).map(|_| world.deposit(1, 1)).collect();
-    let steps: [(&dyn Fn(&mut World) -> Operation, usize); 4] = [
+    let close = |world: &mut World| {
+        let certificate = world.head.certify();
+        world.head.close(0, Some(certificate))
+    };
+    type Step<'a> = &'a dyn Fn(&mut World) -> Operation;
+    let steps: [(Step, usize); 4] = [
         (&|world| world.head.absorb(&deposits), MAX_UNPAID),
-        (
-            &|world| Some(world.head.certify()).map(|c| world.head.close(0, Some(c))).unwrap(),
-            MAX_UNPAID,
-        ),
+        (&close, MAX_UNPAID),
         (&|world| contest(world.head.certify()), MAX_UNPAID),
         (&World::settle_last, MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED),
     ];

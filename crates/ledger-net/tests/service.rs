@@ -1,0 +1,287 @@
+//! The ledger's service over real sockets and files.
+
+use std::fs;
+use std::path::Path;
+
+use futures_util::future::try_join_all;
+use headwater_format::{
+    Body, Entry, EntryId, Invalid, LedgerId, Operation, Output, Phase, SecretKey, Transfer,
+    ViewQuery,
+};
+use headwater_http::TlsFiles;
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+use headwater_ledger_net::*;
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+/// Long enough that only the test makes blocks.
+const MANUAL_BLOCK_MS: u64 = 3_600_000;
+
+struct Running {
+    client: LedgerClient,
+    admin: LedgerAdmin,
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+fn options(folder: &TempDir) -> ServerOptions {
+    let config = Config { block_ms: MANUAL_BLOCK_MS, ..Config::default() };
+    ServerOptions { id: Some(LEDGER_ID), config, ..ServerOptions::new(folder.path()) }
+}
+
+fn payer() -> SecretKey {
+    testkit::key("payer", 0)
+}
+
+async fn start(options: ServerOptions) -> Running {
+    let ca_file = options.tls.as_ref().map(|tls| tls.certificate.clone());
+    let server = LedgerServer::bind(options).await.unwrap();
+    let client = LedgerClient::new(&server.url(), ca_file.as_deref()).unwrap();
+    let admin = client.admin(server.admin_token().clone());
+    let (stop, stopped) = oneshot::channel();
+    let task = tokio::spawn(server.run(async { _ = stopped.await }));
+    Running { client, admin, stop, task }
+}
+
+async fn refusal_to_start(options: ServerOptions) -> String {
+    format!("{:#}", LedgerServer::bind(options).await.err().expect("it started"))
+}
+
+impl Running {
+    async fn stop(self) {
+        drop((self.client, self.admin, self.stop));
+        self.task.await.unwrap().unwrap();
+    }
+
+    async fn funded(&self, key: &SecretKey, fee: u64, operation: Option<Operation>) -> Transfer {
+        let locked = operation.as_ref().map_or(0, Operation::locked_value) as u64;
+        let address = testkit::address(key);
+        let inputs = self.admin.faucet(&[Entry { amount: fee + locked + 1, address }]).await;
+        let body = Body::new(inputs.unwrap(), vec![Output::new(1, address)]);
+        Body { fee, operation: operation.map(Box::new), ..body }.sign([key])
+    }
+
+    async fn queue(&self, fee: u64, operation: Option<Operation>) -> Transfer {
+        let transfer = self.funded(&payer(), fee, operation).await;
+        assert_eq!(self.client.offer(&transfer).await.unwrap(), Offered::Queued);
+        transfer
+    }
+
+    async fn include(&self, fee: u64, operation: Operation) -> Transfer {
+        let transfer = self.queue(fee, Some(operation)).await;
+        self.admin.mine(1).await.unwrap();
+        transfer
+    }
+
+    async fn everything(&self) -> (Info, Vec<Block>, Supply) {
+        let info = Info { slowest_block_ms: 0, ..self.client.info().await.unwrap() };
+        (info, self.client.blocks(0).await.unwrap(), self.client.supply().await.unwrap())
+    }
+}
+
+fn query(head: &TestHead) -> ViewQuery {
+    ViewQuery { head: head.id, fuel: payer().public(), events_after: 0, known_final: None }
+}
+
+#[tokio::test]
+async fn an_auditor_can_follow_a_heads_money_from_deposit_to_payout() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (client, mut head) = (&ledger.client, TestHead::new(LEDGER_ID, 0, 3, testkit::terms()));
+    ledger.include(1, head.open()).await;
+    let deposit = ledger.include(1, head.deposit(0, u64::MAX / 2, 100)).await.id();
+    ledger.include(1, head.absorb(&[deposit])).await;
+    head.credit(0, u64::MAX / 2);
+    head.pay(0, 2, 40);
+    head.header.last = true;
+    let settle = Operation::Settle { head: head.id, last: Some(head.certify()) };
+    let settle = ledger.include(10_000, settle).await;
+    ledger.admin.mine(9).await.unwrap();
+
+    let status = client.deposit(deposit).await.unwrap().unwrap();
+    assert_eq!(
+        (status.state, status.height, status.is_final),
+        (DepositState::Absorbed { number: 0 }, 3, true)
+    );
+    let included = TransferStatus::Included { height: 4, is_final: false };
+    assert_eq!(client.transfer(settle.id()).await.unwrap(), included);
+    assert_eq!(client.head(head.id).await.unwrap().unwrap().settled_height, Some(4));
+
+    let block = client.blocks(4).await.unwrap().remove(0);
+    let Included { transfer, payouts, .. } = &block.transactions[0];
+    assert_eq!((&**transfer, payouts[1].reason), (&settle, PayoutReason::Member { member: 2 }));
+    let paid = LedgerEntry { id: payouts[1].id, entry: payouts[1].entry, height: 4 };
+    assert_eq!(paid.entry.amount, 40);
+    assert_eq!(client.entry(paid.id).await.unwrap(), Some(paid));
+    assert_eq!(client.all_entries(&paid.entry.address).await.unwrap(), [paid]);
+    let ids = [EntryId::of_member_payout(head.id, 1), paid.id];
+    assert_eq!(client.entries_by_id(&ids).await.unwrap(), [None, Some(paid)]);
+    assert!(client.supply().await.unwrap().adds_up());
+    assert_eq!(client.blocks(u64::MAX).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn long_lists_come_in_pages() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    let address = testkit::address(&payer());
+    let ids = ledger.admin.faucet(&vec![Entry { amount: 1, address }; 10_001]).await.unwrap();
+    assert_eq!(ledger.client.all_entries(&address).await.unwrap().len(), ids.len());
+    let found = ledger.client.entries_by_id(&ids).await.unwrap();
+    assert!(found.iter().map(|found| found.unwrap().id).eq(ids));
+
+    ledger.admin.mine(2_500).await.unwrap();
+    let first = ledger.client.blocks(0).await.unwrap();
+    let rest = ledger.client.blocks(first.len() as u64).await.unwrap();
+    assert_eq!((first.len() + rest.len(), rest[0].parent), (2_501, first[first.len() - 1].hash));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_follower_hears_of_a_block_and_of_a_rollback_and_one_rival_close_wins() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (client, mut head) = (&ledger.client, TestHead::new(LEDGER_ID, 0, 16, testkit::terms()));
+    ledger.include(1, head.open()).await;
+    let (certificate, query) = (head.certify(), query(&head));
+    let mut closes = Vec::new();
+    for (member, keys) in head.members.iter().enumerate() {
+        let close = head.close(member, Some(certificate.clone()));
+        closes.push(ledger.funded(&keys.head, 10_000, Some(close)).await);
+    }
+    let outcomes =
+        futures_util::future::join_all(closes.iter().map(|close| client.offer(close))).await;
+    let lost = |outcome: &&_| {
+        matches!(outcome, Err(LedgerError::Refused(OfferError::DisputeQueued { .. })))
+    };
+    assert_eq!(outcomes.iter().filter(lost).count(), 15);
+
+    let followers =
+        |tip| try_join_all((0..100).map(|_| client.view(&query, Some(tip))).collect::<Vec<_>>());
+    let tip = client.info().await.unwrap().tip();
+    let (views, info) = tokio::try_join!(followers(tip), ledger.admin.mine(1)).unwrap();
+    assert!(views.iter().all(|view| view.shows_close() && view.crowded_out_fee == 0));
+    let rollback = ledger.admin.roll_back(Rollback::new(1, Erased::Drop));
+    let (views, done) = tokio::try_join!(followers(info.tip()), rollback).unwrap();
+    assert!(views.iter().all(|view| view.phase() == Some(&Phase::Open)));
+    assert_eq!((done.kept_height, done.height, done.erased.len()), (1, 2, 1));
+}
+
+#[tokio::test]
+async fn blocks_and_random_rollbacks_come_by_themselves_once_the_block_time_is_cut() {
+    let folder = TempDir::new().unwrap();
+    let rollbacks = RandomRollbacks { mean_blocks: 1, max_depth: 10, erased: Erased::Requeue };
+    let ledger =
+        start(ServerOptions { random_rollbacks: Some(rollbacks), ..options(&folder) }).await;
+    let mut info = ledger.admin.set_block_ms(1).await.unwrap();
+    while info.final_height < 5 {
+        info = ledger.client.info_past(info.tip()).await.unwrap();
+    }
+    assert!(ledger.client.blocks(info.final_height).await.unwrap()[0].forks >= 5);
+}
+
+#[tokio::test]
+async fn controls_need_the_admin_token_and_bad_requests_get_clear_errors() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    let mut forged = ledger.funded(&payer(), 1, None).await;
+    let before = ledger.everything().await;
+    let (http, url) = (reqwest::Client::builder().no_proxy().build().unwrap(), ledger.client.url());
+    let post = |path: &str, body: Vec<u8>| http.post(format!("{url}/v1/{path}")).body(body);
+    for command in ["faucet", "config", "mine", "flood", "rollback"] {
+        let request = || post(&format!("admin/{command}"), br#"{"blocks": 1}"#.to_vec());
+        assert_eq!(request().send().await.unwrap().status(), 401);
+        assert_eq!(request().bearer_auth("0".repeat(48)).send().await.unwrap().status(), 401);
+    }
+    assert_eq!(post("view", vec![1, 2, 3]).send().await.unwrap().status(), 400);
+    assert_eq!(post("offer", vec![0; 17_000]).send().await.unwrap().status(), 413);
+    assert_eq!(http.get(format!("{url}/v1/heads/xyz")).send().await.unwrap().status(), 400);
+
+    forged.witnesses[0].signature.0[0] ^= 1;
+    let refusal = ledger.client.offer(&forged).await.unwrap_err();
+    assert!(matches!(refusal, LedgerError::Refused(OfferError::Invalid(Invalid::BadWitness))));
+    let too_deep = ledger.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap_err();
+    assert!(too_deep.to_string().contains("only the last 0 blocks"), "{too_deep}");
+    let instant = ledger.admin.set_block_ms(0).await.unwrap_err();
+    assert!(instant.to_string().contains("block_ms must be from 1"), "{instant}");
+    assert_eq!(ledger.everything().await, before);
+}
+
+#[tokio::test]
+async fn it_serves_tls() {
+    let folder = TempDir::new().unwrap();
+    let [certificate, key] = ["ledger.pem", "ledger.key"].map(|name| folder.path().join(name));
+    let tls = TlsFiles { certificate, key };
+    tls.create_self_signed(&["127.0.0.1".into()]).unwrap();
+    let ledger = start(ServerOptions { tls: Some(tls), ..options(&folder) }).await;
+    assert!(ledger.client.url().starts_with("https://"));
+    assert_eq!(ledger.client.info().await.unwrap().ledger, LEDGER_ID);
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_chain_the_queue_the_settings_and_the_congestion() {
+    let folder = TempDir::new().unwrap();
+    let genesis = vec![Entry { amount: 5, address: testkit::address(&payer()) }];
+    let options = ServerOptions { genesis, ..options(&folder) };
+    let ledger = start(options.clone()).await;
+    let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
+    ledger.include(1, head.open()).await;
+    ledger.include(1, head.deposit(0, 50, 100)).await;
+    ledger.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap();
+    ledger.admin.flood(Flood { fee: 3, blocks: 9 }).await.unwrap();
+    ledger.admin.configure(ConfigChange { queue_tx: Some(1), ..Default::default() }).await.unwrap();
+    let queued = ledger.queue(9, None).await;
+    ledger.client.offer(&ledger.funded(&payer(), 7, None).await).await.unwrap_err();
+    let before = ledger.everything().await;
+    assert!(refusal_to_start(options.clone()).await.contains("another ledger process"));
+    ledger.stop().await;
+
+    let ledger = start(options.clone()).await;
+    assert_eq!(ledger.everything().await, before);
+    ledger.admin.mine(1).await.unwrap();
+    let block = ledger.client.blocks(3).await.unwrap().remove(0);
+    assert_eq!((block.transactions[0].id, block.crowded_out_fee), (queued.id(), 7));
+    ledger.stop().await;
+
+    let other = ServerOptions { id: Some(LedgerId([9; 32])), ..options.clone() };
+    assert!(refusal_to_start(other).await.contains("holds another ledger"));
+    let config = Config { tx_per_block: 7, ..options.config };
+    let ledger = start(ServerOptions { config, ..options }).await;
+    assert_eq!(ledger.client.info().await.unwrap().config, config);
+}
+
+fn journal(folder: &TempDir) -> impl AsRef<Path> + use<> {
+    folder.path().join("journal")
+}
+
+#[tokio::test]
+async fn a_torn_tail_is_cut_off_and_other_damage_is_refused() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    let unsynced = ledger.funded(&payer(), 1, None).await;
+    ledger.admin.mine(3).await.unwrap();
+    let (before, synced_len) =
+        (ledger.everything().await, fs::read(journal(&folder)).unwrap().len());
+    ledger.client.offer(&unsynced).await.unwrap();
+    ledger.stop().await;
+    let whole = fs::read(journal(&folder)).unwrap();
+
+    for len in (synced_len..whole.len()).step_by(23) {
+        fs::write(journal(&folder), [&whole[..len], &[0xff; 5]].concat()).unwrap();
+        let ledger = start(options(&folder)).await;
+        assert_eq!(ledger.everything().await, before);
+        let info = ledger.admin.mine(1).await.unwrap();
+        ledger.stop().await;
+        let reopened = LedgerServer::bind(options(&folder)).await.unwrap();
+        assert_eq!(reopened.info().unwrap().tip(), info.tip());
+    }
+    for at in (24..synced_len).step_by(7) {
+        let mut rotten = whole.clone();
+        rotten[at] ^= 1;
+        for damaged in [rotten, whole[..at].to_vec()] {
+            fs::write(journal(&folder), &damaged).unwrap();
+            assert!(refusal_to_start(options(&folder)).await.contains("damaged at byte"));
+            assert_eq!(fs::read(journal(&folder)).unwrap(), damaged);
+        }
+    }
+}
