@@ -72,7 +72,7 @@ async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
     let what = format!("deposit {amount} to {}", entry.address);
     let journal = args.payer.journal(manifest.head_id(), &what)?;
     let (transfer, journal) = match journal.recall()? {
-        Some(transfer) => {
+        Some((transfer, _)) => {
             out.progress("an earlier run signed this deposit: following that one");
             (transfer, journal)
         }

@@ -1,5 +1,6 @@
 //! Tests of the real program, on real processes, sockets and disks.
 
+mod api;
 mod commands;
 mod exit;
 mod joining;

@@ -26,6 +26,7 @@ struct Record {
     id: Option<String>,
     details: String,
     transfer: Transfer,
+    saved_in: Option<u64>,
 }
 
 impl Journal {
@@ -41,8 +42,8 @@ impl Journal {
         Ok(Self { path, id, details, _lock })
     }
 
-    /// The transfer of an earlier run, which may have been sent.
-    pub fn recall(&self) -> Result<Option<Transfer>> {
+    /// The transfer of an earlier run, which may have been sent, and its snapshot if that is known.
+    pub fn recall(&self) -> Result<Option<(Transfer, Option<u64>)>> {
         if !self.path.try_exists().with_context(|| self.path.display().to_string())? {
             return Ok(None);
         }
@@ -52,13 +53,26 @@ impl Journal {
             "that id was used for another payment ({}): choose a new id",
             record.details
         );
-        Ok(Some(record.transfer))
+        Ok(Some((record.transfer, record.saved_in)))
     }
 
     /// Durable on return. It may replace only a transfer that can never be saved.
     pub fn record(&self, transfer: &Transfer) -> Result<()> {
+        self.write(transfer, None)
+    }
+
+    /// Keeps the outcome, which the members forget once they prune their history.
+    pub fn record_saved(&self, transfer: &Transfer, snapshot: u64) -> Result<()> {
+        self.write(transfer, Some(snapshot))
+    }
+
+    fn write(&self, transfer: &Transfer, saved_in: Option<u64>) -> Result<()> {
         let (id, details, transfer) = (self.id.clone(), self.details.clone(), transfer.clone());
-        replace(&self.path, pretty_json(&Record { id, details, transfer }), Readers::OwnerOnly)
+        replace(
+            &self.path,
+            pretty_json(&Record { id, details, transfer, saved_in }),
+            Readers::OwnerOnly,
+        )
     }
 
     /// Call this once the user has been told a final outcome.
@@ -114,9 +128,11 @@ mod tests {
             drop(first);
 
             let second = open(id, "5 to bob").unwrap();
-            assert_eq!(second.recall().unwrap().as_ref(), Some(&transfer));
+            assert_eq!(second.recall().unwrap(), Some((transfer.clone(), None)));
+            second.record_saved(&transfer, 9).unwrap();
             second.finish().unwrap();
-            assert_eq!(open(id, "5 to bob").unwrap().recall().unwrap().is_some(), id.is_some());
+            let kept = open(id, "5 to bob").unwrap().recall().unwrap();
+            assert_eq!(kept, id.map(|_| (transfer.clone(), Some(9))));
         }
         assert!(open(Some("invoice 7"), "6 to bob").unwrap().recall().is_err());
     }

@@ -78,6 +78,21 @@ impl TokenConfig {
     }
 }
 
+impl Limits {
+    /// Clients must never take the file descriptors that the log and the peer links need.
+    pub(crate) fn within(self, open_files: u64) -> Self {
+        let share = |parts: u64| {
+            NonZeroU16::new((open_files / parts).try_into().unwrap_or(u16::MAX))
+                .unwrap_or(NonZeroU16::MIN)
+        };
+        Self {
+            connections: self.connections.min(share(2)),
+            streams: self.streams.min(share(4)),
+            ..self
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

@@ -1,6 +1,6 @@
 //! Reads of saved snapshots from the archive. None of them goes past `saved`.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use headwater_api::{ApiError, ErrorCode, History, SavedRound, Snapshots};
 use headwater_format::{Certificate, TransferId};
@@ -11,6 +11,7 @@ use crate::problem::{Problem, Result};
 
 /// A reply stops growing at this many ids.
 const MAX_HISTORY_IDS: usize = 50_000;
+const GAP_WAIT: Duration = Duration::from_secs(5);
 
 impl App {
     /// `number` must be saved.
@@ -22,6 +23,17 @@ impl App {
             );
             Problem::new(ErrorCode::NotFound, message)
         })
+    }
+
+    /// The newest saved snapshot, behind the read barrier.
+    pub async fn latest_certificate(&self) -> Result<Certificate> {
+        let number = self.barrier().await?;
+        if let Some(certificate) = self.find_certificate(number).await? {
+            return Ok(certificate);
+        }
+        // The later certificate that this member has instead is about to be saved.
+        self.wait_past(number, GAP_WAIT).await;
+        self.certificate(self.saved().max(number)).await
     }
 
     /// After a lost link or a close, a member may have only a later certificate.

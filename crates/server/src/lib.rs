@@ -20,6 +20,8 @@ pub use headwater_http::TlsFiles;
 
 use crate::{access::Access, app::App};
 
+const USUAL_OPEN_FILES: u64 = 1024;
+
 /// Listening, but not yet answering. Binding first shows a bad configuration before other work.
 pub struct Server {
     listener: Listener,
@@ -31,7 +33,8 @@ impl Server {
     pub async fn bind(config: &ServerConfig) -> anyhow::Result<Self> {
         let access = Access::load(&config.tokens)?;
         let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
-        Ok(Self { listener, access, limits: config.limits })
+        let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_OPEN_FILES);
+        Ok(Self { listener, access, limits: config.limits.within(open_files) })
     }
 
     pub fn address(&self) -> SocketAddr {

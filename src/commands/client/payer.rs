@@ -95,25 +95,34 @@ impl PayerArgs {
         let mut earlier = journal.recall()?;
         loop {
             let resumed = earlier.is_some();
-            let transfer = match earlier.take() {
-                Some(transfer) => {
+            let (transfer, saved_in) = match earlier.take() {
+                Some(recalled) => {
                     out.progress("an earlier run signed this payment: asking about that one");
-                    transfer
+                    recalled
                 }
                 None => {
                     let prepared = wallet.prepare(vec![output.clone()], deadline).await;
                     let transfer = prepared.context("nothing was paid")?;
                     journal.record(&transfer)?;
-                    transfer
+                    (transfer, None)
                 }
             };
             let id = transfer.id();
-            let answer = client.deliver(&format::encode(&transfer), deadline).await;
+            let answer = match saved_in {
+                Some(snapshot) => Ok(Answer::Saved { snapshot }),
+                None => client.deliver(&format::encode(&transfer), deadline).await,
+            };
             let answer = answer.with_context(|| still_open(&transfer))?;
             let payment =
                 Payment { answer: TransferAnswer::new(Some(id), answer), resumed, transfer };
             match answer {
-                Answer::Saved { .. } => return Ok((payment, journal)),
+                Answer::Saved { snapshot } => {
+                    // The payment is made either way, and the bytes on disk stop a second one.
+                    if let Err(error) = journal.record_saved(&payment.transfer, snapshot) {
+                        out.progress(format_args!("{error:#}"));
+                    }
+                    return Ok((payment, journal));
+                }
                 // Proven dead, so a new transfer cannot pay twice.
                 Answer::Rejected(Rejection::Spent { .. } | Rejection::Expired)
                     if Instant::now() < deadline => {}

@@ -2,10 +2,10 @@
 
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{DepositProgress, DepositStage, ErrorCode, WithdrawalProgress};
-use headwater_format::{DepositId, EntryId, Header};
+use headwater_format::{DepositId, EntryId};
 use headwater_ledger_net::{DepositState, LedgerError};
 
-use crate::app::{App, Routes, Shared};
+use crate::app::{Routes, Shared};
 use crate::extract::Path;
 use crate::problem::{Problem, Result};
 
@@ -28,7 +28,7 @@ async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<D
     }
     let (stage, is_final) = match found.state {
         DepositState::Absorbed { number }
-            if found.is_final && number < saved_header(&app).await?.deposits.count =>
+            if found.is_final && number < app.latest_certificate().await?.header.deposits.count =>
         {
             (DepositStage::Credited, true)
         }
@@ -59,16 +59,12 @@ async fn withdrawal(
         let paid_by = ledger.entry(entry).await?.map(|entry| entry.height).or(head.settled_height);
         return progress(true, paid_by.is_some_and(|height| height <= final_height));
     }
-    if number < saved_header(&app).await?.withdrawals.count {
+    if number < app.latest_certificate().await?.header.withdrawals.count {
         return progress(false, false);
     }
     let message =
         format!("no saved snapshot has withdrawal {number}: take it from the payments feed");
     Err(Problem::new(ErrorCode::NotSaved, message))
-}
-
-async fn saved_header(app: &App) -> Result<Header> {
-    Ok(app.certificate(app.barrier().await?).await?.header)
 }
 
 impl From<LedgerError> for Problem {

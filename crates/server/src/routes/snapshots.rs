@@ -19,7 +19,7 @@ pub fn routes() -> Routes {
 }
 
 async fn latest(State(app): Shared) -> Result<Json<Certificate>> {
-    app.certificate(app.barrier().await?).await.map(Json)
+    app.latest_certificate().await.map(Json)
 }
 
 async fn by_number(State(app): Shared, Path(number): Path<u64>) -> Result<Json<Certificate>> {

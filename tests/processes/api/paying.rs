@@ -1,0 +1,128 @@
+use headwater_client::api::Condition;
+use headwater_format::{Address, Output, SecretKey};
+use headwater_ledger_net::{Erased, Rollback};
+
+use super::{Shell, first_entry, funds_key};
+use crate::support::{
+    DEPOSIT, Net, assert_fails, background, member, run, spec, text, wait_for_log,
+};
+
+#[tokio::test]
+async fn money_goes_in_round_and_out_by_the_commands() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, node, payer, ledger } = Shell::at(&net, 0);
+    let run = |command: String| run(&folder, &command);
+    let fails = |command: String, with| assert_fails(&folder, &command, with);
+    let (own, payee) = (net.address(member(0)), net.address(member(1)));
+    let desk_key = run("keygen desk.key".into());
+    let desk = run(format!("address {} {}", own.owner, text(&desk_key["public_key"])));
+    let desk = text(&desk["address"]);
+    let as_desk = format!("{node} --key desk.key --from {desk}");
+    assert_eq!(run(format!("status {node}"))["exit_amount"], DEPOSIT.to_string());
+    assert_eq!(run(format!("deposit 900 --to {desk} {payer} {ledger}"))["stage"], "credited");
+
+    let payment = run(format!("pay {payee} 200 --reference inv-7 {as_desk}"));
+    assert_eq!(run(format!("balance {desk} {node}"))["amount"], "700");
+    let all = run(format!("balance --owner {} {node}", own.owner));
+    assert_eq!(all["amount"], (DEPOSIT + 700).to_string());
+    assert_eq!(all["accounts"].as_array().unwrap().len(), 2);
+    fails(format!("pay {payee} 701 {as_desk}"), "has 700");
+    fails(format!("pay {payee} 1 {node} --key desk.key --from {payee}"), "neither");
+    fails(format!("deposit 5 {node} --key desk.key {ledger}"), "nothing was deposited");
+
+    run(format!("receipt get {} --out receipt.json {node}", text(&payment["id"])));
+    std::fs::write(folder.join("transfer.json"), payment["transfer"].to_string()).unwrap();
+    let verify = "receipt verify receipt.json --manifest manifest.json --transfer transfer.json";
+    assert_eq!(run(verify.into())["snapshot"], payment["snapshot"]);
+    let inflated = payment["transfer"].to_string().replace("\"200\"", "\"900\"");
+    std::fs::write(folder.join("transfer.json"), inflated).unwrap();
+    fails(verify.into(), "NOT for that transfer");
+    let receipt = std::fs::read_to_string(folder.join("receipt.json")).unwrap();
+    std::fs::write(
+        folder.join("receipt.json"),
+        receipt.replace(text(&payment["id"]), &"1".repeat(64)),
+    )
+    .unwrap();
+    fails(verify.into(), "NOT valid");
+
+    let on_ledger = || {
+        let balance = run(format!("balance --on-ledger --key funds.key {ledger}"));
+        text(&balance["amount"]).parse::<u64>().unwrap()
+    };
+    let before = on_ledger();
+    assert_eq!(run(format!("withdraw 300 {as_desk}"))["withdrawal"]["final"], true);
+    assert_eq!(on_ledger(), before + 300, "the owner alone is paid");
+
+    fails(format!("close {node}"), "--yes");
+    run(format!("close --postpone 50 {node}"));
+    run(format!("close --cooperative --yes {}", Shell::at(&net, 1).node));
+    let settled = run(format!("close --cooperative --yes --wait {node}"));
+    assert_eq!(settled["amount"], (DEPOSIT + 400).to_string());
+    assert_eq!(on_ledger(), before + DEPOSIT + 700);
+    fails(format!("pay {payee} 1 {payer}"), "nothing was paid");
+}
+
+#[tokio::test]
+async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
+    let net = Net::funded(spec(3)).await;
+    let Shell { folder, payer, .. } = Shell::at(&net, 0);
+    let pay = format!("pay {} 10 {payer}", net.address(member(1)));
+    let paid = async || DEPOSIT - net.balance(member(0)).await.unwrap();
+    // An idle head still serves the reads that build the payment, but cannot save it.
+    net.member(member(2)).pause();
+    assert_fails(&folder, &format!("{pay} --timeout 1"), "run the same command again");
+    let second = background(&pay.split(' ').collect::<Vec<_>>(), &folder.join("pay.log"));
+    wait_for_log(&second, "an earlier run").await;
+    assert_fails(&folder, &pay, "another process");
+    second.kill();
+    net.member(member(2)).resume();
+    assert_eq!(run(&folder, &pay)["resumed"], true);
+    assert_eq!(paid().await, 10);
+
+    assert_eq!(run(&folder, &pay)["resumed"], false);
+    let named = format!("{pay} --id salary");
+    assert_eq!(run(&folder, &named)["id"], run(&folder, &named)["id"]);
+    assert_fails(&folder, &format!("{named} --reference other"), "another payment");
+    std::thread::scope(|scope| {
+        for id in 0..6 {
+            let (folder, pay) = (&folder, &pay);
+            scope.spawn(move || run(folder, &format!("{pay} --id batch-{id}")));
+        }
+    });
+    assert_eq!(paid().await, 90);
+}
+
+#[tokio::test]
+async fn the_wallet_merges_entries_that_one_transfer_cannot_hold() {
+    let net = Net::funded(spec(2)).await;
+    let (own, payee) =
+        (net.address(member(0)), Address::owner_only(SecretKey::generate().public()));
+    let crumbs = vec![Output::new(DEPOSIT / 250, own); 250];
+    let split = headwater_format::Body::new(vec![first_entry(&net, 0).await], crumbs);
+    net.save(member(0), &split.sign([funds_key(&net, 0)])).await.unwrap();
+    net.pay(member(0), Output::new(DEPOSIT, payee)).await.unwrap();
+    let client = net.client(member(1)).unwrap();
+    assert_eq!(client.balance(&payee).await.unwrap().amount, DEPOSIT);
+}
+
+#[tokio::test]
+async fn a_deposit_that_no_member_takes_outlasts_a_rollback_and_is_refunded() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, payer, ledger, node } = Shell::at(&net, 0);
+    let on_ledger = || {
+        let balance = run(&folder, &format!("balance --on-ledger --key funds.key {ledger}"));
+        text(&balance["amount"]).parse::<u64>().unwrap()
+    };
+    let (before, admin) = (on_ledger(), net.ledger_admin().unwrap());
+    net.member(member(1)).kill();
+    let deposit = format!("deposit 5000 --deadline-blocks 20 {payer} {ledger}");
+    assert_fails(&folder, &format!("{deposit} --timeout 0"), "run the same command again");
+    admin.mine(1).await.unwrap();
+    admin.roll_back(Rollback::new(3, Erased::Requeue)).await.unwrap();
+    assert_fails(&folder, &deposit, "still on the main ledger");
+    assert!((before - 100..before).contains(&on_ledger()), "it cost only fees");
+
+    run(&folder, &format!("close --yes {node}"));
+    net.wait_for_status(member(0), |status| status.condition == Condition::Settled).await;
+    assert_fails(&folder, &deposit, "has closed");
+}
