@@ -19,8 +19,17 @@ pub struct Slab<T> {
     next_frozen_chunk: usize,
 }
 
-/// A copy of a chunk, made at its first change since the freeze.
-type Undo<T> = Option<Vec<T>>;
+/// The frozen values of one chunk's slots that have changed since.
+struct Undo<T> {
+    kept: Vec<u64>,
+    values: Vec<(u16, T)>,
+}
+
+impl<T> Default for Undo<T> {
+    fn default() -> Self {
+        Self { kept: Vec::new(), values: Vec::new() }
+    }
+}
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
@@ -89,7 +98,12 @@ impl<T: Pod> Slab<T> {
         let undo = std::mem::take(self.undo.get_mut(chunk)?);
         self.next_frozen_chunk += 1;
         let slots = CHUNK_SLOTS.min(self.frozen_len as usize - chunk * CHUNK_SLOTS);
-        Some(bytemuck::cast_slice(&undo.as_ref().unwrap_or(&self.chunks[chunk])[..slots]).to_vec())
+        let mut bytes: Vec<u8> = bytemuck::cast_slice(&self.chunks[chunk][..slots]).to_vec();
+        for (offset, value) in &undo.values {
+            let start = usize::from(*offset) * size_of::<T>();
+            bytes[start..start + size_of::<T>()].copy_from_slice(bytemuck::bytes_of(value));
+        }
+        Some(bytes)
     }
 
     /// Appends a chunk of an image whose slab has `full_len` slots. None if its size is wrong.
@@ -121,9 +135,21 @@ impl<T> Index<u32> for Slab<T> {
 impl<T: Copy> IndexMut<u32> for Slab<T> {
     fn index_mut(&mut self, slot: u32) -> &mut T {
         let (chunk, offset) = locate(slot);
+        let value = &mut self.chunks[chunk][offset];
         if slot < self.frozen_len && chunk >= self.next_frozen_chunk {
-            self.undo[chunk].get_or_insert_with(|| self.chunks[chunk].clone());
+            self.undo[chunk].keep(offset, value);
         }
-        &mut self.chunks[chunk][offset]
+        value
+    }
+}
+
+impl<T: Copy> Undo<T> {
+    fn keep(&mut self, offset: usize, value: &T) {
+        self.kept.resize(CHUNK_SLOTS / 64, 0);
+        let (word, bit) = (&mut self.kept[offset / 64], 1 << (offset % 64));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.values.push((offset as u16, *value));
+        }
     }
 }
