@@ -1,0 +1,58 @@
+# Checking signatures
+
+**Problem.** Every member checks every transfer's signatures, and that is most of what a transfer costs: 11.4 µs to decode
+and check one in a batch of 40, against under 2 µs to execute it. Members must also agree on every verdict, whatever
+their processor and however they batch, so only libraries that follow ZIP-215 will do.
+
+**Choice.** `commonware-cryptography-curve25519` signs, and checks where there is AVX-512 IFMA or the processor is not
+x86-64. `ed25519-zebra` checks on other x86-64 processors. The choice is made at run time (`Verifier::fastest`). Commonware's
+crate is young, so its version is pinned, and the tests run both libraries on the ZIP-215 edge cases and on damaged batches.
+
+## By batch size
+
+Microseconds for each signature, best of 25 interleaved runs on one core of a shared AMD EPYC (Zen 4). Commonware's portable
+code was measured from a copy with its AVX-512 detection switched off; no processor without AVX-512 was at hand, and no ARM.
+`cargo run --release -p headwater-format --example signature_cost` measures the paths that are in use.
+
+| Distinct keys | Single check | Batch of 2 | 4 | 6 | 16 | 32 | 64 | 512 | 2,048 |
+|---|---|---|---|---|---|---|---|---|---|
+| Commonware, AVX-512 | 23.5 | 65.8 | 33.0 | 22.9 | 13.3 | 10.9 | 9.8 | 7.4 | 6.0 |
+| Commonware, portable | 58.1 | 112.7 | 70.1 | 55.6 | 45.1 | 43.5 | 38.2 | 27.6 | 25.3 |
+| Zebra, AVX2 | 47.2 | 44.1 | 33.9 | 30.3 | 26.4 | 25.1 | 24.6 | 20.2 | 19.4 |
+
+| The same 16 keys | 16 | 32 | 64 | 512 | 2,048 |
+|---|---|---|---|---|---|
+| Commonware, AVX-512 | 13.4 | 8.5 | 6.3 | 4.9 | 3.4 |
+| Commonware, portable | 45.0 | 32.0 | 25.1 | 13.9 | 12.0 |
+| Zebra, AVX2 | 26.1 | 19.0 | 14.8 | 10.5 | 9.4 |
+
+Without AVX-512, Zebra wins at every size. Batches start to pay at 6 signatures with Commonware, and at 2 with Zebra.
+A Commonware batch of one costs 135 µs, so one large batch is far cheaper than several small ones.
+
+Signing took 12 µs with AVX-512, and 32 µs with either library without it, so there is one signing path.
+
+## With false signatures
+
+A failed batch does not say which signature is false. Microseconds for each signature to find them all in a batch of 512,
+with AVX-512, by the size of the groups that are tried next:
+
+| False | Straight to single checks | Groups of 4 | 8 | 16 | 32 | 64 | **16, giving up** |
+|---|---|---|---|---|---|---|---|
+| 0.2% | 29.4 | 41.3 | 25.3 | 20.9 | 19.3 | 19.6 | 20.7 |
+| 1% | 29.1 | 42.0 | 26.5 | 23.5 | 24.6 | 30.6 | 23.7 |
+| 5% | 27.8 | 42.4 | 30.2 | 30.8 | 33.5 | 35.2 | 30.7 |
+| 20% | 29.2 | 54.2 | 42.9 | 40.6 | 40.4 | 39.0 | 30.1 |
+
+No fixed size wins everywhere. The chosen rule tries groups of 16, and goes over to single checks once fewer than about one group
+in three passes. It stayed within about a tenth of the best column in every row. With Zebra it gave 48, 54, 72 and 68 µs,
+against a best of 48, 52, 63 and 66.
+
+At 5% false, no grouping beat single checks: a signature then costs four times what it does in a clean batch. An honest
+member never forwards a false signature, so only the member that received it pays.
+
+## The members' own signatures
+
+Seals, headers and holds come from the same 16 keys every round, so precomputing for those keys looked promising. Neither
+library takes prepared keys in a batch. A single check with the key already decompressed took 21.7 µs against 25.6, still
+well above the 13.4 of a batch of 16, so nothing is cached. What helps is to put all kinds in one batch: 32 signatures by 16 keys
+cost 272 µs together, and 429 µs as two batches.
