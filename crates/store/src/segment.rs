@@ -279,7 +279,7 @@ impl Reader<'_> {
                     extend(&mut building.whole, frame.number);
                 }
                 // The history now starts after this round, unless the whole segment has left it.
-                Err(error) if is_damage(&error) => drop(self.current_span()?),
+                Err(error) if is_damage(&error) => _ = self.current_span()?,
                 other => drop(other?),
             }
             building.rounds += 1;

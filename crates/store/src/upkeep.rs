@@ -191,11 +191,12 @@ impl Archive {
         let target = config.history_bytes.saturating_sub(2 * config.largest_segment_bytes());
         let mut catalog = self.catalog();
         let (mut bytes, mut count) = (catalog.history_bytes(), 0);
-        for span in &catalog.history.spans {
+        // The newest may still grow.
+        for span in catalog.history.spans.split_last().map_or(&[][..], |(_, older)| older) {
             let end = span.rounds.end.max(span.certificates.end);
             let is_forgotten = end <= catalog.history.rounds.start;
             let may_go = bytes > target && end <= checkpoint.saturating_add(1);
-            if catalog.stock.is_pinned(span.id) || !(is_forgotten || may_go) {
+            if !is_forgotten && !may_go {
                 break;
             }
             bytes -= catalog.span_bytes(span).min(bytes);

@@ -6,17 +6,13 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-
 use super::{Disk, DiskFile};
-use crate::frame::BLOCK_BYTES;
 
 /// Holds a lock on its directory until dropped.
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
     directory: File,
-    direct: bool,
 }
 
 impl RealDisk {
@@ -48,21 +44,13 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
-        Ok(Self { path, directory, direct: false })
-    }
-
-    /// Writes whole blocks past the page cache.
-    pub fn direct(self) -> Self {
-        Self { direct: true, ..self }
+        Ok(Self { path, directory })
     }
 
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(new).truncate(new).mode(0o600);
-        let file = options.open(self.path.join(name))?;
-        let direct =
-            self.direct.then(|| options.custom_flags(libc::O_DIRECT).open(self.path.join(name)));
-        Ok(Arc::new(RealFile(file, direct.transpose()?, Mutex::default())))
+        Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
     }
 }
 
@@ -101,7 +89,7 @@ impl Disk for RealDisk {
     }
 }
 
-struct RealFile(File, Option<File>, Mutex<Vec<u8>>);
+struct RealFile(File);
 
 impl DiskFile for RealFile {
     fn size(&self) -> io::Result<u64> {
@@ -113,17 +101,7 @@ impl DiskFile for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let is_aligned = (offset as usize | bytes.len()).is_multiple_of(BLOCK_BYTES);
-        let Some(direct) = self.1.as_ref().filter(|_| is_aligned) else {
-            return self.0.write_all_at(bytes, offset);
-        };
-        let mut buffer = self.2.lock();
-        let needed = buffer.len().max(bytes.len() + BLOCK_BYTES);
-        buffer.resize(needed, 0);
-        let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-        let aligned = &mut buffer[start..][..bytes.len()];
-        aligned.copy_from_slice(bytes);
-        direct.write_all_at(aligned, offset)
+        self.0.write_all_at(bytes, offset)
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {

@@ -2,8 +2,6 @@
 //!
 //! `cargo bench -p headwater-store --bench log -- --help`
 
-mod libraries;
-
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -19,8 +17,6 @@ const LOOK_UPS: u64 = 5000;
 
 #[derive(Parser)]
 struct Options {
-    #[arg(long, default_value = "segments")]
-    engine: String,
     #[arg(long, default_value_t = 1)]
     writers: usize,
     /// Transfers a second. 0 is as many as the disk takes.
@@ -43,39 +39,16 @@ struct Options {
     bench: bool,
 }
 
-trait Engine: Send {
-    fn append(&mut self, record: &Record);
-    fn has(&self, id: TransferId) -> bool;
-    fn archive(&self) -> Option<Archive> {
-        None
-    }
-}
-
-impl Engine for (Log, Archive) {
-    fn append(&mut self, record: &Record) {
-        self.0.append(std::slice::from_ref(record)).unwrap();
-    }
-
-    fn has(&self, id: TransferId) -> bool {
-        let at = Horizon { saved: u64::MAX, settled: false };
-        self.1.verdict(id, None, None, at).unwrap().is_final()
-    }
-
-    fn archive(&self) -> Option<Archive> {
-        Some(self.1.clone())
-    }
-}
-
-fn start(options: &Options, path: &Path) -> Box<dyn Engine> {
-    let disk = match options.engine.as_str() {
-        "fjall" => return Box::new(libraries::Fjall::open(path)),
-        "redb" => return Box::new(libraries::Redb::open(path)),
-        "direct" => RealDisk::open(path).unwrap().direct(),
-        _ => RealDisk::open(path).unwrap(),
-    };
+fn start(options: &Options, path: &Path) -> (Log, Archive) {
     let config = StoreConfig { history_bytes: options.history_mib << 20, ..Default::default() };
-    let (log, archive, _) = open(Arc::new(disk), HeadId::default(), config).unwrap();
-    Box::new((log, archive))
+    let disk = Arc::new(RealDisk::open(path).unwrap());
+    let (log, archive, _) = open(disk, HeadId::default(), config).unwrap();
+    (log, archive)
+}
+
+fn is_saved(archive: &Archive, id: TransferId) -> bool {
+    let at = Horizon { saved: u64::MAX, settled: false };
+    archive.verdict(id, None, None, at).unwrap().is_final()
 }
 
 /// One input, a payment and change. Its bytes do not compress, like real keys and signatures.
@@ -117,11 +90,11 @@ fn records(number: u64, count: u64) -> [Record; 2] {
 }
 
 /// Returns, for each writer, how long each of its appends took.
-fn run(options: &Options, engines: &mut [Box<dyn Engine>]) -> Vec<Vec<Duration>> {
+fn run(options: &Options, stores: &mut [(Log, Archive)]) -> Vec<Vec<Duration>> {
     let (newest, done) = (&AtomicU64::new(0), &AtomicBool::new(false));
     let length = Duration::from_secs(options.seconds);
     thread::scope(|scope| {
-        for archive in engines.iter().filter_map(|engine| engine.archive()) {
+        for archive in stores.iter().map(|(_, archive)| archive.clone()) {
             let for_checkpoint = archive.clone();
             scope.spawn(move || write_checkpoint(&for_checkpoint, options, length / 3));
             scope.spawn(move || {
@@ -134,11 +107,11 @@ fn run(options: &Options, engines: &mut [Box<dyn Engine>]) -> Vec<Vec<Duration>>
             });
         }
         let (mut queues, mut writers) = (Vec::new(), Vec::new());
-        for engine in engines {
+        for (log, _) in stores {
             let (queue, records) = mpsc::sync_channel::<Record>(16);
             let timed = move |record| {
                 let began = Instant::now();
-                engine.append(&record);
+                log.append(&[record]).unwrap();
                 began.elapsed()
             };
             queues.push(queue);
@@ -192,10 +165,10 @@ fn main() {
     let options = Options::parse();
     let directory = tempfile::tempdir_in(&options.directory).unwrap();
     let path = |writer: usize| directory.path().join(writer.to_string());
-    let mut engines: Vec<_> = (0..options.writers).map(|at| start(&options, &path(at))).collect();
+    let mut stores: Vec<_> = (0..options.writers).map(|at| start(&options, &path(at))).collect();
 
     let began = Instant::now();
-    let times = run(&options, &mut engines);
+    let times = run(&options, &mut stores);
     let transfers = times[0].len() as u64 / 2 * options.round_transfers;
     let rate = transfers as f64 / began.elapsed().as_secs_f64();
     let (cpu_seconds, peak_mib) = resources();
@@ -205,14 +178,15 @@ fn main() {
     println!("append, p50 / p99 / p99.9 / max in ms: {}", percentiles(times.concat()));
     println!("slowest writer of each append: {}", percentiles(slowest.collect()));
 
-    drop(engines);
+    drop(stores);
     let began = Instant::now();
-    let engine = start(&options, &path(0));
+    let (_, archive) = start(&options, &path(0));
     let opened = began.elapsed();
-    engine.has(TransferId([1; 32]));
+    is_saved(&archive, TransferId([1; 32]));
     let look_ups = |nonce: &dyn Fn(u64) -> u64| {
         let began = Instant::now();
-        let found = (0..LOOK_UPS).filter(|&at| engine.has(transfer(nonce(at)).id())).count();
+        let found =
+            (0..LOOK_UPS).filter(|&at| is_saved(&archive, transfer(nonce(at)).id())).count();
         format!("{:.0}/s ({found} found)", LOOK_UPS as f64 / began.elapsed().as_secs_f64())
     };
     let logged = look_ups(&|at| options.round_transfers + at * transfers / LOOK_UPS);
