@@ -1,6 +1,11 @@
-use headwater_client::api::Condition;
-use headwater_format::{Address, Output, SecretKey};
+use std::time::Duration;
+
+use headwater_client::{api::Condition, wallet::Wallet};
+use headwater_format::{
+    Address, Answer, Body, EntryId, Output, Rejection, SecretKey, ViewQuery, encode,
+};
 use headwater_ledger_net::{Erased, Rollback};
+use tokio::time::Instant;
 
 use super::{Shell, first_entry, funds_key};
 use crate::support::{
@@ -98,7 +103,7 @@ async fn the_wallet_merges_entries_that_one_transfer_cannot_hold() {
     let (own, payee) =
         (net.address(member(0)), Address::owner_only(SecretKey::generate().public()));
     let crumbs = vec![Output::new(DEPOSIT / 250, own); 250];
-    let split = headwater_format::Body::new(vec![first_entry(&net, 0).await], crumbs);
+    let split = Body::new(vec![first_entry(&net, 0).await], crumbs);
     net.save(member(0), &split.sign([funds_key(&net, 0)])).await.unwrap();
     net.pay(member(0), Output::new(DEPOSIT, payee)).await.unwrap();
     let client = net.client(member(1)).unwrap();
@@ -125,4 +130,37 @@ async fn a_deposit_that_no_member_takes_outlasts_a_rollback_and_is_refunded() {
     run(&folder, &format!("close --yes {node}"));
     net.wait_for_status(member(0), |status| status.condition == Condition::Settled).await;
     assert_fails(&folder, &deposit, "has closed");
+}
+
+#[tokio::test]
+async fn a_deposit_is_recovered_with_no_member_left() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, payer, ledger, .. } = Shell::at(&net, 0);
+    let admin = net.ledger_admin().unwrap();
+    net.member(member(1)).kill();
+    assert_fails(&folder, &format!("deposit 5000 --timeout 0 {payer} {ledger}"), "still under way");
+    net.member(member(0)).kill();
+    admin.mine(1).await.unwrap();
+    let (head, fuel) = (net.plan().manifests[0].head_id(), funds_key(&net, 0).public());
+    let query = ViewQuery { head, fuel, events_after: 0, known_final: None };
+    let id = net.ledger_client().view(&query, None).await.unwrap().deposits[0].0;
+    admin.mine(60).await.unwrap();
+    let recover = format!("deposit --recover {id} --key funds.key {ledger}");
+    assert_eq!(run(&folder, &recover)["stage"], "refunded");
+    let refund = net.ledger_client().entry(EntryId::of_refund(id)).await.unwrap();
+    assert_eq!(refund.unwrap().entry.amount, 5000);
+}
+
+#[tokio::test]
+async fn a_saved_cancellation_proves_its_payment_dead() {
+    let net = Net::funded(spec(2)).await;
+    let (client, own) = (net.client(member(0)).unwrap(), net.address(member(0)));
+    let payment = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();
+    let coins = client.entries(&own, Default::default()).await.unwrap().entries;
+    let wallet = Wallet::new(client.clone(), funds_key(&net, 0).clone(), own).unwrap();
+    let cancellation = wallet.cancellation(&coins).await.unwrap();
+    net.save(member(1), &cancellation).await.unwrap();
+    let answer = client.deliver(&encode(&payment), Instant::now() + Duration::from_secs(120)).await;
+    assert_eq!(answer.unwrap(), Answer::Rejected(Rejection::Spent { by: cancellation.id() }));
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT);
 }
