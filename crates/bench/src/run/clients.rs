@@ -26,7 +26,7 @@ use crate::workload::{Fault, FaultKind, micros};
 const LOAD_WINDOW: usize = 8;
 const LOAD_RETRY_US: u64 = 2_000_000;
 /// After `duration_s`, for answers to the last transfers.
-const GRACE_US: u64 = 15_000_000;
+const GRACE_US: u64 = 30_000_000;
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Clients {

@@ -58,9 +58,11 @@ impl Line {
             let released = std::mem::take(&mut *self.inbox().released.lock());
             let next_us = {
                 let mut outbox = desk.outbox.lock();
+                if now_us >= self.wind_up_us {
+                    outbox.wind_up();
+                }
                 let next_us = outbox.advance(now_us, released);
-                let is_idle = now_us >= self.wind_up_us || !outbox.has_more_to_send();
-                if now_us >= self.give_up_us || outbox.is_answered() && is_idle {
+                if now_us >= self.give_up_us || outbox.is_finished() {
                     return Ok(());
                 }
                 if outbox.has_queued() {
@@ -127,7 +129,7 @@ impl Line {
         loop {
             let ServerFrame::Answers(answers) = receiver.next().await? else { continue };
             let mut outbox = desk.outbox.lock();
-            if outbox.take_answers(answers, self.clock.now_us()) || outbox.is_answered() {
+            if outbox.take_answers(answers, self.clock.now_us()) || outbox.is_finished() {
                 self.inbox().wake.notify_one();
             }
             if outbox.has_queued() {

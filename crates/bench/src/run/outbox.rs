@@ -34,6 +34,7 @@ pub struct Outbox {
     queue: VecDeque<u32>,
     /// May name steps whose time has since changed.
     resends: Agenda,
+    is_winding_up: bool,
     pub heard: Vec<Heard>,
 }
 
@@ -66,6 +67,7 @@ impl Outbox {
             open,
             queue,
             resends,
+            is_winding_up: false,
             heard,
         }
     }
@@ -79,10 +81,22 @@ impl Outbox {
         self.duplicates.push(Reverse((due_us, step)));
     }
 
+    /// From now on, waits only for what a member may have taken, so that an overloaded head can
+    /// finish what it owes.
+    pub fn wind_up(&mut self) {
+        if !std::mem::replace(&mut self.is_winding_up, true) {
+            self.open.retain(|_, open| open.stage != Stage::Refused);
+            self.duplicates.clear();
+            self.held = 0;
+        }
+    }
+
     /// Queues all that is due, and returns when something next will be.
     pub fn advance(&mut self, now_us: u64, released: Vec<u32>) -> u64 {
-        self.held -= released.len();
-        released.into_iter().for_each(|step| self.begin(step, now_us));
+        if !self.is_winding_up {
+            self.held -= released.len();
+            released.into_iter().for_each(|step| self.begin(step, now_us));
+        }
         while let Some(&step) = self.schedule.front().filter(|&&step| self.due_us(step) <= now_us) {
             self.schedule.pop_front();
             self.begin(step, now_us);
@@ -97,6 +111,7 @@ impl Outbox {
         while let Some(&Reverse((at_us, step))) = self.resends.peek() {
             match self.open.get_mut(&step).filter(|open| open.resend_us == at_us) {
                 Some(_) if at_us > now_us => break,
+                Some(open) if self.is_winding_up && open.stage == Stage::Sent => {}
                 Some(open) => {
                     let longest_us = MAX_RETRY_US.max(self.first_retry_us);
                     open.retry_us = (2 * open.retry_us).min(longest_us);
@@ -136,9 +151,13 @@ impl Outbox {
         }
     }
 
-    fn enqueue(&mut self, step: u32) {
+    fn open_step(&mut self, step: u32) -> &mut Open {
         let fresh = Open { stage: Stage::Sent, retry_us: self.first_retry_us, resend_us: NEVER };
-        let open = self.open.entry(step).or_insert(fresh);
+        self.open.entry(step).or_insert(fresh)
+    }
+
+    fn enqueue(&mut self, step: u32) {
+        let open = self.open_step(step);
         if open.stage != Stage::Queued {
             (open.stage, open.resend_us) = (Stage::Queued, NEVER);
             self.queue.push_back(step);
@@ -194,6 +213,7 @@ impl Outbox {
     }
 
     fn settle(&mut self, step: u32, kind: Kind, answer: Answer, now_us: u64) -> Verdict {
+        let is_last_try = self.is_winding_up && kind != Kind::Farewell;
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
@@ -202,15 +222,16 @@ impl Outbox {
             Answer::Refused(Refusal::Invalid(_)) if kind.is_bad() => {
                 Verdict::Refused { resend_us: now_us }
             }
+            Answer::Refused(_) if is_last_try => Verdict::Refused { resend_us: now_us },
+            Answer::Unknown if is_last_try => Verdict::Unknown,
             Answer::Refused(_) => return Verdict::Refused { resend_us: self.refuse(step, now_us) },
             Answer::Unknown => {
                 self.refuse(step, now_us);
                 return Verdict::Unknown;
             }
             Answer::Pending => {
-                if let Some(open) = self.open.get_mut(&step) {
-                    (open.stage, open.resend_us) = (Stage::Pending, NEVER);
-                }
+                let open = self.open_step(step);
+                (open.stage, open.resend_us) = (Stage::Pending, NEVER);
                 return Verdict::Pending;
             }
         };
@@ -227,17 +248,13 @@ impl Outbox {
         open.resend_us
     }
 
-    /// Whether all that has been sent, or is still to come due, has its outcome.
-    pub fn is_answered(&self) -> bool {
-        self.schedule.is_empty() && self.open.is_empty()
+    pub fn is_finished(&self) -> bool {
+        let has_more_to_send = self.held > 0 || !self.duplicates.is_empty();
+        self.schedule.is_empty() && self.open.is_empty() && !has_more_to_send
     }
 
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
-    }
-
-    pub fn has_more_to_send(&self) -> bool {
-        self.held > 0 || !self.duplicates.is_empty()
     }
 
     fn due_us(&self, step: u32) -> u64 {

@@ -1,0 +1,243 @@
+//! The workload driver on real processes, and its audit on histories that were tampered with.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+
+use headwater_bench::audit::audit;
+use headwater_bench::files::{read_history, write_history};
+use headwater_bench::history::{
+    Fate, HeadHistory, Heard, History, NEVER, PaidFor, Payout, Verdict,
+};
+use headwater_bench::plan::Kind;
+use serde_json::{Value, json};
+
+use crate::support::{BINARY, assert_fails};
+
+fn workload(name: &str) -> String {
+    format!("{}/tests/processes/workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn start(folder: &Path, arguments: &[&str]) -> Child {
+    let mut command = Command::new(BINARY);
+    command.current_dir(folder).arg("--json").args(arguments).stdout(Stdio::piped());
+    command.stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Limits depend on the machine's speed, so a run may miss them. The rules do not.
+fn report(child: Child) -> Value {
+    let output = child.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("no report: {}", String::from_utf8_lossy(&output.stderr)));
+    let passed = report["violations"] == json!([]) && report["missed"] == json!([]);
+    assert_eq!(output.status.success(), passed);
+    report
+}
+
+static RUN: LazyLock<(Value, History)> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = ["bench", &workload("stale-close"), "--history", "history"];
+    let report = report(start(folder.path(), &arguments));
+    (report, read_history(&folder.path().join("history")).unwrap().unwrap())
+});
+
+/// Runs `headwater audit` on a copy of the real history.
+fn audit_file(change: impl FnOnce(&mut History)) -> Value {
+    let (folder, mut history) = (tempfile::tempdir().unwrap(), RUN.1.clone());
+    change(&mut history);
+    write_history(std::fs::File::create(folder.path().join("h")).unwrap(), &history).unwrap();
+    report(start(folder.path(), &["audit", "h"]))
+}
+
+#[track_caller]
+fn assert_breaks(rule: u8, words: &str, change: impl FnOnce(&mut HeadHistory)) {
+    let mut history = RUN.1.clone();
+    change(&mut history.heads[0]);
+    let violations = audit(&history).unwrap().violations;
+    let is_it = |line: &String| line.starts_with(&format!("rule {rule},")) && line.contains(words);
+    assert!(violations.iter().any(is_it), "no rule {rule} with {words:?} in {violations:#?}");
+}
+
+fn saved(head: &HeadHistory, kind: Kind) -> usize {
+    head.plan.steps_of(kind).find(|&step| head.traces[step].is_saved()).unwrap()
+}
+
+fn payout(head: &mut HeadHistory, reason: PaidFor) -> &mut Payout {
+    head.ledger.payouts.iter_mut().find(|payout| payout.reason == reason).unwrap()
+}
+
+#[test]
+fn a_stale_close_passes_the_audit_and_its_history_gives_the_same_report() {
+    let (report, history) = &*RUN;
+    assert_eq!(report["violations"], json!([]));
+    assert!(report["exit_blocks"].as_u64().unwrap() >= 44);
+    assert!(history.host.blocks.iter().any(|block| block.operations.contains_key("contest")));
+    assert_eq!(audit_file(|_| {}), *report);
+}
+
+#[test]
+fn rule_1_catches_a_saved_answer_with_no_certificate_behind_it() {
+    assert_breaks(1, "no certificate shows", |head| {
+        let step = saved(head, Kind::Payment);
+        head.traces[step].snapshot += 1;
+    });
+    assert_breaks(1, "false signature", |head| {
+        head.snapshots[2].certificate.signatures[1].0[9] ^= 1
+    });
+    assert_breaks(1, "does not cover", |head| head.snapshots[0].ids.push(head.ids[1]));
+}
+
+#[test]
+fn rule_2_catches_a_fork() {
+    assert_breaks(2, "shows another snapshot", |head| head.sightings[0].header_hash.0[0] ^= 1);
+    assert_breaks(2, "does not follow", |head| head.snapshots[1].certificate.header.time_ms += 1);
+}
+
+#[test]
+fn rule_3_catches_a_stale_read_and_a_stream_that_repeats() {
+    assert_breaks(3, "read 0", |head| {
+        head.probes.iter_mut().find_map(|probe| probe.read.as_mut()).unwrap().snapshot = 0;
+    });
+    assert_breaks(3, "streamed", |head| head.probes[0].followed.extend([7, 7]));
+}
+
+#[test]
+fn rule_4_catches_double_spends_and_false_rejections() {
+    let append = |head: &mut HeadHistory, step: usize| {
+        head.snapshots.last_mut().unwrap().ids.push(head.ids[step]);
+    };
+    assert_breaks(4, "took effect before", |head| append(head, saved(head, Kind::Payment)));
+    assert_breaks(4, "is spent", |head| append(head, saved(head, Kind::Contested) + 1));
+    assert_breaks(4, "is not valid", |head| {
+        let step = head.plan.steps_of(Kind::WrongKey).next().unwrap();
+        append(head, step);
+    });
+    assert_breaks(4, "0 were saved", |head| {
+        let step = head.plan.steps_of(Kind::Contested).next().unwrap();
+        head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = NEVER);
+    });
+    assert_breaks(4, "it was saved", |head| {
+        let step = saved(head, Kind::Payment) as u32;
+        head.heard.push(Heard { at_us: 0, step, member: 0, verdict: Verdict::Spent });
+    });
+}
+
+#[test]
+fn rule_5_catches_a_pending_transfer_with_no_outcome() {
+    assert_breaks(5, "gave no outcome", |head| {
+        let step = head.plan.steps_of(Kind::Overspend).next().unwrap() as u32;
+        head.heard.push(Heard { at_us: NEVER, step, member: 0, verdict: Verdict::Pending });
+    });
+}
+
+#[test]
+fn rule_6_catches_money_that_moved_or_went_missing() {
+    assert_breaks(6, "is held", |head| head.ledger.head.balance += 1);
+    assert_breaks(6, "member 2 was paid", |head| {
+        payout(head, PaidFor::Member { member: 0 }).entry.amount += 1;
+        payout(head, PaidFor::Member { member: 2 }).entry.amount -= 1;
+    });
+    assert_breaks(6, "gets", |head| head.pages[0].owners[0].total += 1);
+    assert_breaks(6, "a read of", |head| {
+        head.probes.iter_mut().find_map(|probe| probe.read.as_mut()).unwrap().amount += 1;
+    });
+}
+
+#[test]
+fn rule_7_catches_deposits_and_withdrawals_that_count_twice_or_never() {
+    assert_breaks(7, "did not absorb", |head| head.ledger.deposits[0].fate = Fate::Dropped);
+    assert_breaks(7, "neither", |head| {
+        head.ledger.deposits[0].fate = Fate::Locked { recoverable: false };
+    });
+    assert_breaks(7, "not due", |head| {
+        let reason = PaidFor::Refund { deposit: head.ids[0] };
+        head.ledger.payouts.push(Payout { reason, ..head.ledger.payouts[0] });
+    });
+    assert_breaks(7, "paid twice", |head| {
+        let again = *payout(head, PaidFor::Withdrawal { number: 0 });
+        head.ledger.payouts.push(again);
+    });
+}
+
+#[test]
+fn rule_8_catches_a_stale_settlement() {
+    assert_breaks(8, "settled on snapshot 3", |head| {
+        head.ledger.head.certificate = head.snapshots[2].certificate.clone();
+    });
+}
+
+#[test]
+fn rule_9_catches_a_payout_that_its_member_cannot_spend() {
+    let first = PaidFor::Member { member: 0 };
+    assert_breaks(9, "not spendable", |head| payout(head, first).is_spendable = false);
+    assert_breaks(9, "cannot spend", |head| payout(head, first).entry.address = head.addresses[1]);
+}
+
+#[test]
+fn rule_10_catches_an_overfull_block() {
+    let report = audit_file(|history| history.host.blocks[0].outside_tx = 301);
+    assert!(report["violations"][0].as_str().unwrap().starts_with("rule 10,"), "{report}");
+}
+
+#[test]
+fn limits_are_checked_against_the_recorded_times() {
+    let report = audit_file(|history| {
+        let text = &mut history.run.workload;
+        *text = text.replace("p99_ms = 0", "p99_ms = 0.001");
+        *text = text.replace("max_exit_blocks = 1000", "max_exit_blocks = 43");
+        *text = text.replace("max_funding_blocks = 1000", "max_funding_blocks = 5");
+        *text = text.replace("value = 8", "value = 8\nrecover_ms = 100");
+        let head = &mut history.heads[0];
+        let is_in_fault = |&step: &usize| head.plan.steps[step].due_us > 1_500_000;
+        let step = head.plan.steps_of(Kind::Payment).find(is_in_fault).unwrap();
+        head.traces[step].saved_us = NEVER;
+    });
+    let missed = report["missed"].to_string();
+    for words in ["a p99 of", "the exit took", "over 5 blocks", "were unsaved", "were not saved"] {
+        assert!(missed.contains(words), "no {words:?} in {missed}");
+    }
+}
+
+#[test]
+fn bad_files_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let file: PathBuf = folder.path().join("h");
+    let mut history = RUN.1.clone();
+    history.heads[0].traces.pop();
+    write_history(std::fs::File::create(&file).unwrap(), &history).unwrap();
+    assert_fails(folder.path(), "audit h", "damaged");
+    std::fs::File::options().write(true).open(&file).unwrap().set_len(5000).unwrap();
+    assert_fails(folder.path(), "audit h", "cut short");
+    assert_fails(folder.path(), &format!("audit {}", workload("mishaps")), "is not from");
+    assert_fails(folder.path(), &format!("bench {} --dir .", workload("mishaps")), "not empty");
+}
+
+/// Starts of port ranges that are free now, and below those that the system hands out.
+fn free_port_ranges(count: usize) -> Vec<u16> {
+    const WIDTH: u16 = 10;
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let first = 20_000 + (std::process::id() % 300) as u16 * 3 * WIDTH;
+    let starts = (first..32_000).step_by(WIDTH.into());
+    starts.filter(|&start| (start..start + WIDTH).all(is_free)).take(count).collect()
+}
+
+#[test]
+fn three_hosts_share_a_run_with_every_survivable_fault() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts: Vec<_> = free_port_ranges(3).iter().map(|at| format!("127.0.0.1:{at}")).collect();
+    let (hosts, file) = (hosts.join(","), workload("mishaps"));
+    let secret = format!("{:?}", folder.path());
+    let children = ["0", "1", "2"].map(|index| {
+        let place = ["--hosts", &hosts, "--host-index", index, "--secret", &secret];
+        start(folder.path(), &[&["bench", &file, "--findings", index], &place[..]].concat())
+    });
+    children.into_iter().for_each(|child| drop(report(child)));
+
+    let merged = report(start(folder.path(), &["audit", "0", "1", "2"]));
+    assert_eq!(merged["violations"], json!([]));
+    assert_eq!(merged["missed"], json!([]));
+    assert_eq!(merged["heads"].as_array().unwrap().len(), 2);
+    assert!(merged["peak_member_rss_mib"].as_f64().unwrap() > 0.0);
+    let without_clients = report(start(folder.path(), &["audit", "1", "2"]));
+    assert!(without_clients["missed"].to_string().contains("only 0 of 2 heads"));
+}
