@@ -41,6 +41,9 @@ pub struct Incarnation {
 pub struct Tuning {
     /// The time between rounds under load.
     pub tick_us: u64,
+    pub pacing: Pacing,
+    /// Keeps signatures and holds back for the next seal, while seals are leaving anyway.
+    pub votes_ride_seals: bool,
     /// This member's clients' transfers that may wait at once. More are refused.
     pub max_open_transfers: usize,
     /// How long the head must have stood still before waiting transfers are answered `pending`.
@@ -49,15 +52,32 @@ pub struct Tuning {
     pub read_timeout_ms: u64,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pacing {
+    CommonTick,
+    OnSight,
+    /// Member 0 starts every round. The others stream at once, and seal when it does.
+    Sequencer,
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            tick_us: 2_000,
+            tick_us: trial("TICK_US").unwrap_or(2_000),
+            pacing: [Pacing::CommonTick, Pacing::OnSight, Pacing::Sequencer]
+                [trial("PACING").unwrap_or(0) as usize],
+            votes_ride_seals: trial("VOTES_RIDE") == Some(1),
             max_open_transfers: 50_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
         }
     }
+}
+
+/// Lets one build run each variant under the workload driver, while they are being compared.
+fn trial(name: &str) -> Option<u64> {
+    std::env::var(format!("HEADWATER_TRIAL_{name}")).ok()?.parse().ok()
 }
 
 /// Rises in the order in which connections were accepted or made.

@@ -143,7 +143,7 @@ impl Votes {
 
 impl Member {
     pub(crate) fn sign(&mut self) {
-        if !self.may_vote() || !self.ledger.has_reserve {
+        if !self.may_vote() || !self.ledger.has_reserve || self.awaits_seal() {
             return;
         }
         let mut signed = Vec::new();
@@ -237,7 +237,7 @@ impl Member {
 
     pub(crate) fn hold(&mut self) {
         let stored = self.feed_tower();
-        if !self.may_vote() || !self.ledger.is_leased(self.now.mono_us) {
+        if !self.may_vote() || !self.ledger.is_leased(self.now.mono_us) || self.awaits_seal() {
             return;
         }
         let number = self.newest_durable(stored).unwrap_or(self.votes.saved.min(stored));
