@@ -73,7 +73,7 @@ pub(crate) fn run_windows(state: &mut State, height: u64, crowded_out_fee: u64) 
         let mut head = state.heads[&id].clone();
         if let Stage::Closed { height: closed, blocks_left } = &mut head.stage
             && *closed < height
-            && (cfg!(feature = "fixed-window") || crowded_out_fee < head.manifest.terms.dispute_fee)
+            && crowded_out_fee < head.manifest.terms.dispute_fee
         {
             *blocks_left -= 1;
             state.set_head(id, head);

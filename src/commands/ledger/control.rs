@@ -68,7 +68,7 @@ pub(super) struct Target {
     #[arg(long, env = "HEADWATER_LEDGER_URL", default_value = "http://127.0.0.1:7300")]
     url: String,
     /// The certificate to trust for an https URL.
-    #[arg(long, value_name = "PEM", env = "HEADWATER_CA_FILE")]
+    #[arg(long, value_name = "PEM", env = "HEADWATER_LEDGER_CA_FILE")]
     ca_file: Option<PathBuf>,
 }
 
