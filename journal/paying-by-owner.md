@@ -35,8 +35,8 @@ The entry rows are scaled down because the ledger keeps every output in memory. 
 entries a head, which is what full blocks give. At 20 seconds a block, the last row is 58 hours.
 
 Full blocks would have paid the owners in 29 blocks after the window, and it took 68. The four largest heads have 196
-pages each and offer 4 a block, so they went on alone after the rest had finished. A head's limit on pages in flight
-should grow when blocks have room.
+pages each and offer 4 a block, so they went on alone after the rest had finished. That fixed 4 is this measurement's
+own: a member's guard doubles its pages in flight while blocks take them all.
 
 ## The choice
 
