@@ -20,6 +20,7 @@ mod node;
 mod pay;
 mod receipt;
 mod status;
+mod wallet;
 mod watch;
 mod withdraw;
 
@@ -58,6 +59,7 @@ commands! {
     Pay => pay,
     Deposit => deposit,
     Withdraw => withdraw,
+    Wallet => wallet,
     Receipt => receipt,
     Close => close,
     Exit => exit,

@@ -1,0 +1,119 @@
+//! The wallet's TOML file, and the files that it names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_client::Client;
+use headwater_files::{read_key, read_manifest, read_toml};
+use headwater_format::{Address, HeadId, PublicKey, SecretKey};
+use headwater_http::{TlsFiles, Token};
+use headwater_server::{ServerConfig, TokenConfig};
+use serde::Deserialize;
+
+const DEFAULT_PORT: u16 = 7403;
+/// The entries of each are listed every second.
+const MAX_ACCOUNTS: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    journal: PathBuf,
+    manifest: PathBuf,
+    api: Api,
+    members: Vec<Member>,
+    accounts: BTreeMap<String, AccountFiles>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Api {
+    listen: Option<SocketAddr>,
+    tls: Option<TlsFiles>,
+    tokens: Vec<TokenConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Member {
+    url: String,
+    token_file: PathBuf,
+    ca_file: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AccountFiles {
+    key: PathBuf,
+    /// Without it, the key is its own owner.
+    owner: Option<PublicKey>,
+}
+
+pub(crate) struct Signer {
+    pub name: String,
+    pub key: SecretKey,
+    pub address: Address,
+}
+
+/// A checked configuration, with its keys and tokens read.
+pub struct Setup {
+    pub journal: PathBuf,
+    pub head: HeadId,
+    pub(crate) api: ServerConfig,
+    pub(crate) members: Vec<Client>,
+    pub(crate) signers: Vec<Signer>,
+}
+
+impl Setup {
+    /// Relative paths in the file start at its folder.
+    pub fn load(path: &Path) -> Result<Self> {
+        let folder = path.parent().unwrap_or(Path::new("."));
+        Self::resolve(read_toml(path)?, folder).with_context(|| path.display().to_string())
+    }
+
+    fn resolve(file: File, folder: &Path) -> Result<Self> {
+        let head = read_manifest(&folder.join(file.manifest)).context("`manifest`")?.head_id();
+        let listen = file.api.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
+        let mut api =
+            ServerConfig { listen, tls: file.api.tls, ..ServerConfig::new(file.api.tokens) };
+        api.resolve_paths(folder);
+
+        ensure!(!file.members.is_empty(), "`members`: list at least one url and token_file");
+        let members = file.members.iter().map(|member| member.client(folder));
+        let members = members.collect::<Result<_>>().context("`members`")?;
+
+        ensure!(
+            (1..=MAX_ACCOUNTS).contains(&file.accounts.len()),
+            "`accounts`: list from 1 to {MAX_ACCOUNTS}"
+        );
+        let (mut signers, mut addresses) = (Vec::new(), BTreeSet::new());
+        for (name, AccountFiles { key, owner }) in file.accounts {
+            let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
+            let address = match owner {
+                Some(owner) => Address { owner, account: Some(key.public()) },
+                None => Address::owner_only(key.public()),
+            };
+            ensure!(
+                !address.has_small_order_key(),
+                "`accounts.{name}`: anyone could sign for `owner`"
+            );
+            ensure!(addresses.insert(address), "`accounts.{name}` repeats another account");
+            signers.push(Signer { name, key, address });
+        }
+        Ok(Self { journal: folder.join(file.journal), head, api, members, signers })
+    }
+
+    /// Each account's name and address.
+    pub fn addresses(&self) -> BTreeMap<String, Address> {
+        self.signers.iter().map(|signer| (signer.name.clone(), signer.address)).collect()
+    }
+}
+
+impl Member {
+    fn client(&self, folder: &Path) -> Result<Client> {
+        let token = Token::read(&folder.join(&self.token_file))?;
+        let ca_file = self.ca_file.as_ref().map(|file| folder.join(file));
+        Ok(Client::new(&self.url, token.secret(), ca_file.as_deref())?)
+    }
+}

@@ -1,0 +1,250 @@
+//! Takes callers' requests and the member's news in batches, and commits each batch before any of
+//! its transfers or replies leaves.
+
+mod flights;
+mod orders;
+mod purse;
+mod signing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use headwater_client::api::{ApiError, Condition, Status};
+use headwater_format::{Address, Answer, HeadId};
+use serde::Serialize;
+use serde_with::{DisplayFromStr, serde_as};
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub use purse::Listing;
+
+use crate::Journal;
+use crate::config::Signer;
+use crate::payment::{OpenRecord, Order, PaymentId, Report};
+use flights::Flight;
+use purse::Purse;
+
+const BATCH_EVENTS: usize = 1024;
+
+pub type Reply = Result<watch::Receiver<Report>, ApiError>;
+
+pub enum Request {
+    Pay(Order),
+    Cancel,
+    Look,
+}
+
+pub enum Event {
+    Request {
+        id: PaymentId,
+        request: Request,
+        reply: oneshot::Sender<Reply>,
+    },
+    Summarize(oneshot::Sender<Summary>),
+    Linked(Link),
+    /// No more news of the last link follows.
+    Unlinked,
+    /// Comes several times a second while there is a link, and so drives the timers.
+    Status(Box<Status>),
+    Answers(Vec<(u64, Answer)>),
+    /// None if the member could not list them.
+    Listed {
+        account: usize,
+        listing: Option<Listing>,
+    },
+}
+
+/// The way to one member. A flight or a listing is in its queue at most once.
+pub struct Link {
+    pub url: String,
+    pub transfers: mpsc::UnboundedSender<Vec<(u64, Bytes)>>,
+    pub listings: mpsc::UnboundedSender<(usize, Address)>,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub head: HeadId,
+    pub member: Option<String>,
+    pub condition: Option<Condition>,
+    pub pending: usize,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub accounts: BTreeMap<String, AccountSummary>,
+}
+
+/// Since the service started.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Counts {
+    pub saved: u64,
+    pub cancelled: u64,
+    pub failed: u64,
+    /// Transfers that lost an input to another, other than to their own cancellation.
+    pub conflicts: u64,
+    pub merges: u64,
+}
+
+#[serde_as]
+#[derive(Serialize)]
+pub struct AccountSummary {
+    pub address: Address,
+    #[serde_as(as = "DisplayFromStr")]
+    pub available: u128,
+    pub free_entries: usize,
+    pub queued: usize,
+}
+
+struct Account {
+    signer: Signer,
+    purse: Purse,
+    /// Payments with no transfer, oldest first.
+    queue: VecDeque<PaymentId>,
+    listed_at: Option<Instant>,
+}
+
+/// A payment with no outcome yet.
+struct Open {
+    record: OpenRecord,
+    account: usize,
+    /// The tags of its transfer and of its cancellation.
+    flight: Option<u64>,
+    rival: Option<u64>,
+    /// Funds count as too little only on this listing or a later one.
+    first_listing: u64,
+    report: watch::Sender<Report>,
+}
+
+pub struct Engine {
+    head: HeadId,
+    journal: Journal,
+    accounts: Vec<Account>,
+    open: HashMap<PaymentId, Open>,
+    flights: BTreeMap<u64, Flight>,
+    /// Gives tags and arrivals.
+    last_number: u64,
+    link: Option<Link>,
+    /// None while it is too old to set a validity interval by.
+    status: Option<Box<Status>>,
+    counts: Counts,
+    /// These wait for the commit.
+    unsent: Vec<u64>,
+    reports: Vec<(watch::Sender<Report>, Report)>,
+    replies: Vec<(oneshot::Sender<Reply>, Reply)>,
+}
+
+impl Engine {
+    /// Takes up the journal's open payments, and reserves their inputs.
+    pub fn new(head: HeadId, journal: Journal, signers: Vec<Signer>) -> Result<Self> {
+        let account = |signer| Account {
+            signer,
+            purse: Purse::default(),
+            queue: VecDeque::new(),
+            listed_at: None,
+        };
+        let payments = journal.open_payments()?;
+        let mut engine = Self {
+            head,
+            journal,
+            accounts: signers.into_iter().map(account).collect(),
+            open: HashMap::new(),
+            flights: BTreeMap::new(),
+            last_number: payments.last().map_or(0, |(_, record)| record.arrival),
+            link: None,
+            status: None,
+            counts: Counts::default(),
+            unsent: Vec::new(),
+            reports: Vec::new(),
+            replies: Vec::new(),
+        };
+        for (id, record) in payments {
+            engine.take_up(id, record)?;
+        }
+        Ok(engine)
+    }
+
+    /// Blocks until every sender is gone. After an error, nothing uncommitted has left.
+    pub fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
+        let mut batch = Vec::new();
+        while events.blocking_recv_many(&mut batch, BATCH_EVENTS) > 0 {
+            self.step(batch.drain(..)).context("the wallet stopped, and lost no payment")?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, events: impl IntoIterator<Item = Event>) -> Result<()> {
+        for event in events {
+            self.handle(event)?;
+        }
+        for account in 0..self.accounts.len() {
+            self.sign_for(account);
+        }
+        // A transfer sent before this could be saved, forgotten in a crash, and paid again.
+        self.journal.commit().context("cannot write the journal")?;
+        self.send_flights();
+        for (watchers, report) in self.reports.drain(..) {
+            watchers.send_replace(report);
+        }
+        for (caller, reply) in self.replies.drain(..) {
+            let _ = caller.send(reply);
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Request { id, request, reply } => {
+                let answer = self.on_request(id, request)?;
+                self.replies.push((reply, answer));
+            }
+            Event::Summarize(reply) => _ = reply.send(self.summary()),
+            Event::Linked(link) => {
+                self.link = Some(link);
+                self.send_all_again();
+            }
+            Event::Unlinked => {
+                (self.link, self.status) = (None, None);
+                for account in &mut self.accounts {
+                    account.purse.abandon_listing();
+                    account.listed_at = None;
+                }
+            }
+            Event::Status(status) => {
+                self.status = Some(status);
+                self.send_refused_again();
+                self.list_stale_accounts();
+            }
+            Event::Answers(answers) => {
+                answers.into_iter().for_each(|(tag, answer)| self.on_answer(tag, answer));
+            }
+            Event::Listed { account, listing } => self.on_listing(account, listing),
+        }
+        Ok(())
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn summary(&self) -> Summary {
+        let accounts = self.accounts.iter().map(|Account { signer, purse, queue, .. }| {
+            let summary = AccountSummary {
+                address: signer.address,
+                available: purse.worth(),
+                free_entries: purse.free_entries(),
+                queued: queue.len(),
+            };
+            (signer.name.clone(), summary)
+        });
+        Summary {
+            head: self.head,
+            member: self.link.as_ref().map(|link| link.url.clone()),
+            condition: self.status.as_ref().map(|status| status.condition),
+            pending: self.open.len(),
+            counts: self.counts,
+            accounts: accounts.collect(),
+        }
+    }
+}

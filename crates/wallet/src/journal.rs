@@ -1,0 +1,156 @@
+//! Every payment id that the wallet has ever taken. Losing one could pay it twice, so a journal that
+//! is missing, shared or cut short is refused, never started afresh.
+
+use std::collections::HashMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_files::{Readers, write_new};
+use headwater_format::{HeadId, decode, encode};
+
+use crate::payment::{EndedRecord, OpenRecord, PaymentId};
+use crate::tables::{Table, Tables};
+
+const VERSION: u8 = 1;
+const TABLES_FOLDER: &str = "tables";
+/// Locked while a wallet runs. It holds the number of commits, written after each is durable.
+const COMMITS_FILE: &str = "commits";
+const IDENTITY_KEY: &[u8] = b"identity";
+const COMMITS_KEY: &[u8] = b"commits";
+
+pub struct Journal {
+    tables: Tables,
+    commits: u64,
+    commits_file: File,
+    /// Since the last commit.
+    opened: HashMap<PaymentId, Vec<u8>>,
+    ended: HashMap<PaymentId, EndedRecord>,
+}
+
+impl Journal {
+    /// Makes an empty journal in a folder that is new or empty.
+    pub fn create(folder: &Path, head: HeadId) -> Result<()> {
+        let name = folder.display();
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        let mut files = made
+            .and_then(|()| fs::read_dir(folder))
+            .with_context(|| format!("cannot use {name}"))?;
+        ensure!(files.next().is_none(), "{name} is not empty, and is left as it is");
+        let identity = (Table::Facts, IDENTITY_KEY, Some(encode(&(VERSION, head))));
+        Tables::open(&folder.join(TABLES_FOLDER))?.write([identity])?;
+        write_new(&folder.join(COMMITS_FILE), encode(&0u64), Readers::OwnerOnly)
+    }
+
+    pub(crate) fn open(folder: &Path, head: HeadId) -> Result<Self> {
+        let (name, commits_path) = (folder.display(), folder.join(COMMITS_FILE));
+        ensure!(
+            commits_path.exists() && folder.join(TABLES_FOLDER).exists(),
+            "there is no journal in {name}. If this wallet has ever paid, find its journal: \
+             without it, a retry pays twice. If it is new, run `headwater wallet init`"
+        );
+        let commits_file = File::options().read(true).write(true).open(&commits_path);
+        let commits_file = commits_file.with_context(|| format!("cannot open {name}"))?;
+        match commits_file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!(
+                    "another wallet is running on the journal in {name}: use that one, or stop it"
+                )
+            }
+            locked => locked.with_context(|| format!("cannot lock {name}"))?,
+        }
+        let damaged =
+            || format!("the journal in {name} is damaged; docs/wallet.md says what to do");
+        let tables = Tables::open(&folder.join(TABLES_FOLDER)).with_context(damaged)?;
+        let identity = tables.get(Table::Facts, IDENTITY_KEY)?.with_context(damaged)?;
+        ensure!(identity.first() == Some(&VERSION), "{name} is from a newer headwater: upgrade");
+        ensure!(
+            identity == encode(&(VERSION, head)),
+            "the journal in {name} is for another head: give each head its own"
+        );
+        // The store takes some damage in the middle of its log for a torn tail, and says nothing.
+        let commits = tables.get(Table::Facts, COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
+        let made: u64 = decode(&fs::read(&commits_path)?).with_context(damaged)?;
+        ensure!(commits >= made, "{}: it has {commits} of its {made} commits", damaged());
+        Ok(Self { tables, commits, commits_file, opened: HashMap::new(), ended: HashMap::new() })
+    }
+
+    /// In the order of their arrival.
+    pub(crate) fn open_payments(&self) -> Result<Vec<(PaymentId, OpenRecord)>> {
+        let mut payments = Vec::new();
+        for (id, record) in self.tables.all(Table::Open)? {
+            let id = str::from_utf8(&id)?.parse().map_err(anyhow::Error::msg)?;
+            payments.push((id, decode::<OpenRecord>(&record)?));
+        }
+        payments.sort_by_key(|(_, record)| record.arrival);
+        Ok(payments)
+    }
+
+    /// Also sees what is not yet committed.
+    pub(crate) fn ended(&self, id: &PaymentId) -> Result<Option<EndedRecord>> {
+        if let Some(record) = self.ended.get(id) {
+            return Ok(Some(record.clone()));
+        }
+        Ok(self.tables.get(Table::Ended, id.as_bytes())?.map(|it| decode(&it)).transpose()?)
+    }
+
+    pub(crate) fn put_open(&mut self, id: &PaymentId, record: &OpenRecord) {
+        self.opened.insert(id.clone(), encode(record));
+    }
+
+    pub(crate) fn put_ended(&mut self, id: &PaymentId, record: EndedRecord) {
+        self.opened.remove(id);
+        self.ended.insert(id.clone(), record);
+    }
+
+    /// Makes all that was put durable, with one sync.
+    pub(crate) fn commit(&mut self) -> Result<()> {
+        if self.opened.is_empty() && self.ended.is_empty() {
+            return Ok(());
+        }
+        self.commits += 1;
+        let opened = self.opened.iter_mut();
+        let opened = opened.map(|(id, it)| (Table::Open, id.as_bytes(), Some(std::mem::take(it))));
+        let ended = self.ended.iter().flat_map(|(id, record)| {
+            [
+                (Table::Open, id.as_bytes(), None),
+                (Table::Ended, id.as_bytes(), Some(encode(record))),
+            ]
+        });
+        let count = (Table::Facts, COMMITS_KEY, Some(encode(&self.commits)));
+        self.tables.write(opened.chain(ended).chain([count]))?;
+        self.opened.clear();
+        self.ended.clear();
+        Ok(self.commits_file.write_all_at(&encode(&self.commits), 0)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::payment::Ending;
+
+    #[test]
+    fn a_journal_that_is_missing_foreign_shared_or_cut_short_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, head) = (folder.path(), HeadId([1; 32]));
+        let complaint = |head| Journal::open(path, head).err().unwrap().to_string();
+        assert!(complaint(head).contains("no journal"));
+        Journal::create(path, head).unwrap();
+        assert!(Journal::create(path, head).is_err());
+        assert!(complaint(HeadId([2; 32])).contains("another head"));
+
+        let (id, record) =
+            ("a".parse().unwrap(), EndedRecord { order: None, ending: Ending::Cancelled });
+        let mut journal = Journal::open(path, head).unwrap();
+        journal.put_ended(&id, record.clone());
+        journal.commit().unwrap();
+        assert!(complaint(head).contains("another wallet"));
+        drop(journal);
+        assert_eq!(Journal::open(path, head).unwrap().ended(&id).unwrap(), Some(record));
+
+        fs::write(path.join(COMMITS_FILE), encode(&2u64)).unwrap();
+        assert!(complaint(head).contains("1 of its 2 commits"));
+    }
+}

@@ -1,0 +1,56 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use headwater_format::Address;
+use headwater_wallet::{Journal, Service, Setup};
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Run a firm's wallet as a service, which pays each payment id exactly once.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// The wallet's TOML file, as docs/wallet.md shows it.
+    #[arg(long, global = true, value_name = "FILE", default_value = "wallet.toml")]
+    config: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make the empty journal of a wallet that has never paid.
+    Init,
+    /// Take payments over HTTP, until SIGTERM or Ctrl-C.
+    Serve,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let setup = Setup::load(&args.config)?;
+    let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());
+    match args.action {
+        Action::Init => {
+            Journal::create(&setup.journal, setup.head)?;
+            out.result(
+                &json!({ "journal": journal, "accounts": accounts }),
+                format_args!("made an empty journal in {journal}{}", lines(&accounts)),
+            );
+            Ok(())
+        }
+        Action::Serve => super::block_on(async {
+            out.start_logging();
+            let shutdown = super::stop_signal()?;
+            let service = Service::bind(setup).await?;
+            out.result(
+                &json!({ "url": service.url(), "accounts": accounts }),
+                format_args!("the wallet listens at {}{}", service.url(), lines(&accounts)),
+            );
+            service.run(shutdown).await
+        }),
+    }
+}
+
+fn lines(accounts: &BTreeMap<String, Address>) -> String {
+    accounts.iter().map(|(name, address)| format!("\naccount {name}: {address}")).collect()
+}
