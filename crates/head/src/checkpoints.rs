@@ -7,6 +7,7 @@ use headwater_store::{Archive, Usage, piece_hash};
 
 use crate::Member;
 use crate::job::Task;
+use crate::load::anchor;
 
 /// A piece is written this often, or once this many transfers have run, whichever comes first.
 /// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
@@ -46,6 +47,8 @@ pub(crate) struct Upkeep {
     usage: Usage,
     history_from: u64,
     has_more: bool,
+    /// Damage has cut the log off from the certified checkpoint.
+    is_adrift: bool,
 }
 
 impl Checkpoints {
@@ -148,16 +151,30 @@ impl Member {
         self.run(Task::Upkeep);
     }
 
+    /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
+    /// afresh, so it waits for a moment when every round that this member signed is certified.
+    fn repair_log(&mut self) {
+        let is_fresh = self.checkpoints.upkeep_records == self.appended;
+        let are_all_here = self.other_members().all(|peer| self.peers[peer].link.is_some());
+        if is_fresh && are_all_here && self.may_vote() && self.votes.executed.is_empty() {
+            self.warn("damage has cut the log off from its checkpoint".to_owned());
+            self.reload(u64::MAX);
+        }
+    }
+
     pub(crate) fn on_upkeep(&mut self, result: io::Result<Upkeep>) {
         let checkpoints = &mut self.checkpoints;
         checkpoints.is_upkeep_running = false;
         match result {
-            Ok(Upkeep { usage, history_from, has_more }) => {
+            Ok(Upkeep { usage, history_from, has_more, is_adrift }) => {
                 checkpoints.history_from = history_from;
                 checkpoints.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
                 checkpoints.is_history_overfull = !has_more && usage.bytes / 2 > usage.limit_bytes;
                 if has_more {
                     (checkpoints.upkeep_wanted, checkpoints.upkeep_us) = (true, 0);
+                }
+                if is_adrift {
+                    self.repair_log();
                 }
             }
             Err(error) => self.halt(format!("its history cannot be kept: {error}")),
@@ -215,8 +232,9 @@ pub(crate) fn upkeep(archive: &Archive) -> io::Result<Upkeep> {
     // A peer catches up from the certified checkpoint, and this member restarts from one that it
     // has itself, so history stays from the older of the two.
     let newest = archive.certified().and_then(|number| archive.certificate(number).ok().flatten());
-    let certified = newest.map_or(0, |certificate| certificate.header.checkpoint.number);
-    let own = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
-    let usage = archive.upkeep(own.filter(|&number| number <= certified).max().unwrap_or(0))?;
-    Ok(Upkeep { usage, history_from: archive.rounds().start, has_more: archive.needs_upkeep() })
+    let certified = newest.map(|certificate| certificate.header.checkpoint.number);
+    let usage = archive.upkeep(anchor(archive, certified.unwrap_or(0)))?;
+    let history_from = archive.rounds().start;
+    let is_adrift = history_from > anchor(archive, certified.unwrap_or(u64::MAX)) + 1;
+    Ok(Upkeep { usage, history_from, has_more: archive.needs_upkeep(), is_adrift })
 }

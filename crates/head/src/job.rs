@@ -61,6 +61,7 @@ pub(crate) enum Task {
         manifest: Arc<Manifest>,
         hash_seed: u64,
         through: u64,
+        checkpoint: u64,
     },
     Serve {
         link: LinkId,
@@ -173,8 +174,8 @@ impl Job {
             Task::Lookup { read, id, bytes, at, holds } => {
                 Finished::Lookup { read, found: look_up(archive, id, bytes.as_deref(), at, holds) }
             }
-            Task::Load { manifest, hash_seed, through } => {
-                Finished::Loaded(Box::new(load(archive, &manifest, hash_seed, through)))
+            Task::Load { manifest, hash_seed, through, checkpoint } => {
+                Finished::Loaded(Box::new(load(archive, &manifest, hash_seed, through, checkpoint)))
             }
             Task::Serve { link, asked } => {
                 Finished::Served { link, asked, found: sources::find(archive, asked) }

@@ -25,7 +25,37 @@ pub(crate) struct Loaded {
     pub troubles: Vec<String>,
 }
 
-pub(crate) fn load(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
+/// Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
+/// checkpoint, goes back to that one: a peer can catch up from no other.
+pub(crate) fn load(
+    archive: &Archive,
+    manifest: &Manifest,
+    hash_seed: u64,
+    through: u64,
+    certified: u64,
+) -> Loaded {
+    let loaded = load_through(archive, manifest, hash_seed, through);
+    let anchor = anchor(archive, certified.min(through));
+    if loaded.state.header().number <= anchor
+        || !(loaded.needs_rebase || archive.rounds().start > anchor + 1)
+    {
+        return loaded;
+    }
+    let Loaded { mut troubles, .. } = { loaded };
+    troubles.push(format!("rounds above {anchor} will be fetched from peers: the log has a gap"));
+    let loaded = load_through(archive, manifest, hash_seed, anchor);
+    let history_from = loaded.state.header().number + 1;
+    troubles.extend(loaded.troubles);
+    Loaded { needs_rebase: true, history_from, troubles, ..loaded }
+}
+
+/// This member's newest checkpoint up to the `certified` one, or 0. History stays from there.
+pub(crate) fn anchor(archive: &Archive, certified: u64) -> u64 {
+    let own = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    own.filter(|&number| number <= certified).max().unwrap_or(0)
+}
+
+fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
     let mut troubles = Vec::new();
     let mut state = newest_checkpoint(archive, manifest, hash_seed, through, &mut troubles);
     // A checkpoint is only ever written for a certified round.
@@ -39,7 +69,7 @@ pub(crate) fn load(archive: &Archive, manifest: &Manifest, hash_seed: u64, throu
                 // A log with a hole could not be replayed at the next start either, so all that
                 // follows the checkpoint is fetched again.
                 drop(state);
-                let mut loaded = load(archive, manifest, hash_seed, base);
+                let mut loaded = load_through(archive, manifest, hash_seed, base);
                 troubles.push(format!("rounds above {base} will be fetched from peers: {error}"));
                 loaded.troubles.extend(troubles);
                 let history_from = loaded.state.header().number + 1;

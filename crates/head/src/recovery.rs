@@ -44,7 +44,10 @@ impl Member {
         {
             self.recovery.is_loading = true;
             let (manifest, hash_seed) = (self.manifest.clone(), self.incarnation.nonce);
-            self.run(Task::Load { manifest, hash_seed, through });
+            // In a close, this member's own state matters more than helping a peer.
+            let best = self.votes.best.as_ref().filter(|_| self.ledger.closing.is_none());
+            let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
+            self.run(Task::Load { manifest, hash_seed, through, checkpoint });
         }
         if self.state.is_none() {
             return;

@@ -307,7 +307,9 @@ impl Member {
         votes.saved_us = self.now.mono_us;
         votes.unsaved.retain(|(certificate, _)| certificate.number() > saved);
         votes.unsaved_since_us.retain(|&(executed, _)| executed > saved);
-        if self.reads.announced.replace(saved) < Some(saved) {
+        // A member that loads its state anew starts from an older snapshot.
+        if self.reads.announced < Some(saved) {
+            self.reads.announced = Some(saved);
             self.effects.push(Effect::Saved(saved));
         }
         // The window has moved, which may let the next round start.

@@ -3,15 +3,37 @@
 //! One member of each head is always honest with all its data, and it reaches the ledger while the
 //! window still has room. Nothing else is spared.
 
-use headwater_format::Phase;
+use std::io;
+use std::sync::Arc;
+
 use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::{CheckpointRef, HeadId, Phase};
 use headwater_head::{Condition, Request, Status};
+use headwater_store::{FakeDisk, StoreConfig};
 
 use crate::Verdict;
 use crate::world::World;
 
 /// With this much of the window left and a stale snapshot winning, one member is let through.
 const RESCUE_BLOCKS: u64 = 8;
+
+/// Whether reading all that a restart or a peer would need meets damage that the member has not.
+fn has_hidden_damage(disk: &FakeDisk, head: HeadId, config: StoreConfig) -> bool {
+    let read_all = || {
+        let (_, archive, _) = headwater_store::open(Arc::new(disk.copy()), head, config)?;
+        for number in archive.rounds() {
+            archive.round(number)?;
+            archive.certificate(number)?;
+        }
+        for CheckpointRef { number, .. } in archive.checkpoints() {
+            for piece in 0..archive.checkpoint_index(number)?.map_or(0, |index| index.len()) {
+                archive.piece(number, piece)?;
+            }
+        }
+        io::Result::Ok(())
+    };
+    read_all().is_err()
+}
 
 impl World {
     /// Whether the node may lose data now. From then until it has recovered, it counts as a liar.
@@ -37,6 +59,7 @@ impl World {
             && !this.has_rot
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
             && this.durable_best >= head.model.saved.max(head.highest_signed[member])
+            && !(this.had_rot && has_hidden_damage(&this.disk, head.id, self.setup.store))
         {
             this.has_lost_data = false;
             self.paths.reach("recovered after losing data");

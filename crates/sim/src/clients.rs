@@ -10,8 +10,7 @@ use crate::node::Task;
 use crate::traffic::{Errand, Wallets};
 use crate::world::World;
 
-/// More than any address holds, so one page lists them all.
-const PAGE_ENTRIES: usize = 1000;
+const PAGE_ENTRIES: usize = 100;
 
 impl World {
     pub fn wallets(&mut self, head: usize) -> Wallets<'_> {

@@ -4,7 +4,8 @@ use headwater_head::{Found, Message};
 use headwater_store::Record;
 
 /// A phrase of a notice, and the path that it shows.
-const NOTICES: [(&str, &str); 17] = [
+const NOTICES: [(&str, &str); 18] = [
+    ("cut the log off", "damage found while running, and repaired"),
     ("outranks", "a certificate outranked the member's own log"),
     ("has appeared", "a certificate appeared for a round that the member lacked"),
     ("fetching checkpoint", "checkpoint fetched"),

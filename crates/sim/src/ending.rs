@@ -257,6 +257,8 @@ impl World {
         }
         if has_tower && self.dice.percent(40) {
             self.paths.reach("ending: one member, with only its watchtower's certificate");
+            // Until it has recovered, no member is honest, so it may only leave.
+            self.liars(0).into_iter().for_each(|liar| self.vanish(liar));
             self.wipe(survivor)?;
             self.run_blocks(1)?;
         } else {

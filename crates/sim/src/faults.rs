@@ -256,6 +256,7 @@ impl World {
             (Damage::OldCopy, Some(backup)) => {
                 self.paths.reach("restart on an old disk");
                 this.disk = backup.copy();
+                this.disk.set_capacity(None);
             }
             _ => {
                 self.paths.reach("restart on an empty disk");
@@ -278,6 +279,7 @@ impl World {
         if has_copy {
             (twin.disk, twin.had_rot) = (self.nodes[node].disk.copy(), self.nodes[node].had_rot);
         }
+        twin.disk.set_capacity(None);
         self.paths.reach("second process with the same key");
         self.heads[head].data_losses += 1;
         self.heads[head].seats[member] = self.nodes.len();

@@ -1,6 +1,6 @@
 //! All that the honest members told their clients, and whether it was true.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use headwater_format::{
@@ -276,10 +276,11 @@ fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
         (Request::OwnerTotal { owner }, ReadValue::OwnerTotal(total)) => {
             snapshot.owner_total(*owner) == *total
         }
-        (Request::Entries { address, .. }, ReadValue::Entries { entries, .. }) => {
-            let mut listed = entries.clone();
-            listed.sort();
-            snapshot.at(*address).eq(listed)
+        (Request::Entries { address, .. }, ReadValue::Entries { entries, next }) => {
+            let held: BTreeSet<_> = snapshot.at(*address).collect();
+            let listed: BTreeSet<_> = entries.iter().copied().collect();
+            listed.len() == entries.len()
+                && if next.is_some() { listed.is_subset(&held) } else { listed == held }
         }
         (Request::Page { owner }, ReadValue::Page(Some(page))) => {
             let total = snapshot.owner_total(*owner);

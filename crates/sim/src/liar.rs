@@ -96,7 +96,7 @@ pub struct Plot {
 }
 
 impl Plot {
-    fn tells(&self, lie: Lie) -> bool {
+    pub(crate) fn tells(&self, lie: Lie) -> bool {
         self.lies.iter().any(|(told, _)| *told == lie)
     }
 

@@ -88,7 +88,8 @@ impl World {
             return;
         }
         let ends = [from, to].map(|node| {
-            let incarnation = self.nodes[node].process.as_ref()?.incarnation;
+            let incarnation =
+                self.nodes[node].process.as_ref().filter(|it| !it.is_fenced())?.incarnation;
             let (run, inbound) = (self.nodes[node].run, VecDeque::new());
             Some(End { node, run, incarnation, link: None, closed: false, inbound, held: 0 })
         });
@@ -119,12 +120,14 @@ impl World {
 
     /// The oldest packet on its way to `socket` is due.
     pub(crate) fn arrive(&mut self, socket: Socket) {
-        let from = self.network.far_node(socket);
+        let End { node: from, run: far_run, .. } = self.network.connections[socket.0][1 - socket.1];
         let end = &mut self.network.connections[socket.0][socket.1];
         if self.network.cuts.contains(&(from, end.node)) {
             end.held += 1;
         } else if let Some(packet) = end.inbound.pop_front() {
             let (node, run) = (end.node, end.run);
+            // A handshake needs both ends.
+            end.closed |= matches!(packet, Packet::Hello) && !self.nodes[from].is_running(far_run);
             if self.nodes[node].is_running(run) {
                 self.schedule(node, 0, Task::Receive(socket, packet));
             } else if !matches!(packet, Packet::Closed) {

@@ -9,6 +9,7 @@ use headwater_head::{
 };
 use headwater_store::{Archive, FakeDisk, Log, Record};
 
+use crate::Lie;
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::network::{Packet, Socket};
@@ -51,6 +52,13 @@ pub(crate) struct Process {
     announced: Option<u64>,
     /// What fell due during a pause.
     backlog: Vec<Task>,
+}
+
+impl Process {
+    /// It then neither dials nor accepts.
+    pub fn is_fenced(&self) -> bool {
+        self.core.is_fenced()
+    }
 }
 
 pub struct Node {
@@ -402,7 +410,8 @@ impl World {
                     transfer.body.operation.as_deref(),
                     Some(Operation::Close { .. } | Operation::Contest { .. })
                 );
-                if !(self.nodes[node].ledger_cut || lies && helps) {
+                let hides = self.heads[self.nodes[node].head].plot.tells(Lie::HideCertificates);
+                if !(self.nodes[node].ledger_cut || lies && (helps || hides)) {
                     let delay_us = self.dice.up_to(self.setup.block_us() / 5);
                     self.agenda.after(delay_us, Action::Offer(transfer));
                 }

@@ -22,6 +22,11 @@ impl World {
                 head.check_events(round)?;
                 head.model.execute(round)
             }
+            // Damage has cost it its log, and the memory of what it signed.
+            Record::Rebase(_) if this.has_lost_data => {
+                this.signed.clear();
+                Ok(())
+            }
             Record::Certified(certificate) | Record::Best(certificate) => {
                 head.model.certify(certificate)
             }

@@ -75,7 +75,7 @@ pub struct World {
     pub(crate) tickets: Ticket,
     pub(crate) depositors_made: usize,
     pub(crate) audited_height: u64,
-    pub(crate) blocks_mined: u64,
+    pub blocks_mined: u64,
     /// Those of them that a flood at the dispute fee or above took whole.
     pub(crate) bought_blocks: u64,
     pub(crate) rollbacks: u64,

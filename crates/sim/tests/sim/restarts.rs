@@ -1,0 +1,178 @@
+//! Crashes, bad disks, and long runs.
+
+use headwater_format::{Answer, Output, Phase};
+use headwater_head::Condition;
+use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
+use headwater_store::StoreConfig;
+
+use crate::script::{Script, funded, with_liar};
+
+fn history_from(world: &World, node: usize) -> u64 {
+    world.nodes[node].archive().expect("the node is up").rounds().start
+}
+
+fn checkpoint(world: &World) -> u64 {
+    world.heads[0].model.last_saved().header.checkpoint.number
+}
+
+/// Strikes after 0, 1, 2... steps of the same payments, until those end before the fault does.
+/// They take in a checkpoint, and a cut of the history.
+fn at_every_step(fault: impl Fn(u64) -> Fault) -> Verdict {
+    let mut setup = Setup { members: 2, ..Setup::default() };
+    setup.terms.checkpoint_transfers = 60;
+    setup.store = StoreConfig { history_bytes: 32 << 10, segment_bytes: 4 << 10 };
+    for after in 0.. {
+        let mut world = World::funded(setup.clone(), 1)?;
+        world.inject(fault(after))?;
+        for node in [0, 1].repeat(7) {
+            world.pay(node, 2)?;
+            world.run_us(30_000)?;
+        }
+        if world.nodes[0].is_up() {
+            assert!(after > 20 && history_from(&world, 0) > 1, "it ended after {after} steps");
+            break;
+        }
+        world.heal_all()?;
+        world.require_progress(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_kill_at_every_send_and_append_loses_nothing() -> Verdict {
+    at_every_step(|after| Fault::CrashAtEffect { node: 0, after, loses_power: false })
+}
+
+#[test]
+fn a_power_loss_at_every_disk_write_loses_nothing() -> Verdict {
+    at_every_step(|after| Fault::CrashInWrite { node: 0, after })
+}
+
+#[test]
+fn a_member_further_behind_than_history_is_kept_catches_up() -> Verdict {
+    let mut world = funded()?;
+    world.back_up(1);
+    let left_at = world.saved();
+    while [0, 2].iter().any(|node| history_from(&world, *node) <= left_at + 1) {
+        world.trade(10)?;
+    }
+    world.inject_for(Fault::LoseData { node: 1, damage: Damage::OldCopy }, 1)?;
+    world.trade(3)?;
+    assert_eq!(world.paths.count("checkpoint fetched"), 1);
+    [0, 2].into_iter().for_each(|node| world.vanish(node));
+    world.exit(1)
+}
+
+#[test]
+fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
+    let store = StoreConfig { history_bytes: 8 << 20, segment_bytes: 1 << 20 };
+    let mut world = World::funded(Setup { liars: 1, store, ..Setup::default() }, 1)?;
+    let pieces = |world: &World| {
+        let index = world.nodes[1].archive()?.checkpoint_index(checkpoint(world)).ok()?;
+        index.map(|index| index.len())
+    };
+    while pieces(&world) < Some(4) {
+        let split = world.spend(vec![Output::new(1, world.address(1)); 299]);
+        assert!(matches!(world.answer_to(0, &split)?, Answer::Saved { .. }));
+        world.run_us(50_000)?;
+    }
+    world.inject(Fault::Lie { head: 0, lie: Lie::InStateTransfer, victims: u16::MAX })?;
+    for _ in 0..100 {
+        // At first the liar is the only source.
+        world.inject_for(Fault::Cut { from: 1, to: 0 }, 2 * world.setup.block_us())?;
+        world.wipe(0)?;
+        world.trade(2)?;
+        if world.paths.count("false checkpoint piece refused") > 0 {
+            return Ok(());
+        }
+    }
+    panic!("the liar never sent a false piece");
+}
+
+#[test]
+fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
+    let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+    for _ in 0..100 {
+        world.trade(2)?;
+        world.run_blocks(1)?;
+        world.inject_for(Fault::LoseData { node: 0, damage: Damage::Rot }, 1)?;
+        world.run_blocks(3)?;
+        // This does nothing while node 0 has damage that it has not met.
+        world.inject_for(Fault::LoseData { node: 1, damage: Damage::Wipe }, 1)?;
+        world.run_blocks(3)?;
+    }
+    assert!(world.paths.count("damaged round fetched again") > 0);
+    world.trade(2)
+}
+
+#[test]
+fn a_full_disk_and_a_restart_from_a_checkpoint_lose_no_waiting_deposit() -> Verdict {
+    let mut world = funded()?;
+    let deposit = world.deposit_for(0, 100);
+    world.wait_for("the absorb", |world| world.is_absorbed(deposit))?;
+    let absorbed_at = world.saved();
+    while checkpoint(&world) <= absorbed_at {
+        world.trade(1)?;
+    }
+    world.inject(Fault::FullDisk { node: 1 })?;
+    while world.status_of(1)?.condition != Condition::Halted {
+        world.pay(0, 1)?;
+    }
+    assert!(world.status_of(1)?.halted.is_some_and(|why| why.contains("space")));
+    assert!(!world.is_credited(deposit));
+    world.heal_all()?;
+    world.wait_for("the credit", |world| world.is_credited(deposit))?;
+    world.require_progress(0)?;
+    world.exit(1)
+}
+
+#[test]
+fn a_member_whose_sync_failed_stops_signing_and_still_contests() -> Verdict {
+    let mut world = with_liar()?;
+    world.trade(5)?;
+    world.inject(Fault::FailedSync { node: 0 })?;
+    assert_eq!(world.pay(1, 2)?, None);
+    assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("sync failed")));
+    world.vanish(1);
+    let close = world.stale_close(0).expect("there is a liar");
+    world.offer(close);
+    world.wait_for("the settlement", |world| {
+        matches!(world.phase(0), Some(Phase::Settled { .. }))
+    })?;
+    assert!(world.number_on_ledger(0) >= world.saved());
+    Ok(())
+}
+
+#[test]
+fn a_second_process_with_the_same_key_fences_off_the_first() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(1)?;
+    world.inject(Fault::Twin { node: 0, has_copy: false })?;
+    world.run_blocks(1)?;
+    world.trade(6)?;
+    assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("newer process")));
+    Ok(())
+}
+
+#[test]
+fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -> Verdict {
+    let mut world = funded()?;
+    let mut peaks = Vec::new();
+    for _ in 0..5 {
+        let (mut bytes, mut rounds_to_replay) = (0, 0);
+        for _ in 0..300 {
+            world.use_head(0);
+            world.run_errand(0, Errand::Pay);
+            world.run_us(60_000)?;
+            bytes = bytes.max(world.nodes[0].disk.used_bytes());
+            rounds_to_replay = rounds_to_replay.max(world.saved() - checkpoint(&world));
+        }
+        assert_eq!(world.status_of(0)?.open_transfers, 0);
+        world.restart(0)?;
+        peaks.push((bytes, rounds_to_replay));
+    }
+    assert!(history_from(&world, 0) > world.saved() * 3 / 4);
+    let (bytes, rounds) = peaks[0];
+    assert!(peaks.iter().all(|peak| peak.0 <= bytes * 5 / 4 && peak.1 <= 2 * rounds), "{peaks:?}");
+    world.exit(0)
+}

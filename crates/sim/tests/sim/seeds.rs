@@ -1,0 +1,66 @@
+//! Random worlds, from fixed seeds.
+
+use std::thread::available_parallelism;
+
+use headwater_sim::{Sweep, simulate, sweep};
+
+const SEEDS_PER_CORE: u64 = 250;
+const LEAST_SEEDS: u64 = 1_000;
+
+/// A sweep that stops reaching one of these has stopped testing it.
+const PATHS: [&str; 22] = [
+    "a certificate appeared for a round that the member lacked",
+    "answer: pending",
+    "answer: rejected, settled",
+    "answer: unknown",
+    "checkpoint fetched",
+    "closed after a stall",
+    "damaged checkpoint dropped",
+    "deposit absorbed, then refunded by Settle",
+    "ending: only a watchtower is left",
+    "history cut short",
+    "lie: contest in the last block",
+    "lie: in recovery",
+    "lie: in state transfer",
+    "lie: two lanes",
+    "pending transfers offered again at a start",
+    "power lost in the middle of a write",
+    "process fenced off by a newer one",
+    "recovered after losing data",
+    "rollback erased a Contest",
+    "rollback erased an Open",
+    "settled on a snapshot that was not yet saved",
+    "stopped signing: the log failed",
+];
+
+fn assert_clean(found: &Sweep) {
+    let replay = "HEADWATER_SIM_TRACE=1 cargo run --release -p headwater-sim -- SEED";
+    assert!(found.failures.is_empty(), "{:#?}\nreplay one with: {replay}", found.failures);
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let cores = available_parallelism().map_or(1, |cores| cores.get() as u64);
+    let found = sweep(0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores), None, 10);
+    assert_clean(&found);
+    let missed: Vec<_> = PATHS.iter().filter(|path| !found.paths.contains_key(**path)).collect();
+    assert!(missed.is_empty(), "never reached: {missed:?}");
+}
+
+#[test]
+fn every_seed_that_once_failed_passes() {
+    let lines = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed"));
+    assert_clean(&sweep(seeds, None, usize::MAX));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut fingerprints = std::collections::BTreeSet::new();
+    for seed in 0..20 {
+        let elsewhere = std::thread::spawn(move || simulate(seed));
+        let (one, other) = (simulate(seed), elsewhere.join().expect("the run ends"));
+        assert_eq!((one.fingerprint, &one.paths), (other.fingerprint, &other.paths), "seed {seed}");
+        assert!(fingerprints.insert(one.fingerprint), "seed {seed} repeats another");
+    }
+}

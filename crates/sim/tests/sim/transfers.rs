@@ -1,0 +1,61 @@
+//! What clients are told about transfers that compete.
+
+use headwater_format::{Answer, Invalid, Refusal, Rejection};
+use headwater_head::Tuning;
+use headwater_sim::{Errand, Fault, Setup, Verdict, World, forged};
+
+use crate::script::{Script, funded};
+
+#[test]
+fn a_bad_witness_never_counts_against_the_same_id_with_a_good_one() -> Verdict {
+    let mut world = funded()?;
+    let good = world.payment();
+    let stranger = good.body.clone().sign([&world.heads[0].cast.firms[0].fuel]);
+    for (node, bad) in [(0, forged(good.clone())), (1, stranger)] {
+        assert_eq!(
+            world.answer_to(node, &bad)?,
+            Answer::Refused(Refusal::Invalid(Invalid::BadWitness))
+        );
+    }
+    let answer = world.answer_to(0, &good)?;
+    assert!(matches!(answer, Answer::Saved { .. }));
+    assert_eq!(world.answer_to(2, &good)?, answer);
+    Ok(())
+}
+
+#[test]
+fn rival_spends_at_overloaded_members_have_one_winner() -> Verdict {
+    let tuning = Tuning { max_open_transfers: 4, ..Tuning::default() };
+    let mut world = World::funded(Setup { tuning, ..Setup::default() }, 1)?;
+    for _ in 0..10 {
+        let rivals = [(); 3].map(|()| world.payment());
+        let tickets = [0, 1, 2].map(|node| world.send_transfer(node, &rivals[node]));
+        (0..10).for_each(|_| world.run_errand(0, Errand::Theft));
+        let answers = tickets
+            .map(|ticket| world.await_outcome(ticket))
+            .into_iter()
+            .collect::<Verdict<Vec<_>>>()?;
+        let winner = answers.iter().position(|answer| matches!(answer, Answer::Saved { .. }));
+        let lost =
+            Answer::Rejected(Rejection::Spent { by: rivals[winner.expect("one wins")].id() });
+        assert_eq!(answers.iter().filter(|answer| **answer == lost).count(), 2, "{answers:?}");
+        world.run_blocks(1)?;
+    }
+    assert!(world.paths.count("answer: refused, busy") > 0);
+    world.trade(3)?;
+    world.exit(0)
+}
+
+#[test]
+fn a_pending_transfer_is_saved_though_every_member_loses_power() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(1)?;
+    world.inject(Fault::Pause { node: 1 })?;
+    world.pay(0, 1)?;
+    let payment = world.withdrawal(&[3]);
+    let ticket = world.send_transfer(0, &payment);
+    world.wait_for("pending", |world| world.heads[0].history.submissions[&ticket].was_pending)?;
+    (0..3).for_each(|node| world.crash(node, true));
+    (0..3).try_for_each(|node| world.start(node))?;
+    world.wait_for("the save", |world| world.heads[0].model.saved_in.contains_key(&payment.id()))
+}
