@@ -90,11 +90,13 @@ def main() -> None:
         path = Path(folder, "trial.toml")
         path.write_text(workload(args))
         command = [args.binary, "bench", str(path), *args.options, "--json"]
-        started, machine = time.time(), ""
+        started, machine, result = time.time(), "", ""
         pipe, merged = subprocess.PIPE, subprocess.STDOUT
         with subprocess.Popen(command, stdout=pipe, stderr=merged, text=True) as bench:
             assert bench.stdout
             for line in bench.stdout:
+                if '"phases"' not in result:
+                    result = line
                 if not machine and "traffic is signed" in line:
                     machine = f"set-up {time.time() - started:.0f} s; "
                     time.sleep(LEAD_S + RAMP_S)
@@ -102,7 +104,7 @@ def main() -> None:
                     if args.perf:
                         record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
                         subprocess.run(record, capture_output=True)
-        print(summary(line), machine, sep="\n")
+        print(summary(result), machine, sep="\n")
         if args.perf:
             print(profile(folder, args.perf))
 
