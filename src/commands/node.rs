@@ -25,5 +25,5 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         return Ok(());
     }
     out.start_logging();
-    headwater_node::run(&args.config)
+    headwater_node::run(&args.config, super::stop_signal)
 }

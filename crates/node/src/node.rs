@@ -24,18 +24,21 @@ use crate::{Setup, clock, ledger, storage, tower};
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Runs the member that the file at `path` configures, until SIGTERM or SIGINT.
-pub fn run(path: &Path) -> Result<()> {
+/// Runs the member that the file at `path` configures, until the future that `stop` makes
+/// completes. `stop` is called inside the runtime.
+pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<()>
+where
+    F: Future + Send + 'static,
+{
     let setup = Setup::load(path)?;
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
-    threads.run(serve(path.to_owned(), setup, pools))
+    let path = path.to_owned();
+    threads.run(async move { serve(path, setup, pools, stop()?).await })
 }
 
-async fn serve(path: PathBuf, setup: Setup, pools: Pools) -> Result<()> {
+async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses } = setup;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
     let (new_addresses, addresses) = watch::channel(addresses);
     tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses));
 
@@ -95,10 +98,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools) -> Result<()> {
     let api = tokio::spawn(server.run(backend, async { _ = api_stopped.await }));
 
     let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-    let signalled = async {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-    };
-    driver.run_while(signalled).await?;
+    driver.run_while(stop).await?;
 
     info!("stopping");
     drop(stop_api);

@@ -165,70 +165,7 @@ async fn in_time(handshake: impl Future<Output = Result<Session>>) -> Result<Ses
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{MemberCard, Terms, VERSION};
-    use tokio::net::TcpListener;
-
-    use super::*;
-
-    fn key(seed: usize) -> SecretKey {
-        SecretKey::from_seed([seed as u8; 32])
-    }
-
-    /// Claims to be `member` of the head with this `nonce`, holding `holder`'s key.
-    fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
-        let card = |member| MemberCard::new(&key(member), &key(member + 10), &key(member + 20));
-        let manifest = Manifest {
-            version: VERSION,
-            ledger: Default::default(),
-            nonce: Hash([nonce; 32]),
-            terms: Terms::default(),
-            members: (0..3).map(card).collect(),
-        };
-        let incarnation = Incarnation { started_ms: 1, nonce: member as u64 };
-        Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
-    }
-
-    async fn sockets() -> (TcpStream, TcpStream) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        (near, listener.accept().await.unwrap().0)
-    }
-
-    async fn meet(dialler: Identity, listener: Identity) -> (Result<Session>, Result<Session>) {
-        let (near, far) = sockets().await;
-        tokio::join!(dialler.dial(near, 1), listener.accept(far))
-    }
-
-    fn complaint(result: Result<Session>) -> String {
-        format!("{:#}", result.err().expect("the link must be refused"))
-    }
-
-    #[tokio::test]
-    async fn members_learn_who_the_other_is() {
-        let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
-        let (near, far) = (near.unwrap(), far.unwrap());
-        assert_eq!((near.peer, near.incarnation.nonce), (1, 1));
-        assert_eq!((far.peer, far.incarnation.nonce), (0, 0));
-    }
-
-    #[tokio::test]
-    async fn both_sides_learn_why_a_link_is_refused() {
-        for (dialler, listener, why) in [
-            (identity(0, 0, 2), identity(0, 1, 1), "not by member 0's head key"),
-            (identity(9, 0, 0), identity(0, 1, 1), "manifests differ"),
-            (identity(0, 0, 0), identity(0, 2, 2), "member 2 is at this address"),
-            (identity(0, 7, 7), identity(0, 1, 1), "no such member"),
-        ] {
-            let (near, far) = meet(dialler, listener).await;
-            assert!(complaint(near).contains(why) && complaint(far).contains(why), "{why}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_listener_without_the_key_is_refused() {
-        let (near, _) = meet(identity(0, 0, 0), identity(0, 1, 2)).await;
-        assert!(complaint(near).contains("not by member 1's head key"));
-    }
+    use crate::link::tests::identity;
 
     #[test]
     fn a_hello_is_useless_in_another_session() {

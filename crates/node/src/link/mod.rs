@@ -4,6 +4,8 @@ mod frame;
 mod handshake;
 mod mesh;
 mod pump;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use frame::frame;

@@ -1,0 +1,126 @@
+use std::sync::Arc;
+
+use anyhow::Result;
+use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION};
+use headwater_head::{Incarnation, Message};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+use super::handshake::{Session, Stream};
+use super::{Identity, Outbox, frame, pump};
+use crate::driver::Input;
+
+fn key(seed: usize) -> SecretKey {
+    SecretKey::from_seed([seed as u8; 32])
+}
+
+/// Claims to be `member` of the head with this `nonce`, holding `holder`'s key.
+pub fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
+    let card = |member| MemberCard::new(&key(member), &key(member + 10), &key(member + 20));
+    let manifest = Manifest {
+        version: VERSION,
+        ledger: Default::default(),
+        nonce: Hash([nonce; 32]),
+        terms: Terms::default(),
+        members: (0..3).map(card).collect(),
+    };
+    let incarnation = Incarnation { started_ms: 1, nonce: member as u64 };
+    Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
+}
+
+async fn sockets() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (near, listener.accept().await.unwrap().0)
+}
+
+async fn meet(dialler: Identity, listener: Identity) -> (Result<Session>, Result<Session>) {
+    let (near, far) = sockets().await;
+    tokio::join!(dialler.dial(near, 1), listener.accept(far))
+}
+
+fn complaint(result: Result<Session>) -> String {
+    format!("{:#}", result.err().expect("the link must be refused"))
+}
+
+#[tokio::test]
+async fn members_learn_who_the_other_is() {
+    let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
+    let (near, far) = (near.unwrap(), far.unwrap());
+    assert_eq!((near.peer, near.incarnation.nonce), (1, 1));
+    assert_eq!((far.peer, far.incarnation.nonce), (0, 0));
+}
+
+#[tokio::test]
+async fn both_sides_learn_why_a_link_is_refused() {
+    for (dialler, listener, why) in [
+        (identity(0, 0, 2), identity(0, 1, 1), "not by member 0's head key"),
+        (identity(9, 0, 0), identity(0, 1, 1), "manifests differ"),
+        (identity(0, 0, 0), identity(0, 2, 2), "member 2 is at this address"),
+        (identity(0, 7, 7), identity(0, 1, 1), "no such member"),
+    ] {
+        let (near, far) = meet(dialler, listener).await;
+        assert!(complaint(near).contains(why) && complaint(far).contains(why), "{why}");
+    }
+}
+
+#[tokio::test]
+async fn a_listener_without_the_key_is_refused() {
+    let (near, _) = meet(identity(0, 0, 0), identity(0, 1, 2)).await;
+    assert!(complaint(near).contains("not by member 1's head key"));
+}
+
+/// A running link as its driver sees it, and the peer's end as a bare stream.
+async fn link() -> (Outbox, mpsc::Receiver<Input>, Stream) {
+    let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
+    let (inputs, mut queue) = mpsc::channel(4);
+    tokio::spawn(async move { pump::run(1, near.unwrap(), &inputs).await });
+    let Some(Input::LinkUp { outbox, .. }) = queue.recv().await else { panic!("no link") };
+    (outbox, queue, far.unwrap().stream)
+}
+
+#[tokio::test]
+async fn a_members_bad_frame_ends_its_link_after_the_good_ones() {
+    let (too_long, undecodable) = (u32::MAX.to_le_bytes().to_vec(), frame(&[0xff_u8; 9]).to_vec());
+    for (bad, complaint) in [(too_long, "the limit is"), (undecodable, "malformed bytes")] {
+        let (_outbox, mut queue, mut peer) = link().await;
+        peer.write_all(&[frame(&Message::Ping(7)).to_vec(), bad].concat()).await.unwrap();
+        let (first, second) = (queue.recv().await, queue.recv().await);
+        assert!(matches!(first, Some(Input::Message { message: Message::Ping(7), .. })));
+        assert!(matches!(second, Some(Input::LinkDown { why, .. }) if why.contains(complaint)));
+    }
+}
+
+#[tokio::test]
+async fn all_that_was_sent_arrives_in_order_and_then_the_link_closes() {
+    let (mut outbox, _queue, mut peer) = link().await;
+    let frames: Vec<_> = (0..200).map(|n| frame(&vec![n as u8; n * n])).collect();
+    for batch in frames.chunks(7) {
+        batch.iter().for_each(|frame| outbox.stage(frame.clone()));
+        assert!(outbox.flush());
+    }
+    let mut received = vec![0; frames.concat().len()];
+    peer.read_exact(&mut received).await.unwrap();
+    assert!(received == frames.concat());
+
+    outbox.stage(frames[1].clone());
+    outbox.flush();
+    drop(outbox);
+    received.clear();
+    peer.read_to_end(&mut received).await.unwrap();
+    assert_eq!(received, frames[1]);
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_overflows_its_queue_and_is_let_go() {
+    let (mut outbox, mut queue, _peer) = link().await;
+    let mebibyte = frame(&vec![0_u8; 1 << 20]);
+    let mut sends = (0..1000).map(|_| {
+        outbox.stage(mebibyte.clone());
+        outbox.flush()
+    });
+    assert!(sends.any(|fits| !fits));
+    drop(outbox);
+    assert!(queue.recv().await.is_none());
+}
