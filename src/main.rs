@@ -10,9 +10,6 @@ use clap::Parser;
 use commands::Command;
 use output::Output;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Multi-party state channels that any one member can leave alone.
 #[derive(Parser)]
 #[command(name = "headwater", version, after_help = "New here? Try `headwater demo`.")]
