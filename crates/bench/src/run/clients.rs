@@ -78,7 +78,12 @@ impl Clients {
     }
 
     pub async fn send_load(&mut self, stage: &Stage, clock: Clock, give_up_us: u64) -> Result<()> {
-        let outboxes = self.outboxes(|kind| kind == Kind::Load, LOAD_RETRY_US, LOAD_WINDOW);
+        let outboxes = Outbox::for_each_line(
+            &self.board,
+            |kind| kind == Kind::Load,
+            LOAD_RETRY_US,
+            LOAD_WINDOW,
+        );
         self.heard = self.run_lines(stage, clock, outboxes, give_up_us, |_| give_up_us).await?;
         self.heard.iter_mut().for_each(|heard| heard.at_us = 0);
         self.board.backdate();
@@ -88,25 +93,11 @@ impl Clients {
     pub fn traffic(&self, stage: &Stage) -> Vec<Outbox> {
         let retry_us = micros(stage.workload.traffic.retry_ms / 1e3);
         let is_traffic = |kind| !matches!(kind, Kind::Load | Kind::Deposit);
-        let mut outboxes = self.outboxes(is_traffic, retry_us, usize::MAX);
+        let mut outboxes = Outbox::for_each_line(&self.board, is_traffic, retry_us, usize::MAX);
         for copy in &self.board.signed.plan.duplicates {
             outboxes[usize::from(copy.line)].schedule_duplicate(copy.due_us, copy.step);
         }
         outboxes
-    }
-
-    fn outboxes(&self, wanted: fn(Kind) -> bool, retry_us: u64, window: usize) -> Vec<Outbox> {
-        let plan = &self.board.signed.plan;
-        let mut schedules = vec![Vec::new(); plan.lines.len()];
-        for (index, step) in (0..).zip(&plan.steps).filter(|(_, step)| wanted(step.kind)) {
-            schedules[usize::from(step.line)].push(index);
-        }
-        let outbox = |(line, steps)| {
-            let mut outbox = Outbox::new(self.board.clone(), line, retry_us, window);
-            outbox.schedule(steps);
-            outbox
-        };
-        schedules.into_iter().enumerate().map(outbox).collect()
     }
 
     async fn run_lines(

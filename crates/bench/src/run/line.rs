@@ -138,3 +138,6 @@ impl Line {
         }
     }
 }
+
+#[cfg(test)]
+mod capacity;

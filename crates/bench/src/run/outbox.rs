@@ -53,28 +53,36 @@ enum Stage {
 }
 
 impl Outbox {
-    pub fn new(board: Arc<Board>, line: usize, first_retry_us: u64, window: usize) -> Self {
-        let member = board.signed.plan.lines[line];
-        let (schedule, duplicates, held, open, queue, resends, heard) = Default::default();
-        Self {
-            board,
-            member,
-            first_retry_us,
-            window,
-            schedule,
-            duplicates,
-            held,
-            open,
-            queue,
-            resends,
-            is_winding_up: false,
-            heard,
+    /// Each has the `wanted` steps of its line to send.
+    pub fn for_each_line(
+        board: &Arc<Board>,
+        wanted: fn(Kind) -> bool,
+        first_retry_us: u64,
+        window: usize,
+    ) -> Vec<Self> {
+        let plan = &board.signed.plan;
+        let mut schedules = vec![Vec::new(); plan.lines.len()];
+        for (index, step) in (0..).zip(&plan.steps).filter(|(_, step)| wanted(step.kind)) {
+            schedules[usize::from(step.line)].push(index);
         }
-    }
-
-    pub fn schedule(&mut self, mut steps: Vec<u32>) {
-        steps.sort_by_key(|&step| self.due_us(step));
-        self.schedule = steps.into();
+        let outbox = |(mut steps, &member): (Vec<u32>, &u8)| {
+            steps.sort_by_key(|&step| plan.steps[step as usize].due_us);
+            Self {
+                board: Arc::clone(board),
+                member,
+                first_retry_us,
+                window,
+                schedule: steps.into(),
+                duplicates: Agenda::new(),
+                held: 0,
+                open: HashMap::default(),
+                queue: VecDeque::new(),
+                resends: Agenda::new(),
+                is_winding_up: false,
+                heard: Vec::new(),
+            }
+        };
+        schedules.into_iter().zip(&plan.lines).map(outbox).collect()
     }
 
     pub fn schedule_duplicate(&mut self, due_us: u64, step: u32) {
