@@ -77,7 +77,7 @@ impl Line {
                 tokio::task::yield_now().await;
             }
             tokio::select! {
-                slept = timer.sleep_until(deadline) => slept?,
+                () = tokio::time::sleep_until(deadline.into()) => {}
                 () = self.inbox().wake.notified() => {}
             }
         }
