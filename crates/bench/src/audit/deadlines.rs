@@ -11,8 +11,7 @@ pub(super) fn check(case: Case, model: &Model, summary: &mut HeadSummary, findin
     let (head, expect) = (case.head, &case.workload.expect);
     let faults = || case.workload.faults_of(head.head);
     let asked_us = faults().filter(|fault| fault.kind.asks_to_close()).map(Fault::at_us).min();
-    let vanished_us = faults().filter(|fault| fault.kind.removes_member()).map(Fault::at_us).min();
-    let cut_us = asked_us.into_iter().chain(vanished_us).min();
+    let cut_us = case.workload.stops_us(head.head);
     let cut_height = cut_us.map_or(head.ledger.height, |at_us| case.history.height_at(at_us));
     funding(case, model, cut_height, summary, findings);
 

@@ -27,6 +27,10 @@ pub(super) fn measure(case: Case, summary: &mut HeadSummary, findings: &mut Find
     let phase_due = |due_us: u64| phase_at(due_us).min(spans.len().saturating_sub(1));
     let (windows, end_us) = (windows(case), micros(workload.duration_s));
     let second_of = |at_us: u64| (at_us.min(end_us) / 1_000_000) as usize;
+    // What the workload itself keeps from being saved has no wait.
+    let stops_us = workload.stops_us(head.head).unwrap_or(NEVER);
+    let doomed_from_us =
+        stops_us.saturating_sub(LEAD_US).max(micros(workload.expect.saved_until_s));
     let mut tallies = vec![PhaseTally::default(); spans.len()];
     let mut seconds = vec![Second::default(); second_of(end_us) + 1];
     let mut second_waits = vec![Vec::new(); seconds.len()];
@@ -42,7 +46,8 @@ pub(super) fn measure(case: Case, summary: &mut HeadSummary, findings: &mut Find
         let tally = &mut tallies[phase_due(due_us)];
         tally.offered += 1;
         tally.unsaved += u64::from(saved_us == NEVER);
-        if !windows.iter().any(|window| window.span_us.contains(&due_us)) {
+        let is_doomed = saved_us == NEVER && due_us >= doomed_from_us;
+        if !is_doomed && !windows.iter().any(|window| window.span_us.contains(&due_us)) {
             tally.waits.record(wait_us);
         }
         let sent_us = head.traces[step].sent_us;
@@ -51,7 +56,7 @@ pub(super) fn measure(case: Case, summary: &mut HeadSummary, findings: &mut Find
         }
         seconds[second_of(due_us)].offered += 1;
         seconds[second_of(saved_us)].saved += u64::from(saved_us != NEVER);
-        second_waits[second_of(due_us)].push(wait_us);
+        second_waits[second_of(due_us)].extend((!is_doomed).then_some(wait_us));
     }
     let mut was_refused = vec![false; head.traces.len()];
     for heard in head.heard.iter().filter(|heard| matches!(heard.verdict, Verdict::Refused { .. }))

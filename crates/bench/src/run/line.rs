@@ -77,7 +77,7 @@ impl Line {
                 tokio::task::yield_now().await;
             }
             tokio::select! {
-                () = tokio::time::sleep_until(deadline.into()) => {}
+                slept = timer.sleep_until(deadline) => slept?,
                 () = self.inbox().wake.notified() => {}
             }
         }

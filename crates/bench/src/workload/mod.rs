@@ -205,6 +205,12 @@ impl Workload {
         self.faults_of(head).filter(fatal).map(Fault::at_us).min()
     }
 
+    /// The first close or vanish, after which the head cannot save again.
+    pub fn stops_us(&self, head: usize) -> Option<u64> {
+        let stops = |fault: &&Fault| fault.kind.removes_member() || fault.kind.asks_to_close();
+        self.faults_of(head).filter(stops).map(Fault::at_us).min()
+    }
+
     pub fn survivors(&self, head: usize) -> Vec<usize> {
         let members = 0..self.group(head).members;
         members.filter(|&member| self.vanishes_us(head, member).is_none()).collect()
