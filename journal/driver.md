@@ -1,0 +1,33 @@
+# A driver that is not the limit
+
+## The problem
+
+The main job's limit is a p99 of 10 ms from the planned send time, and the highest rate is 500,000 transfers/s. Any
+lateness of the driver counts as wait, and on one machine any CPU it takes is taken from the members.
+
+## What was measured
+
+`cargo test --release -p headwater-bench --lib -- --ignored --nocapture` sends 6 s of `peak.toml`'s traffic over
+WebSockets to a stand-in that saves everything at once. One run each, on a shared 32-core machine with a load average
+of 55 to 65, so the tails are pessimistic. Cores include the stand-in's.
+
+| Timer | Rate | p50 | p99 | Cores |
+|---|---|---|---|---|
+| `timerfd` (kept) | 20,000/s | 0.20 ms | 0.83 ms | 0.9 |
+| Tokio's (commit a794655) | 20,000/s | 1.04 ms | 2.26 ms | 0.5 |
+| `timerfd` | 500,000/s | 1.7 ms | 14 ms | 3.7 |
+| Tokio's | 500,000/s | 4.0 ms | 42 ms | 1.6 |
+
+Tokio's timer is cheaper, because it sends a millisecond's transfers in one frame. That also flatters the members, and
+it puts 1.4 ms on a 10 ms limit, so the precise timer stays.
+
+Planning 3 million transfers took 7.8 s on one thread, and hashing and signing them 6.5 s. Together that is over twice
+their 6 s of traffic, so both are done beforehand. The driver keeps each transfer's id and signature, and encodes the
+rest when it sends.
+
+## Wrong guesses
+
+- The first version kept resending refused transfers until it gave up. In an overloaded run, some 15,000 were then
+  `pending` at the cut-off, and the audit blamed the members. Now it stops resending at the end, and waits for what is owed.
+- Counting every unsaved transfer as waiting to the end gave `bad-restarts.toml` a p99 of 64 s, all from transfers due
+  after its members vanish. Those have no wait now. Others that stay unsaved still count, or overload would look fast.
