@@ -15,6 +15,7 @@ use crate::lanes::{CheckedChunk, ChunkId};
 use crate::load::{Loaded, load};
 use crate::outcomes::Asker;
 use crate::reads::Read;
+use crate::tally::{self, Ballot};
 use crate::{Fetch, FetchedRound, Found, LinkId, sources};
 
 /// Transfers checked in one job. Larger batches are barely cheaper, and keep a round waiting.
@@ -44,6 +45,7 @@ pub(crate) enum Task {
         chunks: Vec<(ChunkId, Chunk)>,
         is_light: bool,
     },
+    CountVotes(Vec<Ballot>),
     Judge {
         asker: Asker,
         cases: Vec<Case>,
@@ -96,6 +98,7 @@ pub(crate) enum Finished {
         checked: Vec<Checked>,
     },
     Chunks(Vec<(ChunkId, CheckedChunk)>),
+    Votes(Vec<(Ballot, bool)>),
     Verdicts {
         asker: Asker,
         verdicts: Vec<Answer>,
@@ -151,7 +154,8 @@ impl Case {
 impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
-            Task::CheckSubmissions { is_light: true, .. }
+            Task::CountVotes(_)
+            | Task::CheckSubmissions { is_light: true, .. }
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
@@ -167,6 +171,7 @@ impl Job {
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(check_chunks(&chunks)),
+            Task::CountVotes(ballots) => Finished::Votes(tally::count(ballots)),
             Task::Judge { asker, cases, at } => {
                 let verdicts = cases.iter().map(|case| case.judge(archive, at)).collect();
                 Finished::Verdicts { asker, verdicts }

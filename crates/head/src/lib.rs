@@ -23,6 +23,7 @@ mod request;
 mod sealing;
 mod sources;
 mod status;
+mod tally;
 mod voting;
 
 pub use interface::*;

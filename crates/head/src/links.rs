@@ -20,8 +20,15 @@ pub(crate) struct Peer {
     newest: Option<(LinkId, Incarnation)>,
     /// It has handed back all that it has of this member's, since this member began to recover.
     pub is_heard: bool,
+    /// Its newest hold, and the newest whose signature has been checked.
     pub hold: Option<Hold>,
-    pub is_hold_checked: bool,
+    pub checked_hold: Option<Hold>,
+}
+
+impl Peer {
+    pub fn newest_link(&self) -> Option<LinkId> {
+        self.newest.map(|(link, _)| link)
+    }
 }
 
 pub(crate) struct Link {
@@ -70,7 +77,7 @@ impl Member {
         });
         // The peer may be back with an older disk. Counting its old hold would save a snapshot
         // that it can no longer enforce.
-        state.hold = None;
+        (state.hold, state.checked_hold) = (None, None);
         self.votes.forget_signatures_of(peer);
         self.pacer.forget(peer);
     }
@@ -106,7 +113,7 @@ impl Member {
             Message::Hold(hold) => {
                 let state = &mut self.peers[peer];
                 if state.hold.is_none_or(|known| known.number < hold.number) {
-                    (state.hold, state.is_hold_checked) = (Some(hold), false);
+                    state.hold = Some(hold);
                 }
             }
             Message::Ping(sent_us) => self.send(peer, Message::Pong(sent_us)),

@@ -140,6 +140,7 @@ impl Member {
         self.hold();
         self.save();
         self.settle();
+        self.check_votes();
         self.fetch_missing();
         self.answer_transfers();
         self.answer_reads();
@@ -163,6 +164,7 @@ impl Member {
         match finished {
             Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
+            Finished::Votes(counted) => self.on_counted(counted),
             Finished::Verdicts { asker, verdicts } => self.on_verdicts(asker, verdicts),
             Finished::Lookup { read, found } => self.on_lookup(*read, found),
             Finished::Loaded(loaded) => self.on_loaded(*loaded),

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::{MAX_MEMBERS, MAX_OPEN_ROUNDS};
 use headwater_format::{
-    Certificate, Claim, DepositId, Domain, Entry, Hash, Header, Hold, Round, Signature,
-    false_claims,
+    Certificate, DepositId, Domain, Entry, Hash, Header, Hold, Round, Signature,
 };
 use headwater_store::{Record, Summary};
 
@@ -23,18 +22,28 @@ pub(crate) struct Executed {
     /// None for header 0.
     pub round: Option<Arc<Round>>,
     pub header: Header,
-    hash: Hash,
+    pub hash: Hash,
     unpaid: Vec<Entry>,
     approved: Vec<DepositId>,
     logged_at: u64,
+    /// This member's own.
     pub signature: Option<Signature>,
+    /// Peers' signatures that have been checked, by member.
+    pub signatures: Vec<Option<Signature>>,
+}
+
+impl Executed {
+    pub fn has_all_signatures(&self) -> bool {
+        self.signatures.iter().flatten().count() + 1 == self.signatures.len()
+    }
 }
 
 pub(crate) struct Votes {
     /// The rounds above `certified`, rising.
     pub executed: VecDeque<Executed>,
     /// Peers' signatures on rounds above `certified`, not yet checked.
-    signatures: BTreeMap<u64, [Option<Signature>; MAX_MEMBERS]>,
+    pub signatures: BTreeMap<u64, [Option<Signature>; MAX_MEMBERS]>,
+    pub is_counting: bool,
     /// Certificates from elsewhere, above `certified`.
     pub ahead: BTreeMap<u64, Arc<Certificate>>,
     /// The newest round in this member's log that is known to be certified.
@@ -67,6 +76,7 @@ impl Votes {
         Self {
             executed: VecDeque::new(),
             signatures: BTreeMap::new(),
+            is_counting: false,
             ahead: summary.best.iter().map(|best| (best.number(), best.clone())).collect(),
             certified: 0,
             unsaved: VecDeque::new(),
@@ -121,9 +131,17 @@ impl Votes {
         approved: Vec<DepositId>,
         logged_at: u64,
     ) {
-        let (hash, signature) = (header.hash(), None);
-        let executed = Executed { round, header, hash, unpaid, approved, logged_at, signature };
-        self.executed.push_back(executed);
+        let (hash, signatures) = (header.hash(), vec![None; header.member_totals.len()]);
+        self.executed.push_back(Executed {
+            round,
+            header,
+            hash,
+            unpaid,
+            approved,
+            logged_at,
+            signature: None,
+            signatures,
+        });
     }
 
     pub fn add_signature(&mut self, number: u64, peer: usize, signature: Signature) {
@@ -176,30 +194,12 @@ impl Member {
         (number == oldest || may_skip).then(|| certificate.clone())
     }
 
-    fn assemble(&mut self) -> Option<Arc<Certificate>> {
-        let executed = self.votes.executed.front()?;
-        let number = executed.header.number;
-        let all = self.votes.signatures.get_mut(&number)?;
-        all[self.me] = executed.signature;
-        let signatures: Vec<Signature> =
-            all[..self.peers.len()].iter().copied().collect::<Option<_>>()?;
-        let claim = |member: usize| Claim {
-            domain: Domain::Header,
-            hash: executed.hash,
-            key: self.manifest.members[member].keys.head,
-            signature: signatures[member],
-        };
-        let others: Vec<usize> = self.other_members().collect();
-        let wrong = false_claims(&others.iter().map(|&member| claim(member)).collect::<Vec<_>>());
-        if wrong.is_empty() {
-            let (header, unpaid) = (executed.header.clone(), executed.unpaid.clone());
-            return Some(Arc::new(Certificate { header, signatures, unpaid }));
-        }
-        for member in wrong.into_iter().map(|index| others[index]) {
-            self.votes.signatures.get_mut(&number)?[member] = None;
-            self.warn(format!("member {member} did not sign this member's snapshot {number}"));
-        }
-        None
+    fn assemble(&self) -> Option<Arc<Certificate>> {
+        let executed = self.votes.executed.front().filter(|it| it.has_all_signatures())?;
+        let own = executed.signature?;
+        let signatures = executed.signatures.iter().map(|peers| peers.unwrap_or(own)).collect();
+        let (header, unpaid) = (executed.header.clone(), executed.unpaid.clone());
+        Some(Arc::new(Certificate { header, signatures, unpaid }))
     }
 
     /// Logs a certificate for a round that this member has executed alike.
@@ -282,22 +282,10 @@ impl Member {
     }
 
     fn newly_held(&mut self) -> Option<(u64, Vec<Hold>)> {
-        self.peers[self.me].hold = self.votes.own_hold;
-        let lowest = self.peers.iter().map(|peer| peer.hold.map(|hold| hold.number)).min()??;
-        let number = self.newest_durable(lowest)?;
-        let holds: Vec<Hold> = self.peers.iter().filter_map(|peer| peer.hold).collect();
-        // A false hold would make every receipt for this snapshot worthless.
-        let unchecked: Vec<usize> =
-            self.other_members().filter(|&peer| !self.peers[peer].is_hold_checked).collect();
-        let claim =
-            |&peer: &usize| holds[peer].claim(self.head, self.manifest.members[peer].keys.head);
-        let wrong = false_claims(&unchecked.iter().map(claim).collect::<Vec<_>>());
-        unchecked.iter().for_each(|&peer| self.peers[peer].is_hold_checked = true);
-        for &index in &wrong {
-            self.peers[unchecked[index]].hold = None;
-            self.blame(unchecked[index], "its hold has a false signature");
-        }
-        wrong.is_empty().then_some((number, holds))
+        self.peers[self.me].checked_hold = self.votes.own_hold;
+        let holds = self.peers.iter().map(|peer| peer.checked_hold);
+        let number = self.newest_durable(holds.clone().map(|it| Some(it?.number)).min()??)?;
+        Some((number, holds.flatten().collect()))
     }
 
     pub(crate) fn mark_saved(&mut self, number: u64) {

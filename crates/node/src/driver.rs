@@ -60,6 +60,7 @@ pub struct Driver {
     tickets: Tickets,
     links: BTreeMap<LinkId, Outbox>,
     records: Vec<Record>,
+    quick_jobs: Vec<Job>,
 }
 
 impl Driver {
@@ -69,8 +70,18 @@ impl Driver {
         calls: mpsc::Receiver<Call>,
         outlets: Outlets,
     ) -> Result<Self> {
-        let (tickets, links, records) = Default::default();
-        Ok(Self { member, inputs, calls, outlets, timer: Timer::new()?, tickets, links, records })
+        let (tickets, links, records, quick_jobs) = Default::default();
+        Ok(Self {
+            member,
+            inputs,
+            calls,
+            outlets,
+            timer: Timer::new()?,
+            tickets,
+            links,
+            records,
+            quick_jobs,
+        })
     }
 
     /// Runs until `other` completes.
@@ -81,11 +92,17 @@ impl Driver {
     /// Can be cancelled at any await, and then called again.
     pub async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
         loop {
+            self.run_quick_jobs();
             self.drain();
             self.poll();
             if self.member.is_fenced() {
                 // Each new link would displace the process that has taken this member's place.
                 self.outlets.mesh.abort_all();
+            }
+            if !self.quick_jobs.is_empty() {
+                // Peers wait for the slowest member, so its messages leave before its own checks.
+                tokio::task::yield_now().await;
+                continue;
             }
             if is_done(self) {
                 return Ok(());
@@ -160,22 +177,24 @@ impl Driver {
         }
     }
 
-    /// Polls until the core has nothing more to do. Each peer then gets one write.
+    /// Each peer gets one write.
     fn poll(&mut self) {
         loop {
-            let mut quick = Vec::new();
             for effect in self.member.poll(clock::now()) {
-                self.apply(effect, &mut quick);
+                self.apply(effect);
             }
             if !self.records.is_empty() {
                 self.outlets.log.append(std::mem::take(&mut self.records));
             }
-            if quick.is_empty() && self.flush_links() {
+            if self.flush_links() {
                 return;
             }
-            for job in quick {
-                self.handle(Event::Done(job.run(&self.outlets.archive)));
-            }
+        }
+    }
+
+    fn run_quick_jobs(&mut self) {
+        for job in std::mem::take(&mut self.quick_jobs) {
+            self.handle(Event::Done(job.run(&self.outlets.archive)));
         }
     }
 
@@ -189,7 +208,7 @@ impl Driver {
         full.is_empty()
     }
 
-    fn apply(&mut self, effect: Effect, quick: &mut Vec<Job>) {
+    fn apply(&mut self, effect: Effect) {
         let outlets = &self.outlets;
         match effect {
             Effect::Send { links, message } => {
@@ -208,7 +227,7 @@ impl Driver {
             }
             Effect::Append(record) => self.records.push(record),
             Effect::Run(job) => match job.kind() {
-                JobKind::Quick => quick.push(job),
+                JobKind::Quick => self.quick_jobs.push(job),
                 JobKind::Compute => outlets.run_on(&outlets.pools.compute, job),
                 JobKind::Disk => outlets.run_on(&outlets.pools.disk, job),
             },
