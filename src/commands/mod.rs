@@ -47,8 +47,6 @@ commands! {
     Demo => demo,
     Devnet => devnet,
     Keygen => keygen,
-    Bench => bench,
-    Audit => audit,
     Card => card,
     Manifest => manifest,
     Configure => configure,
@@ -66,6 +64,8 @@ commands! {
     Claim => claim,
     Watch => watch,
     Ledger => ledger,
+    Bench => bench,
+    Audit => audit,
 }
 
 /// Runs a command's asynchronous work, and does not wait for the tasks that it leaves behind.
