@@ -257,6 +257,21 @@ paths:
             application/json: { schema: { $ref: "#/components/schemas/History" } }
             application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
+  /v1/rounds:
+    get:
+      operationId: rounds
+      summary: List saved rounds in full, for archives
+      description: The list has no gaps, and runs on past `limit` to a round with a certificate.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/snapshotAfter"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: In Borsh, a list of rounds, each with an optional certificate
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: status

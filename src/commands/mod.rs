@@ -1,6 +1,7 @@
 //! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
 
 mod address;
+mod archive;
 mod audit;
 mod balance;
 mod bench;
@@ -18,7 +19,9 @@ mod ledger;
 mod manifest;
 mod node;
 mod pay;
+mod payout;
 mod receipt;
+mod statement;
 mod status;
 mod wallet;
 mod watch;
@@ -59,6 +62,9 @@ commands! {
     Withdraw => withdraw,
     Wallet => wallet,
     Receipt => receipt,
+    Statement => statement,
+    Archive => archive,
+    Payout => payout,
     Close => close,
     Exit => exit,
     Claim => claim,

@@ -1,7 +1,9 @@
 //! Saved snapshots with the transfers that they applied, for audits.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Header, TransferId};
+use headwater_format::{Certificate, Header, Round, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// The content type of raw transfers, and of [`History`] in Borsh.
@@ -22,4 +24,12 @@ pub struct History {
     pub rounds: Vec<SavedRound>,
     /// The next request's `after`.
     pub next: u64,
+}
+
+/// A saved round in full, for archives and statements. Only in Borsh.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullRound {
+    pub round: Arc<Round>,
+    /// Rarely None, and never in the last of a list.
+    pub certificate: Option<Arc<Certificate>>,
 }

@@ -2,6 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
@@ -111,10 +112,12 @@ impl Client {
 
     /// Saved snapshots with the ids that they applied. With `after` set, it needs no peer.
     pub async fn history(&self, query: SnapshotsQuery) -> Result<History, Error> {
-        let request = waiting(self.get("/v1/history"), query.wait_ms).query(&query);
-        let response = self.send(request.header(header::ACCEPT, BINARY)).await?;
-        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
-        decode(&body).map_err(|error| Error::BadReply(error.to_string()))
+        self.binary(waiting(self.get("/v1/history"), query.wait_ms).query(&query)).await
+    }
+
+    /// Saved rounds in full, with no gaps, up to one that has a certificate. Not yet verified.
+    pub async fn rounds(&self, query: SnapshotsQuery) -> Result<Vec<FullRound>, Error> {
+        self.binary(waiting(self.get("/v1/rounds"), query.wait_ms).query(&query)).await
     }
 
     /// The payments in and out of exactly this address.
@@ -174,6 +177,12 @@ impl Client {
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         self.parse(self.send(request).await?).await
+    }
+
+    async fn binary<T: BorshDeserialize>(&self, request: RequestBuilder) -> Result<T, Error> {
+        let response = self.send(request.header(header::ACCEPT, BINARY)).await?;
+        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
+        decode(&body).map_err(|error| Error::BadReply(error.to_string()))
     }
 
     pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {

@@ -4,8 +4,10 @@
 
 mod documents;
 mod keys;
+mod payout;
 mod text;
 
 pub use documents::*;
 pub use keys::*;
+pub use payout::*;
 pub use text::*;

@@ -7,6 +7,7 @@ mod exit_kit;
 mod ledger;
 mod link;
 mod node;
+mod payout;
 mod retry;
 mod storage;
 mod threads;

@@ -94,6 +94,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, archive) = (outlets.saved.subscribe(), stored.archive);
     let backend = Backend { calls, saved, archive, manifest, ledger, data_dir: config.data };
+    tokio::spawn(crate::payout::write_once_settled(backend.clone(), member));
     let (stop_api, api_stopped) = oneshot::channel::<()>();
     let api = tokio::spawn(server.run(backend, async { _ = api_stopped.await }));
 

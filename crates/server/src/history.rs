@@ -96,16 +96,16 @@ impl App {
 }
 
 /// A logged round above this may be a rival of the saved one, and yet be replaced.
-fn certified_through(archive: &Archive, saved: u64) -> u64 {
+pub fn certified_through(archive: &Archive, saved: u64) -> u64 {
     let before_history = archive.rounds().start.saturating_sub(1);
     saved.min(archive.certified().unwrap_or(0).max(before_history))
 }
 
-fn check_kept(archive: &Archive, number: u64) -> Result<()> {
+pub fn check_kept(archive: &Archive, number: u64) -> Result<()> {
     let first = archive.rounds().start;
     if number < first { Err(ApiError::pruned(first).into()) } else { Ok(()) }
 }
 
-fn numbers(after: u64, through: u64) -> RangeInclusive<u64> {
+pub fn numbers(after: u64, through: u64) -> RangeInclusive<u64> {
     after.saturating_add(1)..=through
 }

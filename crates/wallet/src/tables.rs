@@ -3,9 +3,13 @@
 use std::path::Path;
 
 use anyhow::Result;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+/// The least that the store allows. It bounds what a start must replay.
+const LOG_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -17,43 +21,50 @@ pub enum Table {
 /// A key with no value is removed.
 pub type Change<'a> = (Table, &'a [u8], Option<Vec<u8>>);
 
-const TABLES: [TableDefinition<&[u8], &[u8]>; 3] =
-    [TableDefinition::new("open"), TableDefinition::new("ended"), TableDefinition::new("facts")];
-
-pub struct Tables(Database);
+pub struct Tables {
+    database: Database,
+    keyspaces: [Keyspace; 3],
+}
 
 impl Tables {
     pub fn open(path: &Path) -> Result<Self> {
-        let tables = Self(Database::builder().set_cache_size(CACHE_BYTES).create(path)?);
-        tables.write([])?;
-        Ok(tables)
+        let builder =
+            Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(LOG_BYTES);
+        let database = builder.worker_threads(2).open()?;
+        // Filters and indexes go through the cache, so that memory does not grow with the ids.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+                .index_block_pinning_policy(PinningPolicy::new([true, false]))
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        };
+        let [open, ended, facts] =
+            ["open", "ended", "facts"].map(|it| database.keyspace(it, options));
+        Ok(Self { keyspaces: [open?, ended?, facts?], database })
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let table = self.0.begin_read()?.open_table(TABLES[table as usize])?;
-        Ok(table.get(key)?.map(|value| value.value().to_vec()))
+        Ok(self.keyspaces[table as usize].get(key)?.map(|value| value.to_vec()))
     }
 
     pub fn all(&self, table: Table) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let table = self.0.begin_read()?.open_table(TABLES[table as usize])?;
-        let rows = table
-            .iter()?
-            .map(|row| row.map(|(key, value)| (key.value().into(), value.value().into())));
-        Ok(rows.collect::<Result<_, _>>()?)
+        let rows = self.keyspaces[table as usize].iter().map(|row| row.into_inner());
+        Ok(rows
+            .map(|row| row.map(|(key, value)| (key.to_vec(), value.to_vec())))
+            .collect::<Result<_, _>>()?)
     }
 
-    /// All or nothing, and durable on return.
+    /// All or nothing, and durable on return. No key may come twice.
     pub fn write<'a>(&self, changes: impl IntoIterator<Item = Change<'a>>) -> Result<()> {
-        let batch = self.0.begin_write()?;
-        let mut tables =
-            TABLES.map(|it| batch.open_table(it)).into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         for (table, key, value) in changes {
             match value {
-                Some(value) => tables[table as usize].insert(key, &value[..])?,
-                None => tables[table as usize].remove(key)?,
-            };
+                Some(value) => batch.insert(&self.keyspaces[table as usize], key, value),
+                None => batch.remove(&self.keyspaces[table as usize], key),
+            }
         }
-        drop(tables);
         Ok(batch.commit()?)
     }
 }

@@ -6,6 +6,7 @@ mod funding;
 mod health;
 mod payments;
 mod prometheus;
+mod rounds;
 mod snapshots;
 mod status;
 mod transfers;
@@ -20,6 +21,7 @@ pub fn router(access: &Access) -> Routes {
         .merge(transfers::read_routes())
         .merge(balances::routes())
         .merge(snapshots::routes())
+        .merge(rounds::routes())
         .merge(payments::routes())
         .merge(funding::routes())
         .merge(websocket::routes());

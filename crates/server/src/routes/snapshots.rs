@@ -54,7 +54,7 @@ async fn history(
 }
 
 /// The number to start after, and the newest saved one.
-async fn await_range(app: &App, query: SnapshotsQuery) -> Result<(u64, u64)> {
+pub async fn await_range(app: &App, query: SnapshotsQuery) -> Result<(u64, u64)> {
     let wait = extract::wait(query.wait_ms.unwrap_or(0))?;
     let (after, known_saved) = match query.after {
         Some(after) => (after, 0),

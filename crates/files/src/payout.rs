@@ -1,0 +1,69 @@
+//! A member's payout, broken down by account, as CSV. No field needs quoting.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{Entry, EntryId};
+use serde::Serialize;
+
+use crate::{Readers, replace};
+
+/// Its name in a node's data folder.
+pub const PAYOUT_FILE: &str = "payout.csv";
+const HEADING: &str = "kind,snapshot,address,amount,ledger_entry";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Payout {
+    /// The one that the head settled on.
+    pub snapshot: u64,
+    pub accounts: Vec<Entry>,
+    /// What the main ledger paid, and to whom.
+    pub total: Entry,
+    /// None if the total is zero.
+    pub ledger_entry: Option<EntryId>,
+}
+
+impl Payout {
+    pub fn write(&self, path: &Path) -> Result<()> {
+        self.check()?;
+        let (mut text, snapshot) = (format!("{HEADING}\n"), self.snapshot);
+        for Entry { amount, address } in &self.accounts {
+            writeln!(text, "account,{snapshot},{address},{amount},")?;
+        }
+        let entry = self.ledger_entry.map(|entry| entry.to_string()).unwrap_or_default();
+        writeln!(text, "total,{snapshot},{},{},{entry}", self.total.address, self.total.amount)?;
+        replace(path, text, Readers::OwnerOnly)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let name = path.display();
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+        let payout =
+            Self::parse(&text).with_context(|| format!("{name} is not a whole payout file"))?;
+        payout.check().with_context(|| name.to_string())?;
+        Ok(payout)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut accounts = Vec::new();
+        for line in text.strip_prefix(HEADING)?.lines().skip(1) {
+            let [kind, snapshot, address, amount, entry] =
+                line.split(',').collect::<Vec<_>>().try_into().ok()?;
+            let row = Entry { amount: amount.parse().ok()?, address: address.parse().ok()? };
+            if kind == "total" {
+                let (snapshot, ledger_entry) = (snapshot.parse().ok()?, entry.parse().ok());
+                return Some(Self { snapshot, accounts, total: row, ledger_entry });
+            }
+            accounts.push(row);
+        }
+        None
+    }
+
+    fn check(&self) -> Result<()> {
+        let sum: u128 = self.accounts.iter().map(|account| u128::from(account.amount)).sum();
+        let total = self.total.amount;
+        ensure!(sum == total.into(), "the accounts add up to {sum}, but the payout is {total}");
+        Ok(())
+    }
+}

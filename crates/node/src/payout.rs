@@ -1,0 +1,65 @@
+//! Writes the member's payout by account into the data folder, once the head has settled.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use headwater_files::{PAYOUT_FILE, Payout};
+use headwater_format::{Address, Entry, EntryId};
+use headwater_head::{Condition, ReadValue, Reply, Request};
+use headwater_server::{Backend, Call};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use tracing::info;
+
+use crate::retry::{Retry, jittered};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const PAGE_ACCOUNTS: usize = 1000;
+
+pub async fn write_once_settled(backend: Backend, member: usize) {
+    while !matches!(ask(&backend, Request::Status).await, Ok(Reply::Status(it)) if it.condition == Condition::Settled)
+    {
+        sleep(jittered(CHECK_INTERVAL)).await;
+    }
+    let mut retry = Retry::new("the payout's file", CHECK_INTERVAL);
+    while retry.check(write(&backend, member).await).await.is_none() {}
+}
+
+async fn write(backend: &Backend, member: usize) -> Result<()> {
+    let (head, owner) = (backend.manifest.head_id(), backend.manifest.members[member].keys.funds);
+    let settled = backend.ledger.head(head).await?.filter(|it| it.settled_height.is_some());
+    let Some(settled) = settled else { bail!("the ledger does not show the head as settled") };
+    let header = &settled.certificate.header;
+    let (mut accounts, mut after) = (Vec::new(), None);
+    loop {
+        let reply = ask(backend, Request::Accounts { owner, after, limit: PAGE_ACCOUNTS }).await?;
+        let Reply::Read { snapshot, value: ReadValue::Accounts { accounts: page, next } } = reply
+        else {
+            bail!("the member cannot list its accounts at the final snapshot");
+        };
+        ensure!(snapshot == header.number, "the member does not have the final snapshot");
+        accounts.extend(page);
+        after = next;
+        if after.is_none() {
+            break;
+        }
+    }
+    let amount = header.member_totals.get(member).copied().unwrap_or(0);
+    let payout = Payout {
+        snapshot: header.number,
+        accounts,
+        total: Entry { amount, address: Address::owner_only(owner) },
+        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member)),
+    };
+    let path = backend.data_dir.join(PAYOUT_FILE);
+    let file = path.display().to_string();
+    tokio::task::spawn_blocking(move || payout.write(&path)).await??;
+    info!(file, amount, "wrote the payout by account");
+    Ok(())
+}
+
+async fn ask(backend: &Backend, request: Request) -> Result<Reply> {
+    let (reply, replied) = oneshot::channel();
+    let _ = backend.calls.send(Call::Request { request, reply }).await;
+    Ok(replied.await?)
+}

@@ -1,0 +1,164 @@
+//! Copies a member's history into an archive, checking it on the way.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_client::api::{Condition, ErrorCode, FullRound};
+use headwater_client::{Client, Error};
+use headwater_files::write_manifest;
+use headwater_format::encoded_len;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+use crate::archive::{Archive, MANIFEST_FILE};
+use crate::chain::Chain;
+use crate::source::{fetch, newest_saved};
+
+/// Rounds are written once they are this large or this old.
+const FILE_BYTES: usize = 16 << 20;
+const FILE_AGE: Duration = Duration::from_secs(60);
+/// A follower takes a busy head's rounds in batches, not one by one.
+const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Archiver {
+    client: Client,
+    archive: Archive,
+    chain: Chain,
+    unwritten: Vec<FullRound>,
+    unwritten_bytes: usize,
+    written_at: Instant,
+    added: u64,
+    _lock: File,
+}
+
+#[derive(Serialize)]
+pub struct Saved {
+    /// The archive's first and last snapshots. None if it is empty.
+    pub first: Option<u64>,
+    pub last: Option<u64>,
+    pub added: u64,
+}
+
+impl Archiver {
+    /// Goes on where the archive ends. A new one starts at the member's oldest snapshot.
+    pub async fn open(client: Client, folder: &Path) -> Result<Self> {
+        let (manifest, name) = (client.manifest().await?, folder.display());
+        let lock = std::fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let lock = lock.with_context(|| format!("cannot use {name}"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process is saving to {name}"),
+            locked => locked.with_context(|| format!("cannot lock {name}"))?,
+        }
+        if !folder.join(MANIFEST_FILE).exists() {
+            write_manifest(&folder.join(MANIFEST_FILE), &manifest)?;
+        }
+        let archive = Archive::open(folder)?;
+        ensure!(*archive.manifest() == manifest, "{name} is another head's: give each its own");
+        let last =
+            archive.snapshots().map(|all| archive.rounds_after(all.end() - 1)).transpose()?;
+        let chain = match last.and_then(|mut rounds| rounds.pop()) {
+            Some(last) => Chain::resume(&manifest, last.round.header.clone()),
+            None => Chain::new(&manifest, 0),
+        };
+        let (unwritten, written_at) = (Vec::new(), Instant::now());
+        Ok(Self {
+            client,
+            archive,
+            chain,
+            unwritten,
+            unwritten_bytes: 0,
+            written_at,
+            added: 0,
+            _lock: lock,
+        })
+    }
+
+    /// Takes all that was saved before the call. Cancel-safe.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        let newest = newest_saved(&self.client).await?;
+        while self.chain.after() < newest {
+            let has_moved = self.take_more(true).await?;
+            ensure!(
+                has_moved,
+                "the member has no certificate for snapshot {newest} yet: run this again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Takes rounds until the head has settled, and outlasts the member's absences. Cancel-safe.
+    pub async fn follow(&mut self) -> Result<()> {
+        let mut is_away = false;
+        loop {
+            match self.follow_once().await {
+                Ok(true) => return self.catch_up().await,
+                Ok(false) => is_away = false,
+                Err(error) if error.downcast_ref().is_some_and(Error::is_transient) => {
+                    if !std::mem::replace(&mut is_away, true) {
+                        warn!(why = format!("{error:#}"), "cannot read history; still trying");
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+            if self.written_at.elapsed() >= FILE_AGE {
+                self.write()?;
+            }
+            sleep(FOLLOW_PAUSE).await;
+        }
+    }
+
+    /// Writes what it has taken. Call it also after an error.
+    pub fn finish(mut self) -> Result<Saved> {
+        self.write()?;
+        let (first, last) = self.archive.snapshots().map(|all| all.into_inner()).unzip();
+        Ok(Saved { first, last, added: self.added })
+    }
+
+    /// True once the head has settled.
+    async fn follow_once(&mut self) -> Result<bool> {
+        let status = self.client.status().await?.member;
+        while self.chain.after() < status.saved && self.take_more(false).await? {}
+        Ok(status.condition == Condition::Settled)
+    }
+
+    /// False if the member had nothing more.
+    async fn take_more(&mut self, waits: bool) -> Result<bool> {
+        let rounds = match fetch(&self.client, self.chain.after(), None, waits).await {
+            Err(Error::Api(error)) if error.code == ErrorCode::Pruned => {
+                let is_new = self.archive.snapshots().is_none() && self.unwritten.is_empty();
+                let Some(first) =
+                    error.history_from.filter(|first| is_new && *first > self.chain.after() + 1)
+                else {
+                    bail!(
+                        "snapshot {} is pruned, and an archive has no gaps: {error}; or start a new archive",
+                        self.chain.after() + 1
+                    );
+                };
+                self.chain = Chain::new(self.archive.manifest(), first - 1);
+                return Ok(true);
+            }
+            fetched => fetched?,
+        };
+        self.chain.extend(&rounds).context("the member sent false history")?;
+        let has_moved = !rounds.is_empty();
+        self.unwritten_bytes += encoded_len(&rounds);
+        self.unwritten.extend(rounds);
+        if self.unwritten_bytes >= FILE_BYTES {
+            self.write()?;
+        }
+        Ok(has_moved)
+    }
+
+    fn write(&mut self) -> Result<()> {
+        if !self.unwritten.is_empty() {
+            self.archive.append(&self.unwritten)?;
+            info!(snapshot = self.chain.after(), "archived");
+        }
+        self.added += self.unwritten.drain(..).len() as u64;
+        (self.unwritten_bytes, self.written_at) = (0, Instant::now());
+        Ok(())
+    }
+}

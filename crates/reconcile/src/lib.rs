@@ -1,0 +1,19 @@
+//! Archives and statements. Both read whole rounds, and believe only what certificates back.
+//! `docs/reconcile.md` is the manual.
+
+mod archive;
+mod archiver;
+mod chain;
+mod lines;
+mod render;
+mod source;
+mod statement;
+mod verify;
+
+pub use archive::Archive;
+pub use archiver::{Archiver, Saved};
+pub use headwater_store::Party;
+pub use render::Format;
+pub use source::Source;
+pub use statement::{Bound, Statement, Totals};
+pub use verify::{Verified, verify};

@@ -1,0 +1,123 @@
+//! Where a statement's rounds come from: a member, or an archive.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+use headwater_client::api::{Condition, FullRound, MAX_LIMIT, SnapshotsQuery};
+use headwater_client::{Client, Error};
+use headwater_format::{Certificate, Header, Manifest, Round};
+use serde::Serialize;
+
+use crate::{Archive, chain::Chain};
+
+/// For a round that is saved, and whose certificate the member is about to have.
+const GAP_WAIT_MS: u64 = 5000;
+
+pub enum Source {
+    Member(Client),
+    Archive(Archive),
+}
+
+/// The proof that every member signed a header.
+#[derive(Serialize)]
+pub struct Backing {
+    /// Nearly always empty. Otherwise, the headers from that one up to the certificate's.
+    pub links: Vec<Header>,
+    pub certificate: Certificate,
+}
+
+impl Source {
+    pub async fn manifest(&self) -> Result<Manifest> {
+        match self {
+            Self::Member(client) => Ok(client.manifest().await?),
+            Self::Archive(archive) => Ok(archive.manifest().clone()),
+        }
+    }
+
+    /// The snapshots at which a statement can open or close. 0 is the empty head.
+    pub(crate) async fn snapshots(&self) -> Result<RangeInclusive<u64>> {
+        let (first, last) = match self {
+            Self::Member(client) => {
+                let last = newest_saved(client).await?;
+                (client.status().await?.member.history_from, last)
+            }
+            Self::Archive(archive) => {
+                archive.snapshots().context("the archive has no snapshots")?.into_inner()
+            }
+        };
+        Ok(if first <= 1 { 0..=last } else { first..=last })
+    }
+
+    /// Checked, and so is its backing, which header 0 does not need.
+    pub(crate) async fn header(
+        &self,
+        manifest: &Manifest,
+        number: u64,
+    ) -> Result<(Header, Option<Backing>)> {
+        let Some(before) = number.checked_sub(1) else {
+            return Ok((Header::first(manifest), None));
+        };
+        let mut rounds = self.rounds_after(before, Some(1)).await?;
+        let certified = rounds.iter().position(|full| full.certificate.is_some()).unwrap_or(0);
+        rounds.truncate(certified + 1);
+        Chain::new(manifest, before).extend(&rounds)?;
+        let links = rounds[..certified].iter().map(|full| full.round.header.clone()).collect();
+        let backing = rounds[certified].certificate.as_deref().cloned();
+        Ok((
+            rounds[0].round.header.clone(),
+            backing.map(|certificate| Backing { links, certificate }),
+        ))
+    }
+
+    /// Visits the rounds after `from`, up to number `last`, each once it has passed its checks.
+    pub(crate) async fn walk(
+        &self,
+        manifest: &Manifest,
+        from: &Header,
+        last: u64,
+        mut visit: impl FnMut(&Round) -> Result<()>,
+    ) -> Result<()> {
+        let mut chain = Chain::resume(manifest, from.clone());
+        while chain.after() < last {
+            let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
+            chain.extend(&rounds)?;
+            let wanted = rounds.iter().filter(|full| full.round.header.number <= last);
+            wanted.into_iter().try_for_each(|full| visit(&full.round))?;
+        }
+        Ok(())
+    }
+
+    /// Never empty.
+    async fn rounds_after(&self, after: u64, wanted: Option<u64>) -> Result<Vec<FullRound>> {
+        let rounds = match self {
+            Self::Member(client) => fetch(client, after, wanted, true).await?,
+            Self::Archive(archive) => archive.rounds_after(after)?,
+        };
+        ensure!(!rounds.is_empty(), "no certificate backs snapshot {} yet: try again", after + 1);
+        Ok(rounds)
+    }
+}
+
+pub(crate) async fn fetch(
+    client: &Client,
+    after: u64,
+    wanted: Option<u64>,
+    waits: bool,
+) -> Result<Vec<FullRound>, Error> {
+    let limit = Some(wanted.unwrap_or(u64::MAX).min(MAX_LIMIT as u64) as usize);
+    client
+        .rounds(SnapshotsQuery { after: Some(after), limit, wait_ms: waits.then_some(GAP_WAIT_MS) })
+        .await
+}
+
+/// Behind the read barrier if the head is saving. Otherwise, all that the member knows to be saved.
+pub(crate) async fn newest_saved(client: &Client) -> Result<u64, Error> {
+    let status = client.status().await?.member;
+    if !matches!(status.condition, Condition::Saving | Condition::Settled) {
+        return Ok(status.saved);
+    }
+    match client.barrier().await {
+        Err(error) if error.is_transient() => Ok(status.saved),
+        passed => passed,
+    }
+}

@@ -1,0 +1,230 @@
+//! A party's opening balance, movements and closing balance between two snapshots.
+
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_format::{Header, Manifest};
+use headwater_store::{Party, movements};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
+use serde::Serialize;
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::lines::lines;
+use crate::render::{Edge, Format, Sheet};
+use crate::source::{Backing, Source};
+
+/// One end of a statement: the state just after a snapshot, or just before a time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bound {
+    Snapshot(u64),
+    Time(Timestamp),
+}
+
+impl FromStr for Bound {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // The date parser would drop a time of day that has no offset.
+        let day = text.parse::<Date>().ok().filter(|day| day.to_string() == text);
+        let midnight = day.and_then(|day| TimeZone::UTC.to_timestamp(day.into()).ok());
+        let time = midnight.or(text.parse().ok()).map(Self::Time);
+        text.parse().ok().map(Self::Snapshot).or(time).ok_or(
+            "give a snapshot number, a UTC date such as 2027-01-31, \
+             or a time with its offset such as 2027-01-31T17:00:00+01:00",
+        )
+    }
+}
+
+/// Where the opening balance comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    /// The opening header states it.
+    Certificate,
+    /// All movements since the empty head.
+    History,
+    /// The member's present balance, less the movements since.
+    Member,
+    Given,
+}
+
+pub struct Statement {
+    source: Source,
+    manifest: Manifest,
+    party: Party,
+    opening: (Header, Option<Backing>),
+    closing: (Header, Option<Backing>),
+}
+
+#[serde_as]
+#[derive(Serialize)]
+pub struct Totals {
+    pub from: u64,
+    pub to: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub opening: i128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub closing: i128,
+    pub movements: u64,
+}
+
+impl Statement {
+    /// A missing bound is that end of the source's history.
+    pub async fn new(
+        source: Source,
+        party: Party,
+        from: Option<Bound>,
+        to: Option<Bound>,
+    ) -> Result<Self> {
+        let (manifest, kept) = (source.manifest().await?, source.snapshots().await?);
+        ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
+        let first =
+            locate(&source, &manifest, &kept, from.unwrap_or(Bound::Snapshot(*kept.start())))
+                .await?;
+        let last =
+            locate(&source, &manifest, &kept, to.unwrap_or(Bound::Snapshot(*kept.end()))).await?;
+        ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
+        let (opening, closing) =
+            (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
+        Ok(Self { source, manifest, party, opening, closing })
+    }
+
+    /// Streams it, in constant memory. After an error, what was written has no closing balance.
+    /// `given` is an opening balance, for when the source cannot tell it.
+    pub async fn write(
+        &self,
+        given: Option<u64>,
+        format: Format,
+        out: impl Write,
+    ) -> Result<Totals> {
+        let (opening, basis) = self.opening_balance(given).await?;
+        if let Some(given) = given {
+            ensure!(opening == given.into(), "the opening balance is {opening}, not {given}");
+        }
+        let ((first, first_backing), (last, last_backing)) = (&self.opening, &self.closing);
+        let mut sheet =
+            Sheet::open(format, out, self.party, basis, Edge::new(first, opening, first_backing))?;
+        let (mut balance, mut count) = (opening, 0);
+        let walking = self.source.walk(&self.manifest, first, last.number, |round| {
+            for line in lines(round, self.party) {
+                (balance, count) = (balance + line.amount, count + 1);
+                sheet.line(&round.header, &line, balance)?;
+            }
+            ensure!(balance >= 0, "the balance falls below zero: the opening balance is too low");
+            Ok(())
+        });
+        walking.await?;
+        ensure!(
+            self.stated_in(last).is_none_or(|stated| stated == balance),
+            "the movements do not add up to the total in snapshot {}",
+            last.number
+        );
+        sheet.close(Edge::new(last, balance, last_backing))?;
+        Ok(Totals {
+            from: first.number,
+            to: last.number,
+            opening,
+            closing: balance,
+            movements: count,
+        })
+    }
+
+    async fn opening_balance(&self, given: Option<u64>) -> Result<(i128, Basis)> {
+        let opening = &self.opening.0;
+        if let Some(stated) = self.stated_in(opening) {
+            return Ok((stated, Basis::Certificate));
+        }
+        if *self.source.snapshots().await?.start() == 0 {
+            let sum = self.sum(&Header::first(&self.manifest), opening.number).await?;
+            return Ok((sum, Basis::History));
+        }
+        if let Some(given) = given {
+            return Ok((given.into(), Basis::Given));
+        }
+        let (snapshot, amount) = match (&self.source, self.party) {
+            (Source::Member(client), Party::Address(address)) => {
+                client.balance(&address).await.map(|now| (now.snapshot, now.amount))?
+            }
+            (Source::Member(client), Party::Owner(owner)) => {
+                client.owner_balance(&owner).await.map(|now| (now.snapshot, now.amount))?
+            }
+            _ => bail!(
+                "the archive does not start at snapshot 1, so it cannot tell the balance at snapshot \
+                 {}: give it with --opening-balance, from the statement before",
+                opening.number
+            ),
+        };
+        Ok((i128::from(amount) - self.sum(opening, snapshot).await?, Basis::Member))
+    }
+
+    /// Headers state each member's total, and that the head starts empty.
+    fn stated_in(&self, header: &Header) -> Option<i128> {
+        let is_party =
+            |card: &headwater_format::MemberCard| Party::Owner(card.keys.funds) == self.party;
+        let total = self.manifest.members.iter().position(is_party);
+        let total = total.and_then(|member| header.member_totals.get(member).copied());
+        total.or((header.number == 0).then_some(0)).map(i128::from)
+    }
+
+    async fn sum(&self, from: &Header, last: u64) -> Result<i128> {
+        let mut sum = 0;
+        let adding = self.source.walk(&self.manifest, from, last, |round| {
+            sum += movements(round, self.party, 0).map(|movement| movement.change()).sum::<i128>();
+            Ok(())
+        });
+        adding.await.map(|()| sum)
+    }
+}
+
+/// Never narrows a period silently: that would pass for a statement of all of it.
+async fn locate(
+    source: &Source,
+    manifest: &Manifest,
+    kept: &RangeInclusive<u64>,
+    bound: Bound,
+) -> Result<u64> {
+    let (first, last) = (*kept.start(), *kept.end());
+    let outside = || format!("the history at hand runs only from snapshot {first} to {last}");
+    let time = match bound {
+        Bound::Snapshot(number) => {
+            return kept.contains(&number).then_some(number).with_context(outside);
+        }
+        Bound::Time(time) => time,
+    };
+    let (mut low, mut high) = (first.max(1), last + 1);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        let time_ms = source.header(manifest, middle).await?.0.time_ms;
+        match i128::from(time_ms) * 1_000_000 < time.as_nanosecond() {
+            true => low = middle + 1,
+            false => high = middle,
+        }
+    }
+    ensure!(low > first, "{}, which starts after {time}: use an older archive", outside());
+    // An idle head makes no snapshots, so only a member can say that none came later.
+    let is_over = matches!(source, Source::Member(_)) && time <= Timestamp::now();
+    ensure!(
+        low <= last || is_over,
+        "{}, which ends before {time}: leave out --to to end there",
+        outside()
+    );
+    Ok(low - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bound_is_a_number_a_utc_date_or_a_time_with_its_offset() {
+        let time = |text: &str| Ok(Bound::Time(text.parse().unwrap()));
+        assert_eq!("20270131".parse(), Ok(Bound::Snapshot(20_270_131)));
+        assert_eq!("2027-01-31".parse(), time("2027-01-31T00:00:00Z"));
+        assert_eq!("2027-01-31T17:00+01:00".parse(), time("2027-01-31T16:00:00Z"));
+        for unclear in ["2027-01-31T17:00", "2027-02-30", "-1", ""] {
+            assert!(unclear.parse::<Bound>().is_err(), "{unclear}");
+        }
+    }
+}

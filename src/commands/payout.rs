@@ -1,0 +1,33 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use headwater_files::{PAYOUT_FILE, Payout};
+
+use crate::output::Output;
+
+/// Show a member's payout by account, once its head has settled. It needs no running node.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's data folder, or a copy of the payout.csv in it.
+    path: PathBuf,
+}
+
+pub fn run(Args { path }: Args, out: Output) -> Result<()> {
+    let file = if path.is_dir() { path.join(PAYOUT_FILE) } else { path };
+    ensure!(
+        file.exists(),
+        "there is no {}: a running node writes it once its head's settlement is final",
+        file.display()
+    );
+    let (payout, mut text) = (Payout::read(&file)?, String::new());
+    for account in &payout.accounts {
+        writeln!(text, "{:>20}  {}", account.amount, account.address)?;
+    }
+    write!(text, "{:>20}  in all, by the final snapshot {}", payout.total.amount, payout.snapshot)?;
+    if let Some(entry) = payout.ledger_entry {
+        write!(text, "\npaid to {}\nas main-ledger entry {entry}", payout.total.address)?;
+    }
+    out.result(&payout, text);
+    Ok(())
+}
