@@ -2,17 +2,21 @@
 //! must get its money.
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Answer, Phase};
+use headwater_format::{Answer, Entry, Phase};
 use headwater_head::{Condition, Request};
 use headwater_ledger::Flood;
 
 use crate::node::Node;
-use crate::{Fault, Lie, NO_STALL_LIMIT, Verdict, World};
+use crate::{Fault, Fuel, Lie, NO_STALL_LIMIT, Verdict, World};
 
 /// From a close request to the payout, on top of the window.
 pub const EXIT_SLACK_BLOCKS: u64 = 8;
 /// Time for dead links to be found, for every source to be tried, and for a catch-up.
 const RECOVERY_US: u64 = 40_000_000;
+
+/// Twice to finality, and the turns of members who have no fuel.
+const FUNDING_BLOCKS: u64 = 60;
+const ENLARGED: &str = "history had to be enlarged";
 
 impl World {
     pub(crate) fn end(&mut self) -> Verdict {
@@ -29,6 +33,9 @@ impl World {
         self.heal_all()?;
         for head in 0..self.heads.len() {
             self.require_progress(head)?;
+            if !self.heads[head].may_close && self.dice.percent(40) {
+                self.require_rest(head)?;
+            }
             if self.heads[head].model.certificates.is_empty() {
                 self.paths.reach("ending: closed before it was opened");
                 return Ok(());
@@ -66,7 +73,9 @@ impl World {
                 .intact(head)
                 .filter(|it| self.nodes[*it].is_up() && !self.nodes[*it].had_rot)
                 .collect();
-            has_pages &= !survivors.is_empty();
+            let has_fuel =
+                |node: &usize| self.nodes[*node].member == 0 || self.setup.fuel != Fuel::Meagre;
+            has_pages &= survivors.iter().any(has_fuel);
             for node in survivors {
                 let condition = self.await_condition(node, Condition::Settled)?;
                 require!(
@@ -133,7 +142,8 @@ impl World {
                 }
                 self.make_room(head)?;
                 let this = &mut self.heads[head];
-                if this.data_losses > 1 && this.model.has_rival_rounds() {
+                let mut open = this.versions.range(this.model.highest_certified() + 1..);
+                if this.data_losses > 1 && open.any(|(_, versions)| versions.len() > 1) {
                     this.may_close = true;
                     self.paths.reach("lost data left two versions of a round");
                     return Ok(());
@@ -151,12 +161,48 @@ impl World {
         Ok(())
     }
 
+    /// A new deposit must be credited, and every withdrawal paid. Then the head must fall still.
+    fn require_rest(&mut self, head: usize) -> Verdict {
+        let has_room = self.heads[head].model.last_saved().entries.len() + 20
+            < self.setup.terms.max_entries as usize;
+        let entry = Entry { amount: 1, address: self.heads[head].cast.addresses[0] };
+        let deposit = has_room.then(|| self.deposit(head, vec![entry], FUNDING_BLOCKS));
+        let is_funded = |world: &Self| {
+            let saved = world.heads[head].model.last_saved();
+            saved.header.withdrawals.first_unpaid == saved.header.withdrawals.count
+                && deposit.is_none_or(|deposit| saved.credited.contains(&deposit))
+        };
+        if !self.run_until(FUNDING_BLOCKS, is_funded)? {
+            // The last rounds may have filled the history.
+            let had_room = self.paths.count(ENLARGED);
+            self.make_room(head)?;
+            require!(
+                Progress,
+                self.paths.count(ENLARGED) > had_room,
+                "a deposit or a withdrawal is stuck"
+            );
+            return Ok(());
+        }
+        let writes = |world: &Self| {
+            world.nodes.iter().filter(|it| it.head == head).map(|it| it.disk.writes()).sum::<u64>()
+        };
+        for _ in 0..FUNDING_BLOCKS {
+            let before = writes(self);
+            self.run_blocks(3)?;
+            if writes(self) == before {
+                self.paths.reach("came to rest");
+                return Ok(());
+            }
+        }
+        broken!(Progress, "the idle head keeps writing");
+    }
+
     /// A history too small for the rounds between two checkpoints is the operator's to enlarge.
     fn make_room(&mut self, head: usize) -> Verdict {
         let limit_bytes = self.setup.store.history_bytes;
         for node in self.heads[head].seats.clone() {
             if self.nodes[node].disk.used_bytes() > 2 * limit_bytes {
-                self.paths.reach("history had to be enlarged");
+                self.paths.reach(ENLARGED);
                 self.setup.store.history_bytes = 64 << 20;
                 return (0..self.nodes.len()).try_for_each(|node| self.restart(node));
             }
@@ -223,7 +269,7 @@ impl World {
             meddles_left -= 1;
             match world.dice.index(5) {
                 0 | 1 => world.roll_back_at_random(true),
-                2 | 3 => Ok(world.flood_at_random(2 * window_blocks)),
+                2 | 3 => { world.flood_at_random(2 * window_blocks); Ok(()) }
                 _ => world.restart_survivor(survivor),
             }
         })?;

@@ -4,7 +4,7 @@ use headwater_ledger::Flood;
 
 use crate::node::{Node, Task};
 use crate::world::{Action, World};
-use crate::{Lie, Verdict};
+use crate::{Lie, NO_STALL_LIMIT, Verdict};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -124,6 +124,8 @@ impl World {
         }
         trace!(self, "FAULT {fault:?}");
         self.faults.push(fault);
+        let closes_in_a_stall = self.setup.terms.stall_limit_blocks < NO_STALL_LIMIT;
+        self.heads.iter_mut().for_each(|head| head.may_close |= closes_in_a_stall);
         if let Some(node) = fault.node() {
             self.nodes[node].troubled_until_us = u64::MAX;
             if loses_data {

@@ -178,13 +178,6 @@ impl Model {
         self.executed.get(header).map(Rc::as_ref)
     }
 
-    /// Whether the next round to be certified was executed in two versions.
-    pub fn has_rival_rounds(&self) -> bool {
-        let open = self.executed.values().map(|it| it.header.number);
-        let mut seen = BTreeSet::new();
-        !open.filter(|number| *number > self.highest_certified()).all(|number| seen.insert(number))
-    }
-
     pub fn last_saved(&self) -> &Snapshot {
         &self.certified[self.saved as usize]
     }

@@ -3,21 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use headwater_format::{BlockRef, Certificate, Chunk, Hash, Operation, Signature, ViewQuery};
-use headwater_head::{
-    Config, Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message, Now,
-};
+use headwater_format::{BlockRef, Certificate, Chunk, Hash, Signature, ViewQuery};
+use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
 use headwater_store::{Archive, FakeDisk, Log, Record};
 
-use crate::Lie;
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::network::{Packet, Socket};
-use crate::world::{Action, World};
+use crate::world::World;
 
 const EPOCH_MS: i64 = 1_800_000_000_000;
-const JOB_US: u64 = 200;
-const SLOW_DISK_US: u64 = 300_000;
+pub(crate) const JOB_US: u64 = 200;
 /// A core that asks to be woken at once this often in a row is spinning.
 const MAX_IDLE_WAKES: u32 = 10_000;
 
@@ -44,12 +40,12 @@ pub(crate) struct Process {
     pub poll: Option<(ViewQuery, u64)>,
     pub last_tip: Option<BlockRef>,
     pub for_tower: Option<Arc<Certificate>>,
-    unwritten: Vec<Record>,
+    pub unwritten: Vec<Record>,
     written: u64,
     will_poll: bool,
     wake_at_us: u64,
     idle_wakes: u32,
-    announced: Option<u64>,
+    pub announced: Option<u64>,
     /// What fell due during a pause.
     backlog: Vec<Task>,
 }
@@ -296,7 +292,7 @@ impl World {
         Ok(())
     }
 
-    fn deliver(&mut self, node: usize, event: Event) {
+    pub(crate) fn deliver(&mut self, node: usize, event: Event) {
         let now = self.nodes[node].clock(self.agenda.now_us());
         let Some(process) = &mut self.nodes[node].process else { return };
         process.core.handle(now, event);
@@ -336,117 +332,5 @@ impl World {
         if !self.crash_if_disk_died(node) {
             self.schedule(node, JOB_US / 4, Task::Event(event));
         }
-    }
-
-    fn disk_delay_us(&mut self, node: usize) -> u64 {
-        self.latency_us(if self.nodes[node].has_slow_disk {
-            SLOW_DISK_US
-        } else {
-            self.setup.sync_us
-        })
-    }
-
-    /// Whether the node is still up after one more send or append.
-    fn survives_step(&mut self, node: usize) -> bool {
-        match &mut self.nodes[node].fuse {
-            Some((0, loses_power)) => {
-                let loses_power = *loses_power;
-                self.paths.reach("crash between two effects");
-                self.crash(node, loses_power);
-            }
-            Some((left, _)) => *left -= 1,
-            None => {}
-        }
-        self.nodes[node].is_up()
-    }
-
-    fn carry_out(&mut self, node: usize, effect: Effect) -> Verdict {
-        let lies = self.nodes[node].lies;
-        if matches!(effect, Effect::Append(_)) && !self.survives_step(node) {
-            return Ok(());
-        }
-        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
-        match effect {
-            Effect::Send { links, message } => return self.send_to_all(node, &links, &message),
-            Effect::Disconnect { link, why } => {
-                trace!(self, "node {node}: drops link {link}: {why}");
-                self.close_link(link, true);
-            }
-            Effect::Append(record) => {
-                let is_first = process.unwritten.is_empty();
-                process.unwritten.push(record.clone());
-                if is_first {
-                    let delay_us = self.disk_delay_us(node);
-                    self.schedule(node, delay_us, Task::Sync);
-                }
-                trace!(self, "node {node}: appends {}", crate::describe::record(&record));
-                return self.on_append(node, &record);
-            }
-            Effect::Run(job) if job.kind() == JobKind::Quick => {
-                let done = job.run(&process.archive);
-                self.deliver(node, Event::Done(done));
-            }
-            Effect::Run(job) => {
-                let is_disk = job.kind() == JobKind::Disk;
-                let delay_us =
-                    if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
-                self.schedule(node, delay_us, Task::Run(job));
-            }
-            Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}
-            Effect::Answers(answers) => {
-                return answers
-                    .into_iter()
-                    .try_for_each(|(ticket, it)| self.on_answer(node, ticket, it));
-            }
-            Effect::Reply { ticket, reply } => return self.on_reply(node, ticket, reply),
-            Effect::Saved(number) => {
-                let before = process.announced.replace(number);
-                require!(P3, before < Some(number), "node {node} showed {number} after {before:?}");
-                trace!(self, "node {node}: saved {number}");
-                return self.on_saved(node, number);
-            }
-            Effect::Offer(transfer) => {
-                let helps = matches!(
-                    transfer.body.operation.as_deref(),
-                    Some(Operation::Close { .. } | Operation::Contest { .. })
-                );
-                let hides = self.heads[self.nodes[node].head].plot.tells(Lie::HideCertificates);
-                if !(self.nodes[node].ledger_cut || lies && (helps || hides)) {
-                    let delay_us = self.dice.up_to(self.setup.block_us() / 5);
-                    self.agenda.after(delay_us, Action::Offer(transfer));
-                }
-            }
-            Effect::Follow(query) => {
-                process.poll = Some((query, self.agenda.now_us()));
-                self.serve_follower(node);
-            }
-            Effect::ToTower(certificate) => {
-                process.for_tower = Some(certificate);
-                let delay_us = self.latency_us(self.setup.delay_us);
-                self.schedule(node, delay_us, Task::CallTower);
-            }
-            Effect::Notice { text, .. } => {
-                trace!(self, "node {node}: says: {text}");
-                if let Some(path) = crate::describe::path_of_notice(&text).filter(|_| !lies) {
-                    self.paths.reach(path);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn send_to_all(&mut self, node: usize, links: &[LinkId], message: &Message) -> Verdict {
-        for &link in links {
-            if !self.survives_step(node) {
-                break;
-            }
-            if self.nodes[node].lies {
-                self.send_as_liar(node, link, message);
-            } else {
-                self.send(link, message);
-                self.on_send(node, message)?;
-            }
-        }
-        Ok(())
     }
 }

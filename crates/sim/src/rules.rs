@@ -18,7 +18,15 @@ impl World {
         let this = &mut self.nodes[node];
         let head = &mut self.heads[this.head];
         match record {
-            Record::Round(round) if !this.lies => {
+            Record::Round(round) => {
+                head.versions.entry(round.header.number).or_default().insert(round.header.hash());
+                if this.lies {
+                    return Ok(());
+                }
+                // Another process with its key may have certified a different past.
+                if this.has_lost_data {
+                    this.signed.retain(|signed, _| *signed < round.header.number);
+                }
                 head.check_events(round)?;
                 head.model.execute(round)
             }

@@ -2,6 +2,7 @@
 
 use headwater_format::Terms;
 use headwater_format::limits::MIN_WINDOW_BLOCKS;
+use headwater_guard::{fuel_plan, reserve_amount};
 use headwater_head::Tuning;
 use headwater_ledger::Config as LedgerConfig;
 use headwater_store::StoreConfig;
@@ -10,6 +11,30 @@ use crate::dice::Dice;
 
 /// So long that no run reaches it.
 pub const NO_STALL_LIMIT: u64 = 10_000;
+
+/// What a fuel key starts with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fuel {
+    AsPlanned,
+    /// The guard must split it before the member signs.
+    OneEntry,
+    /// The reserve for disputes, and too little for routine work.
+    Meagre,
+}
+
+impl Fuel {
+    pub(crate) fn amounts(self, terms: &Terms) -> Vec<u64> {
+        let plan = fuel_plan(terms);
+        match self {
+            Self::AsPlanned => plan,
+            Self::OneEntry => vec![plan.iter().sum()],
+            Self::Meagre => {
+                let reserve = plan.into_iter().filter(|amount| *amount <= reserve_amount(terms));
+                reserve.chain([5]).collect()
+            }
+        }
+    }
+}
 
 #[derive(Debug, Clone)]
 pub struct Setup {
@@ -21,6 +46,8 @@ pub struct Setup {
     pub liars: usize,
     /// The first this many members of each head have a watchtower.
     pub towers: usize,
+    /// For every member but the first, whose fuel is as planned.
+    pub fuel: Fuel,
     pub terms: Terms,
     pub ledger: LedgerConfig,
     pub store: StoreConfig,
@@ -42,6 +69,7 @@ impl Default for Setup {
             shared_members: false,
             liars: 0,
             towers: 0,
+            fuel: Fuel::AsPlanned,
             terms: Terms {
                 window_blocks: MIN_WINDOW_BLOCKS,
                 stall_limit_blocks: NO_STALL_LIMIT,
@@ -76,6 +104,11 @@ impl Setup {
             shared_members: false,
             liars: if dice.percent(45) { 1 + dice.index(members - 1) } else { 0 },
             towers: if dice.percent(30) { 1 + dice.index(members) } else { 0 },
+            fuel: if dice.percent(25) {
+                dice.one_of(&[Fuel::OneEntry, Fuel::Meagre])
+            } else {
+                usual.fuel
+            },
             terms: Terms {
                 stall_limit_blocks,
                 checkpoint_transfers: dice.one_of(&[1, 60, 150, 400]),

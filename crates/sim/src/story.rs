@@ -116,7 +116,10 @@ impl World {
         let loses_power = self.dice.percent(70);
         let fault = match trouble {
             Trouble::Links => match self.dice.index(4) {
-                0 => return Ok(self.reset_links(node, peer)),
+                0 => {
+                    self.reset_links(node, peer);
+                    return Ok(());
+                }
                 1 => {
                     self.inject_for(Fault::Cut { from: peer, to: node }, lasts_us)?;
                     Fault::Cut { from: node, to: peer }
@@ -138,7 +141,8 @@ impl World {
                     let lasts_us = self.dice.up_to(lasts_us);
                     self.inject_for(Fault::Crash { node, loses_power: true }, lasts_us)?;
                 }
-                return Ok(self.paths.reach("all members lost power at once"));
+                self.paths.reach("all members lost power at once");
+                return Ok(());
             }
             Trouble::LostData => {
                 let damage = self.dice.one_of(&[Damage::Wipe, Damage::OldCopy, Damage::Rot]);
@@ -166,11 +170,17 @@ impl World {
                 return self
                     .roll_back_at_random(troubles.iter().any(|it| matches!(it, Trouble::Closes)));
             }
-            Trouble::Floods => return Ok(self.flood_at_random(12)),
+            Trouble::Floods => {
+                self.flood_at_random(12);
+                return Ok(());
+            }
             Trouble::LedgerCuts => Fault::LedgerCut { node },
             Trouble::Towers => Fault::TowerDown { node },
             Trouble::Lies => self.draw_lie(head),
-            Trouble::Closes => return Ok(self.close_at_random(head, node)),
+            Trouble::Closes => {
+                self.close_at_random(head, node);
+                return Ok(());
+            }
         };
         self.inject_for(fault, lasts_us)
     }

@@ -1,8 +1,8 @@
 //! Everything that exists in one run, and the loop that moves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{DepositId, Entry, HeadId, Operation, SecretKey, Transfer};
+use headwater_format::{DepositId, Entry, Hash, HeadId, Operation, SecretKey, Transfer};
 use headwater_guard::fuel_plan;
 use headwater_head::Ticket;
 use headwater_ledger::Ledger;
@@ -20,7 +20,7 @@ use crate::model::Model;
 use crate::network::{Network, Socket};
 use crate::node::{Node, Task};
 use crate::tower::Tower;
-use crate::{Paths, Setup, Verdict};
+use crate::{Fuel, Paths, Setup, Verdict};
 
 pub(crate) enum Action {
     /// Dropped if that run of the node's process has ended.
@@ -53,6 +53,8 @@ pub struct Head {
     /// One loss of data is always survived. After two, or a second process, a member's seal may
     /// exist in two versions, and such a head closes.
     pub(crate) data_losses: u32,
+    /// The headers that any member, honest or not, has executed.
+    pub(crate) versions: BTreeMap<u64, BTreeSet<Hash>>,
     /// By each member's key, in any process.
     pub(crate) highest_signed: Vec<u64>,
 }
@@ -137,7 +139,8 @@ impl World {
         let cast = Cast::new(head, firms, terms);
         let seats = (self.nodes.len()..self.nodes.len() + members).collect();
         for (member, firm) in cast.firms.iter().enumerate() {
-            self.grant(&firm.fuel, &fuel_plan(&terms));
+            let fuel = if member == 0 { Fuel::AsPlanned } else { self.setup.fuel };
+            self.grant(&firm.fuel, &fuel.amounts(&terms));
             if member < towers {
                 self.grant(&firm.tower_fuel, &fuel_plan(&terms));
             }
@@ -155,8 +158,9 @@ impl World {
             deposits: BTreeMap::new(),
             closed_since_us: None,
             data_losses: 0,
+            versions: BTreeMap::new(),
             highest_signed: vec![0; members],
-            may_close: terms.stall_limit_blocks < crate::NO_STALL_LIMIT,
+            may_close: false,
             cast,
         });
     }

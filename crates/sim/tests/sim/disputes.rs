@@ -2,7 +2,7 @@
 
 use headwater_format::{Answer, Operation, Phase};
 use headwater_head::{Condition, Request};
-use headwater_sim::{Fault, Lie, Setup, Verdict, World};
+use headwater_sim::{Fault, Fork, Lie, Setup, Verdict, World};
 
 use crate::script::{Script, funded, with_liar};
 
@@ -91,6 +91,40 @@ fn a_member_cut_off_from_the_ledger_saves_nothing_into_a_closed_head() -> Verdic
     world.run_blocks(10)?;
     assert_eq!(world.pay(0, 5)?, None);
     assert!(world.status_of(0)?.obstacle.is_some_and(|why| why.contains("ledger")));
+    world.heal_all()?;
+    world.await_payouts(0)?;
+    world.finish()
+}
+
+#[test]
+fn a_member_that_signs_on_with_a_frozen_ledger_height_is_closed_on() -> Verdict {
+    let mut setup = Setup { liars: 1, ..Setup::default() };
+    setup.terms.stall_limit_blocks = 10;
+    let mut world = World::funded(setup, 1)?;
+    world.inject(lie(Lie::FrozenHeight))?;
+    let deposit = world.deposit_for(0, 100);
+    for _ in 0..18 {
+        world.trade(2)?;
+        world.run_blocks(1)?;
+    }
+    world.await_payouts(10)?;
+    assert!(world.paths.count("closed after a stall") > 0 && !world.is_credited(deposit));
+    world.finish()
+}
+
+#[test]
+fn a_member_that_saw_a_close_sees_it_through_after_a_rollback_and_a_restart() -> Verdict {
+    let mut world = with_liar()?;
+    world.trade(3)?;
+    world.heads[0].plot.ignores_close = true;
+    world.inject(Fault::LedgerCut { node: 1 })?;
+    let close = world.stale_close(0).expect("there is a liar");
+    world.offer(close);
+    world.run_blocks(2)?;
+    world.inject(Fault::Crash { node: 0, loses_power: true })?;
+    world.run_blocks(1)?;
+    world.roll_back(4, Fork::Drop)?;
+    assert_eq!(world.phase(0), Some(Phase::Open));
     world.heal_all()?;
     world.await_payouts(0)?;
     world.finish()

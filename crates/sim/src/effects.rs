@@ -1,0 +1,124 @@
+//! Carries out what a member's core asks for.
+
+use headwater_format::Operation;
+use headwater_head::{Effect, Event, JobKind, LinkId, Message};
+
+use crate::node::{JOB_US, Task};
+use crate::world::{Action, World};
+use crate::{Lie, Verdict};
+
+const SLOW_DISK_US: u64 = 300_000;
+
+impl World {
+    fn disk_delay_us(&mut self, node: usize) -> u64 {
+        self.latency_us(if self.nodes[node].has_slow_disk {
+            SLOW_DISK_US
+        } else {
+            self.setup.sync_us
+        })
+    }
+
+    /// Whether the node is still up after one more send or append.
+    fn survives_step(&mut self, node: usize) -> bool {
+        match &mut self.nodes[node].fuse {
+            Some((0, loses_power)) => {
+                let loses_power = *loses_power;
+                self.paths.reach("crash between two effects");
+                self.crash(node, loses_power);
+            }
+            Some((left, _)) => *left -= 1,
+            None => {}
+        }
+        self.nodes[node].is_up()
+    }
+
+    pub(crate) fn carry_out(&mut self, node: usize, effect: Effect) -> Verdict {
+        let lies = self.nodes[node].lies;
+        if matches!(effect, Effect::Append(_)) && !self.survives_step(node) {
+            return Ok(());
+        }
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        match effect {
+            Effect::Send { links, message } => return self.send_to_all(node, &links, &message),
+            Effect::Disconnect { link, why } => {
+                trace!(self, "node {node}: drops link {link}: {why}");
+                self.close_link(link, true);
+            }
+            Effect::Append(record) => {
+                let is_first = process.unwritten.is_empty();
+                process.unwritten.push(record.clone());
+                if is_first {
+                    let delay_us = self.disk_delay_us(node);
+                    self.schedule(node, delay_us, Task::Sync);
+                }
+                trace!(self, "node {node}: appends {}", crate::describe::record(&record));
+                return self.on_append(node, &record);
+            }
+            Effect::Run(job) if job.kind() == JobKind::Quick => {
+                let done = job.run(&process.archive);
+                self.deliver(node, Event::Done(done));
+            }
+            Effect::Run(job) => {
+                let is_disk = job.kind() == JobKind::Disk;
+                let delay_us =
+                    if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
+                self.schedule(node, delay_us, Task::Run(job));
+            }
+            Effect::Answers(_) | Effect::Reply { .. } | Effect::Saved(_) if lies => {}
+            Effect::Answers(answers) => {
+                return answers
+                    .into_iter()
+                    .try_for_each(|(ticket, it)| self.on_answer(node, ticket, it));
+            }
+            Effect::Reply { ticket, reply } => return self.on_reply(node, ticket, reply),
+            Effect::Saved(number) => {
+                let before = process.announced.replace(number);
+                require!(P3, before < Some(number), "node {node} showed {number} after {before:?}");
+                trace!(self, "node {node}: saved {number}");
+                return self.on_saved(node, number);
+            }
+            Effect::Offer(transfer) => {
+                let helps = matches!(
+                    transfer.body.operation.as_deref(),
+                    Some(Operation::Close { .. } | Operation::Contest { .. })
+                );
+                let hides = self.heads[self.nodes[node].head].plot.tells(Lie::HideCertificates);
+                if !(self.nodes[node].ledger_cut || lies && (helps || hides)) {
+                    let delay_us = self.dice.up_to(self.setup.block_us() / 5);
+                    self.agenda.after(delay_us, Action::Offer(transfer));
+                }
+            }
+            Effect::Follow(query) => {
+                process.poll = Some((query, self.agenda.now_us()));
+                self.serve_follower(node);
+            }
+            Effect::ToTower(certificate) => {
+                process.for_tower = Some(certificate);
+                let delay_us = self.latency_us(self.setup.delay_us);
+                self.schedule(node, delay_us, Task::CallTower);
+            }
+            Effect::Notice { text, .. } => {
+                trace!(self, "node {node}: says: {text}");
+                if let Some(path) = crate::describe::path_of_notice(&text).filter(|_| !lies) {
+                    self.paths.reach(path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send_to_all(&mut self, node: usize, links: &[LinkId], message: &Message) -> Verdict {
+        for &link in links {
+            if !self.survives_step(node) {
+                break;
+            }
+            if self.nodes[node].lies {
+                self.send_as_liar(node, link, message);
+            } else {
+                self.send(link, message);
+                self.on_send(node, message)?;
+            }
+        }
+        Ok(())
+    }
+}
