@@ -1,110 +1,165 @@
 #!/usr/bin/env python3
-"""Runs a shortened busy-head.toml, and prints its waits beside what the machine was doing.
+"""Runs a shortened workload, and prints its waits beside what the machine was doing.
 
-    scripts/trial.py target/release/headwater --seconds 30 --perf 20 -- --member-cores 2
+    scripts/trial.py target/release/headwater --seconds 30 --stages --perf 20 -- --member-cores 2
 """
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import tempfile
 import time
+from collections import defaultdict
 from pathlib import Path
 
-WORKLOAD = Path(__file__).parent.parent / "workloads" / "busy-head.toml"
+WORKLOADS = Path(__file__).parent.parent / "workloads"
 LEAD_S = 2
 RAMP_S = 2
+STAGES = ["sealed", "executed", "signed", "certified", "held", "saved"]
 
 
 def workload(args: argparse.Namespace) -> str:
-    text = WORKLOAD.read_text()
+    """The file's heads and traffic, with a short ramp and one steady phase."""
+    text = (WORKLOADS / f"{args.workload}.toml").read_text()
+    start, *_, steady = text.split("[expect]")[0].split("[[phases]]")
+    shapes = next(line for line in steady.splitlines() if line.startswith("shapes"))
     end_s = RAMP_S + args.seconds
-    for old, new in {
-        "duration_s = 135": f"duration_s = {end_s + 1}",
-        "for_s = 10\n": f"for_s = {RAMP_S}\n",
-        "for_s = 120": f"for_s = {args.seconds}",
-        "saved_until_s = 130": f"saved_until_s = {end_s}",
-        "[5000, 20000]": f"[{args.rate / 4}, {args.rate}]",
-        "[20000, 20000]": f"[{args.rate}, {args.rate}]",
-    }.items():
-        text = text.replace(old, new)
-    for setting in args.set:
+    text = start
+    for for_s, first_rate in [(RAMP_S, args.rate / 4), (args.seconds, args.rate)]:
+        text += f"[[phases]]\nfor_s = {for_s}\nrate = [{first_rate}, {args.rate}]\n{shapes}\n"
+        text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
+    text += f'[expect]\nfinal = "open"\nsaved_until_s = {0 if args.overload else end_s}\n'
+    text += "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
+    for setting in [f"duration_s={end_s + 1}", *args.set]:
         name, value = setting.split("=")
         text = re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", text)
     return text
 
 
-def counters() -> list[float]:
-    """User, system and stolen cores; disk writes, MB and flushes; thousands of context switches."""
+def members_of(driver: int) -> list[int]:
+    found = subprocess.run(["pgrep", "-P", str(driver), "-f", " node "], capture_output=True)
+    return [int(pid) for pid in found.stdout.split()]
+
+
+def pin(members: list[int]) -> None:
+    """Gives each member's threads their own share of the cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    share = max(1, len(cores) // len(members))
+    for index, pid in enumerate(members):
+        own = ",".join(str(cores[(index * share + at) % len(cores)]) for at in range(share))
+        subprocess.run(["taskset", "-acp", own, str(pid)], capture_output=True)
+
+
+def counters(members: list[int]) -> dict[str, float]:
     stat = Path("/proc/stat").read_text()
     cpu = [int(ticks) / 100 for ticks in stat.split()[1:9]]
-    switches = int(stat.split("ctxt ")[1].split()[0]) / 1000
     disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
     writes, sectors, flushes = (sum(int(disk[at]) for disk in disks) for at in (4, 6, 15))
-    system = cpu[2] + cpu[5] + cpu[6]
-    return [cpu[0] + cpu[1], system, cpu[7], writes, sectors * 512e-6, flushes, switches]
+    found = defaultdict(float, user=cpu[0] + cpu[1], sys=cpu[2] + cpu[5] + cpu[6], steal=cpu[7])
+    found.update(kwrites=writes / 1e3, MB=sectors * 512e-6, kflushes=flushes / 1e3)
+    found["kswitches"] = int(stat.split("ctxt ")[1].split()[0]) / 1e3
+    for pid in members:
+        running_ns, queued_ns, _ = Path(f"/proc/{pid}/schedstat").read_text().split()
+        found["main-threads"] += int(running_ns) / 1e9
+        found["queued"] += int(queued_ns) / 1e9
+    return found
 
 
-def observe(seconds: float) -> str:
-    before = counters()
+def observe(members: list[int], seconds: float) -> str:
+    """Cores in use, and the disk's work each second."""
+    before = counters(members)
     time.sleep(seconds)
-    rates = [(new - old) / seconds for old, new in zip(before, counters())]
-    form = "cores user {:.1f} sys {:.1f} steal {:.1f}; a second: {:.0f} writes {:.0f} MB {:.0f} flushes {:.0f}k switches"
-    return form.format(*rates)
+    after = counters(members).items()
+    return " ".join(f"{name} {(value - before[name]) / seconds:.1f}" for name, value in after)
 
 
 def profile(folder: str, lines: int) -> str:
     command = ["perf", "report", "-i", f"{folder}/perf", "--stdio", "-q", "--sort", "comm,sym"]
     rows = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()[:lines]
     short = (re.sub(r"\[.\] |[a-z_0-9]+::|%", "", row).split() for row in rows)
-    return "\n".join(f"{row[0]} {row[1][:4]} {' '.join(row[2:])[:28]}" for row in short if row)
+    return "\n".join(f"{row[0]} {row[1][:4]} {' '.join(row[2:])[:24]}" for row in short if row)
 
 
-def summary(line: str) -> str:
+def stages(folder: str, start_us: float) -> str:
+    """From one stage at the slowest member to the next: p50/p99 in ms."""
+    times: dict[int, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+    for log in Path(folder).rglob("*.log"):
+        for stage, number, at_us in re.findall(r"(\w+) round=(\d+) at_us=(\d+)", log.read_text()):
+            if int(at_us) > start_us:
+                times[int(number)][stage].append(int(at_us))
+    whole = [it for it in times.values() if all(it[stage] for stage in STAGES)]
+    marks = [[min(it["sealed"]), *(max(it[stage]) for stage in STAGES)] for it in whole]
+    text = f"{len(times)} rounds:"
+    for at, stage in enumerate(STAGES if marks else []):
+        gaps = sorted((mark[at + 1] - mark[at]) / 1000 for mark in marks)
+        text += f" {stage} {gaps[len(gaps) // 2]:.1f}/{gaps[len(gaps) * 99 // 100]:.1f}"
+    return text
+
+
+def summary(line: str, series: bool) -> str:
     report = json.loads(line)
     if "phases" not in report:
         return line
     form = (
-        "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} p99.9 {p999_ms:.1f} "
-        "max {max_ms:.0f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
-        "rss {peak_member_rss_mib:.0f} driver {driver_cores:.1f} violations {broken}"
+        "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
+        "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
+        "rss {peak_member_rss_mib:.0f} violations {broken}"
     )
     text = form.format(**report, **report["phases"][-1], broken=len(report["violations"]))
-    by_second = " ".join(f"{second['p99_ms']:.0f}" for second in report["seconds"][RAMP_S:])
-    memory = " ".join(f"{usage['rss_mib']:.0f}" for usage in report["usage"][::4])
-    return f"{text}\np99 by second: {by_second}\nMiB: {memory}"
+    if series:
+        text += "\np99 by second:"
+        text += "".join(f" {second['p99_ms']:.0f}" for second in report["seconds"][RAMP_S:])
+        text += "\nMiB:" + "".join(f" {usage['rss_mib']:.0f}" for usage in report["usage"][::5])
+    return text
 
 
-def main() -> None:
+def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
+    parser.add_argument("--workload", default="busy-head")
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--rate", type=int, default=20_000)
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE")
-    parser.add_argument("--perf", type=int, default=0, metavar="LINES", help="profile near the end")
+    parser.add_argument("--overload", action="store_true", help="not all need be saved")
+    parser.add_argument("--pin", action="store_true", help="give each member its own cores")
+    parser.add_argument("--series", action="store_true", help="show waits and memory over time")
+    parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
+    parser.add_argument("--perf", type=int, default=0, metavar="LINES", help="profile at the end")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
-    args = parser.parse_intermixed_args()
+    return parser.parse_intermixed_args()
 
+
+def main() -> None:
+    args = arguments()
+    if args.stages:
+        os.environ["HEADWATER_LOG"] = "debug"
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "trial.toml")
         path.write_text(workload(args))
-        command = [args.binary, "bench", str(path), *args.options, "--json"]
-        started, machine, result = time.time(), "", ""
+        command = [args.binary, "bench", str(path), "--dir", f"{folder}/run", "--json"]
+        start_us, machine, result = 0.0, "", ""
         pipe, merged = subprocess.PIPE, subprocess.STDOUT
-        with subprocess.Popen(command, stdout=pipe, stderr=merged, text=True) as bench:
-            assert bench.stdout
-            for line in bench.stdout:
+        with subprocess.Popen(command + args.options, stdout=pipe, stderr=merged, text=True) as run:
+            assert run.stdout
+            for line in run.stdout:
                 if '"phases"' not in result:
                     result = line
-                if not machine and "traffic is signed" in line:
-                    machine = f"set-up {time.time() - started:.0f} s; "
-                    time.sleep(LEAD_S + RAMP_S)
-                    machine += observe(args.seconds - 3)
-                    if args.perf:
-                        record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
-                        subprocess.run(record, capture_output=True)
-        print(summary(result), machine, sep="\n")
+                if "traffic is signed" not in line:
+                    continue
+                members = members_of(run.pid)
+                if args.pin:
+                    pin(members)
+                time.sleep(LEAD_S + RAMP_S)
+                start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
+                machine = observe(members, args.seconds - 2)
+                if args.perf:
+                    record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
+                    subprocess.run(record, capture_output=True)
+        print(summary(result, args.series), machine, sep="\n")
+        if args.stages:
+            print(stages(folder, start_us))
         if args.perf:
             print(profile(folder, args.perf))
 

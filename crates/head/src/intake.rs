@@ -110,7 +110,7 @@ impl Member {
             let transfers = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = intake.first_batch + intake.checking.len() as u64;
             intake.checking.push_back(Checking { submissions, checked: None });
-            let is_light = self.sealing.is_light(count);
+            let is_light = self.is_light(count);
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.

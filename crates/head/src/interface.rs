@@ -42,6 +42,11 @@ pub struct Tuning {
     /// The time between rounds under load.
     pub tick_us: u64,
     pub pacing: Pacing,
+    /// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
+    /// this, more rounds would only queue behind a slow disk or a busy processor.
+    pub window_rounds: u64,
+    /// Up to this many transfers a round, a hop to a worker thread costs more than it frees.
+    pub light_round_transfers: usize,
     /// Keeps signatures and holds back for the next seal, while seals are leaving anyway.
     pub votes_ride_seals: bool,
     /// This member's clients' transfers that may wait at once. More are refused.
@@ -68,6 +73,8 @@ impl Default for Tuning {
             pacing: [Pacing::CommonTick, Pacing::OnSight, Pacing::Sequencer]
                 [trial("PACING").unwrap_or(0) as usize],
             votes_ride_seals: trial("VOTES_RIDE") == Some(1),
+            window_rounds: trial("WINDOW").unwrap_or(4),
+            light_round_transfers: trial("LIGHT").unwrap_or(128) as usize,
             max_open_transfers: 50_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,

@@ -6,9 +6,8 @@
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
-/// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
-/// this, more rounds would only queue behind a slow disk or a busy processor.
-const SHORT_WINDOW_ROUNDS: u64 = 4;
+use crate::Tuning;
+
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
 /// A peer cannot slow the tick without limit by answering pings late.
@@ -23,6 +22,7 @@ struct PeerPace {
 
 pub(crate) struct Pacer {
     base_tick_us: u64,
+    window_rounds: u64,
     peers: Vec<PeerPace>,
     sealed_us: Option<u64>,
     /// The newest round seen with transfers, and when.
@@ -31,9 +31,10 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(members: usize, tick_us: u64) -> Self {
+    pub fn new(members: usize, tuning: &Tuning) -> Self {
         Self {
-            base_tick_us: tick_us.clamp(1, 1_000_000),
+            base_tick_us: tuning.tick_us.clamp(1, 1_000_000),
+            window_rounds: tuning.window_rounds.clamp(1, MAX_OPEN_ROUNDS),
             peers: vec![PeerPace::default(); members],
             sealed_us: None,
             newest_traffic: (0, 0),
@@ -75,7 +76,7 @@ impl Pacer {
     ) -> Option<u64> {
         let tick_us = self.tick_us();
         let is_steady = predicts && self.is_steady(now_us);
-        let window = SHORT_WINDOW_ROUNDS + self.save_delay_us() / tick_us;
+        let window = self.window_rounds + self.save_delay_us() / tick_us;
         if round > saved + window || !(has_work || is_steady) {
             return None;
         }

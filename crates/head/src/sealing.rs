@@ -14,8 +14,6 @@ use crate::{Member, Message, Pacing};
 
 /// Fewer signatures than this are not worth a batch while more may come.
 const SMALLEST_EARLY_CHECK: usize = 24;
-/// Up to this many transfers a round, a hop to a worker thread costs more than it frees.
-const LIGHT_ROUND_TRANSFERS: usize = 128;
 /// After this many transfers, the effects so far go out before execution carries on.
 const TRANSFERS_PER_POLL: usize = 512;
 
@@ -46,14 +44,14 @@ impl Sealing {
             round_transfers: 0,
         }
     }
-
-    /// Whether checking this many transfers is best done without leaving the member's thread.
-    pub fn is_light(&self, transfers: usize) -> bool {
-        transfers.max(self.round_transfers) <= LIGHT_ROUND_TRANSFERS
-    }
 }
 
 impl Member {
+    /// Whether checking this many transfers is best done without leaving the member's thread.
+    pub(crate) fn is_light(&self, transfers: usize) -> bool {
+        transfers.max(self.sealing.round_transfers) <= self.tuning.light_round_transfers
+    }
+
     pub(crate) fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), &'static str> {
         if !self.lanes.tail_has_room(peer, &chunk) {
             return Err("it streamed too much without sealing");
@@ -201,7 +199,7 @@ impl Member {
         if waiting == 0 || (waiting < enough && self.lanes.seals(self.executed() + 1).is_none()) {
             return;
         }
-        let is_light = self.sealing.is_light(waiting);
+        let is_light = self.is_light(waiting);
         let (mut chunks, mut transfers) = (Vec::new(), 0);
         let mut unchecked = self.lanes.take_unchecked().into_iter().peekable();
         while let Some((id, chunk)) = unchecked.next() {

@@ -10,7 +10,7 @@ use headwater_server::Call;
 use headwater_store::{Archive, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tokio::task::JoinSet;
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use crate::clock::{self, Timer};
 use crate::link::{Outbox, frame};
@@ -209,6 +209,7 @@ impl Driver {
     }
 
     fn apply(&mut self, effect: Effect) {
+        log_stage(&effect);
         let outlets = &self.outlets;
         match effect {
             Effect::Send { links, message } => {
@@ -250,6 +251,20 @@ impl Outlets {
             _ = inputs.blocking_send(Event::Done(job.run(&archive)).into())
         });
     }
+}
+
+/// `scripts/trial.py` reads these lines to show where a round's time goes.
+fn log_stage(effect: &Effect) {
+    let (stage, round) = match effect {
+        Effect::Send { message: Message::Seal { seal, .. }, .. } => ("sealed", seal.round),
+        Effect::Append(Record::Round(round)) => ("executed", round.header.number),
+        Effect::Send { message: Message::Signature { number, .. }, .. } => ("signed", *number),
+        Effect::Append(Record::Certified(certificate)) => ("certified", certificate.number()),
+        Effect::Send { message: Message::Hold(hold), .. } => ("held", hold.number),
+        Effect::Saved(number) => ("saved", *number),
+        _ => return,
+    };
+    debug!(round, at_us = clock::mono_us(), "{stage}");
 }
 
 /// A notice may quote a peer, who must not be able to forge log lines.

@@ -155,7 +155,8 @@ impl Archive {
         let planned_bytes = self.next_segment_bytes(&catalog.stock);
         let recycled = catalog.free_segments().pop();
         recycled.inspect(|id| _ = catalog.stock.used.remove(id));
-        let fill = !catalog.stock.writes_are_large;
+        let fill = !catalog.stock.writes_are_large
+            && std::env::var_os("HEADWATER_TRIAL_NO_FILL").is_none();
         drop(catalog);
 
         let name = recycled.map_or(SCRATCH.into(), SegmentId::log_name);
