@@ -6,5 +6,7 @@ mod commands;
 mod exit;
 mod joining;
 mod links;
+mod reconcile;
 mod restarts;
 mod support;
+mod wallet;

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::FullRound;
 use headwater_format::{
-    HeadId, Header, Manifest, Part, PublicKey, Round, Transfer, all_true, merkle,
+    Hash, HeadId, Header, Manifest, Part, PublicKey, Round, Transfer, all_true, merkle,
 };
 use headwater_store::{Party, movements};
 
@@ -79,7 +79,7 @@ impl Chain {
             let taken = std::iter::from_fn(|| debits.next_if(|(at, _)| *at == position));
             let taken: u128 = taken.map(|(_, debit)| u128::from(debit.amount)).sum();
             ensure!(id == *listed && paid == taken, "its record of transfer {id} is wrong");
-            applied.push(headwater_format::Hash(id.0));
+            applied.push(Hash(id.0));
         }
         ensure!(
             debits.next().is_none()

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, FullRound, MAX_LIMIT, SnapshotsQuery};
+use headwater_client::api::{Condition, FullRound, MAX_LIMIT, SnapshotsQuery, Status};
 use headwater_client::{Client, Error};
 use headwater_format::{Certificate, Header, Manifest, Round};
 use serde::Serialize;
@@ -48,6 +48,13 @@ impl Source {
         Ok(if first <= 1 { 0..=last } else { first..=last })
     }
 
+    /// Whether no snapshot with a past time is still to come. An idle head makes none, so only a
+    /// member can say, and not in a stall.
+    pub(crate) async fn is_current(&self) -> Result<bool> {
+        let Self::Member(client) = self else { return Ok(false) };
+        Ok(is_sound(&client.status().await?.member))
+    }
+
     /// Checked, and so is its backing, which header 0 does not need.
     pub(crate) async fn header(
         &self,
@@ -81,8 +88,8 @@ impl Source {
         while chain.after() < last {
             let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
             chain.extend(&rounds)?;
-            let wanted = rounds.iter().filter(|full| full.round.header.number <= last);
-            wanted.into_iter().try_for_each(|full| visit(&full.round))?;
+            let mut wanted = rounds.iter().filter(|full| full.round.header.number <= last);
+            wanted.try_for_each(|full| visit(&full.round))?;
         }
         Ok(())
     }
@@ -113,11 +120,15 @@ pub(crate) async fn fetch(
 /// Behind the read barrier if the head is saving. Otherwise, all that the member knows to be saved.
 pub(crate) async fn newest_saved(client: &Client) -> Result<u64, Error> {
     let status = client.status().await?.member;
-    if !matches!(status.condition, Condition::Saving | Condition::Settled) {
+    if !is_sound(&status) {
         return Ok(status.saved);
     }
     match client.barrier().await {
         Err(error) if error.is_transient() => Ok(status.saved),
         passed => passed,
     }
+}
+
+fn is_sound(status: &Status) -> bool {
+    matches!(status.condition, Condition::Saving | Condition::Settled)
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_format::{Header, Manifest};
+use headwater_format::{Header, Manifest, MemberCard};
 use headwater_store::{Party, movements};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
@@ -161,8 +161,7 @@ impl Statement {
 
     /// Headers state each member's total, and that the head starts empty.
     fn stated_in(&self, header: &Header) -> Option<i128> {
-        let is_party =
-            |card: &headwater_format::MemberCard| Party::Owner(card.keys.funds) == self.party;
+        let is_party = |card: &MemberCard| Party::Owner(card.keys.funds) == self.party;
         let total = self.manifest.members.iter().position(is_party);
         let total = total.and_then(|member| header.member_totals.get(member).copied());
         total.or((header.number == 0).then_some(0)).map(i128::from)
@@ -203,8 +202,7 @@ async fn locate(
         }
     }
     ensure!(low > first, "{}, which starts after {time}: use an older archive", outside());
-    // An idle head makes no snapshots, so only a member can say that none came later.
-    let is_over = matches!(source, Source::Member(_)) && time <= Timestamp::now();
+    let is_over = time <= Timestamp::now() && source.is_current().await?;
     ensure!(
         low <= last || is_over,
         "{}, which ends before {time}: leave out --to to end there",

@@ -83,10 +83,10 @@ async fn admit(
 ) -> Result<Response> {
     let unauthorized = |message| Problem::new(ErrorCode::Unauthorized, message);
     let offered = bearer(request.headers()).ok_or_else(|| {
-        unauthorized("send a token from the node's api.tokens, as `Authorization: Bearer TOKEN`")
+        unauthorized("send a token from this server's api.tokens, as `Authorization: Bearer TOKEN`")
     })?;
     let grant = access.0.iter().find(|grant| grant.token.matches(offered)).ok_or_else(|| {
-        unauthorized("this node does not know that token: use one from its api.tokens")
+        unauthorized("this server does not know that token: use one from its api.tokens")
     })?;
     grant.require(scope)?;
     grant.requests.check().map_err(|_| Problem::rate_limited("requests_per_s"))?;

@@ -53,6 +53,15 @@ impl Server {
             shutdown.await;
             app.stop();
         };
+        self.run_router(router, shutdown).await;
+    }
+
+    /// For another service's routes, behind the same tokens and limits.
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    pub async fn run_router(self, router: axum::Router, shutdown: impl Future<Output = ()>) {
         self.listener.serve(router, self.limits.connections.get(), shutdown).await;
     }
 }

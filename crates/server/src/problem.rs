@@ -17,7 +17,7 @@ impl Problem {
     }
 
     pub fn bad_request(message: impl std::fmt::Display) -> Self {
-        Self::new(ErrorCode::BadRequest, format!("{message}; docs/api.md shows each request"))
+        Self::new(ErrorCode::BadRequest, format!("{message}; the OpenAPI file shows each request"))
     }
 
     pub fn stopping() -> Self {
@@ -77,7 +77,8 @@ impl IntoResponse for Problem {
 /// Answers unknown paths and methods in JSON too. Call it once all routes are in.
 pub fn with_fallbacks<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
     let no_path = async |uri: Uri| {
-        let message = format!("there is nothing at {}: docs/api.md lists the paths", uri.path());
+        let message =
+            format!("there is nothing at {}: the OpenAPI file lists the paths", uri.path());
         Problem::new(ErrorCode::NotFound, message)
     };
     let no_method = async |method: Method| {

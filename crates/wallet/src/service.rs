@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_format::Address;
-use headwater_http::Listener;
-use headwater_server::access::Access;
+use headwater_client::Client;
+use headwater_format::{Address, HeadId};
+use headwater_server::Server;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -21,38 +21,37 @@ const STOP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
-    listener: Listener,
-    access: Access,
+    server: Server,
     engine: Engine,
     accounts: BTreeMap<String, Address>,
-    setup: Setup,
+    members: Vec<Client>,
+    head: HeadId,
 }
 
 impl Service {
-    pub async fn bind(mut setup: Setup) -> Result<Self> {
-        let access = Access::load(&setup.api.tokens)?;
-        let (journal, accounts) = (Journal::open(&setup.journal, setup.head)?, setup.addresses());
-        let engine = Engine::new(setup.head, journal, std::mem::take(&mut setup.signers))?;
-        let listener =
-            Listener::bind(setup.api.listen, setup.api.tls.as_ref()).await.context("`api`")?;
-        Ok(Self { listener, access, engine, accounts, setup })
+    pub async fn bind(setup: Setup) -> Result<Self> {
+        let accounts = setup.addresses();
+        let Setup { journal, head, api, members, signers } = setup;
+        let engine = Engine::new(head, Journal::open(&journal, head)?, signers)?;
+        let server = Server::bind(&api).await.context("`api`")?;
+        Ok(Self { server, engine, accounts, members, head })
     }
 
     pub fn url(&self) -> String {
-        self.listener.url()
+        self.server.url()
     }
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { listener, access, engine, accounts, setup } = self;
+        let Self { server, engine, accounts, members, head } = self;
         let (events, queue) = mpsc::channel(QUEUED_EVENTS);
         let mut engine = spawn_blocking(move || engine.run(queue));
-        let linking = link::keep_linked(setup.members, setup.head, events.clone());
-        let router = router(&access, Desk { events, accounts });
+        let linking = link::keep_linked(members, head, events.clone());
+        let router = router(server.access(), Desk { events, accounts });
         tokio::select! {
             ended = &mut engine => return ended?,
             () = linking => {}
-            () = listener.serve(router, setup.api.limits.connections.get(), shutdown) => {}
+            () = server.run_router(router, shutdown) => {}
         }
         timeout(STOP_PATIENCE, engine).await.map_or(Ok(()), |ended| ended?)
     }

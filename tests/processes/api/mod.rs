@@ -1,7 +1,7 @@
 //! The client API and its commands, against real members.
 
 mod answers;
-mod openapi;
+pub mod openapi;
 mod paying;
 
 use std::path::PathBuf;

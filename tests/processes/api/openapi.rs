@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 
 use crate::support::{Net, member, spec, text};
 
-struct Checker {
-    spec: Value,
+pub struct Checker {
+    pub spec: Value,
     http: reqwest::Client,
     url: String,
     token: String,
@@ -17,16 +17,18 @@ struct Checker {
 
 impl Checker {
     fn new(net: &Net) -> Self {
-        let mut spec: Value =
-            serde_saphyr::from_str(include_str!("../../../docs/openapi.yaml")).unwrap();
+        let plan = net.plan().member(member(0));
+        Self::of(include_str!("../../../docs/openapi.yaml"), plan.api_url(), plan.token.clone())
+    }
+
+    pub fn of(yaml: &str, url: String, token: String) -> Self {
+        let mut spec: Value = serde_saphyr::from_str(yaml).unwrap();
         // Clients must allow new fields, but none may be missing from the file.
         for schema in spec["components"]["schemas"].as_object_mut().unwrap().values_mut() {
             if schema["type"] == "object" {
                 schema["additionalProperties"] = false.into();
             }
         }
-        let plan = net.plan().member(member(0));
-        let (url, token) = (plan.api_url(), plan.token.clone());
         let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
         Self { spec, http, url, token }
     }
@@ -39,21 +41,27 @@ impl Checker {
         }
     }
 
-    async fn send(&self, method: Method, path: &str, token: &str, body: String) -> (u16, String) {
+    pub async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        token: &str,
+        body: String,
+    ) -> (u16, String) {
         let request = self.http.request(method, format!("{}{path}", self.url));
         let response = request.bearer_auth(token).body(body).send().await.unwrap();
         (response.status().as_u16(), response.text().await.unwrap())
     }
 
     #[track_caller]
-    fn assert_error(&self, (status, body): (u16, String), expected: (u16, &str)) {
+    pub fn assert_error(&self, (status, body): (u16, String), expected: (u16, &str)) {
         let body: Value = serde_json::from_str(&body).unwrap();
         self.validate(&json!({ "$ref": "#/components/schemas/ErrorBody" }), &body);
         assert_eq!((status, text(&body["error"]["code"])), expected, "{body}");
     }
 
     /// Calls the one operation of `template` at `path`, and checks both bodies against it.
-    async fn call(&self, template: &str, path: &str, body: &Value) -> Value {
+    pub async fn call(&self, template: &str, path: &str, body: &Value) -> Value {
         let (method, operation) =
             self.spec["paths"][template].as_object().unwrap().iter().next().unwrap();
         let method: Method = method.to_uppercase().parse().unwrap();

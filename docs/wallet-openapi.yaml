@@ -1,0 +1,190 @@
+openapi: 3.1.0
+info:
+  title: Headwater wallet API
+  version: "1"
+  description: >-
+    A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
+    that you do not know. `x-scope` is the least scope that a token needs.
+  license: { name: MIT, identifier: MIT }
+servers:
+  - url: http://127.0.0.1:7403
+security:
+  - token: []
+
+paths:
+  /v1/payments:
+    post:
+      operationId: pay
+      summary: Pay an address in the head, once for this id
+      description: Every report is a 200. After any error or timeout, send the same request again.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to] }
+      responses:
+        "200":
+          description: The payment, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/withdrawals:
+    post:
+      operationId: withdraw
+      summary: Pay an address on the main ledger, once for this id
+      description: Without `to`, it pays the account's owner alone. It shares its ids with payments.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Order" } } }
+      responses:
+        "200":
+          description: The withdrawal. Once it is saved, the members see to its payment.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments/{id}:
+    get:
+      operationId: payment
+      summary: Ask what became of a payment or withdrawal
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - name: wait_ms
+          in: query
+          schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+      responses:
+        "200":
+          description: The payment
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments/{id}/cancel:
+    post:
+      operationId: cancel
+      summary: Try to stop a payment, and learn which won
+      description: An id that has no payment yet is cancelled too, and never pays.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/id" }, { $ref: "#/components/parameters/wait" }]
+      responses:
+        "200":
+          description: The payment. It is `saved` if the cancellation came too late.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Get the wallet's status and accounts
+      x-scope: read
+      responses:
+        "200":
+          description: The status
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /healthz:
+    get:
+      operationId: health
+      summary: Check that the wallet answers
+      security: []
+      responses:
+        "200": { description: It does, content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /readyz:
+    get:
+      operationId: ready
+      summary: Check that the wallet has a member whose head is saving
+      security: []
+      responses:
+        "200": { description: It has, content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    id:
+      name: id
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/PaymentId" }
+    wait:
+      name: wait_ms
+      in: query
+      description: With no outcome by then, the status is `pending`.
+      schema: { type: integer, minimum: 0, maximum: 60000, default: 10000 }
+  responses:
+    Error:
+      description: The request failed. That never means that the payment did.
+      content: { application/json: { schema: { $ref: "#/components/schemas/ErrorBody" } } }
+  schemas:
+    PaymentId: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$" }
+    Address: { type: string, pattern: "^hw1[a-z0-9]+$" }
+    Amount: { type: string, pattern: "^[0-9]+$" }
+    Hash: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Count: { type: integer, minimum: 0 }
+    Order:
+      type: object
+      required: [id, amount]
+      additionalProperties: false
+      properties:
+        id: { $ref: "#/components/schemas/PaymentId" }
+        account: { type: string, description: The paying account's name. Needed if there are several. }
+        to: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
+    Payment:
+      type: object
+      description: An id that was cancelled before any order came has none of the order's fields.
+      required: [id, status, final, message]
+      properties:
+        id: { $ref: "#/components/schemas/PaymentId" }
+        status: { enum: [pending, saved, cancelled, failed] }
+        final: { type: boolean }
+        from: { $ref: "#/components/schemas/Address" }
+        to: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reference: { type: string }
+        withdrawal: { type: boolean }
+        transfer: { $ref: "#/components/schemas/Hash", description: When saved. }
+        snapshot: { $ref: "#/components/schemas/Count", description: When saved and still in a member's history. }
+        code:
+          type: string
+          description: >-
+            When failed, `insufficient_funds` or `head_settled`. When pending, the member's latest
+            refusal, with the codes of the client API.
+        message: { type: string }
+    Status:
+      type: object
+      required: [head, member, condition, pending, saved, cancelled, failed, conflicts, merges, accounts]
+      properties:
+        head: { $ref: "#/components/schemas/Hash" }
+        member: { type: [string, "null"], description: The URL of the member in use. }
+        condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
+        pending: { $ref: "#/components/schemas/Count" }
+        saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
+        cancelled: { $ref: "#/components/schemas/Count" }
+        failed: { $ref: "#/components/schemas/Count" }
+        conflicts: { $ref: "#/components/schemas/Count", description: Transfers that lost an input to another spender. }
+        merges: { $ref: "#/components/schemas/Count" }
+        accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
+    Account:
+      type: object
+      required: [address, available, free_entries, queued]
+      properties:
+        address: { $ref: "#/components/schemas/Address" }
+        available: { $ref: "#/components/schemas/Amount", description: What is left once all that is signed is saved. }
+        free_entries: { $ref: "#/components/schemas/Count" }
+        queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
+    ErrorBody:
+      type: object
+      required: [error]
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
+                 conflict, too_large, rate_limited, busy, not_ready, stopping]
+        message: { type: string }
