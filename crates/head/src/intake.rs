@@ -7,6 +7,7 @@ use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Chunk, Invalid, Refusal};
 use headwater_state::Checked;
 
+use crate::admission::Admission;
 use crate::job::{CHECK_BATCH, Case, Task};
 use crate::lanes::{CheckedChunk, weight};
 use crate::{Effect, Member, Message, Ticket};
@@ -36,6 +37,7 @@ pub(crate) struct Intake {
     /// All of the above.
     pub transfers: usize,
     weight: usize,
+    pub admission: Admission,
 }
 
 impl Intake {
@@ -83,9 +85,11 @@ impl Member {
         }
     }
 
-    fn overload_refusal(&self) -> Option<Refusal> {
-        let (intake, limit) = (&self.intake, self.tuning.max_open_transfers);
-        let is_full = self.open_transfers() >= limit
+    fn overload_refusal(&mut self) -> Option<Refusal> {
+        let (open, limit) = (self.open_transfers(), self.tuning.max_open_transfers);
+        let intake = &mut self.intake;
+        let is_full = open >= limit
+            || intake.admission.refuses(open, self.now.mono_us)
             || intake.weight + self.outcomes.weight >= MAX_OPEN_WEIGHT
             || intake.transfers + self.lanes.backlog >= limit.saturating_mul(BACKLOG_FACTOR);
         is_full.then(|| match (self.recovery.is_done, self.is_stalled()) {

@@ -3,6 +3,7 @@
 //! [`Member::handle`] only records what happened. [`Member::poll`] then derives what to do from
 //! the member's state, so the order of events within a batch never matters.
 
+mod admission;
 mod catch_up;
 mod checkpoints;
 mod intake;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
+use headwater_format::{Answer, Chunk, Round, Transfer, TransferId, decode};
 use headwater_store::{Horizon, Record};
 
 use crate::job::{Case, Task};
@@ -39,8 +39,11 @@ enum Promise {
 /// Who wants a list of verdicts.
 pub(crate) enum Asker {
     Clients(Vec<Ticket>),
-    /// Before the open chunk with this id is answered `pending`, in case any of it is a resend.
-    Promise(ChunkId),
+    /// Before these transfers of an open chunk are answered `pending`, in case they are resends.
+    Promise {
+        chunk_id: ChunkId,
+        offsets: Vec<usize>,
+    },
 }
 
 #[derive(Default)]
@@ -151,6 +154,9 @@ impl Member {
         let is_over = settled || self.has_waited_in_vain();
         while let Some(open) = self.outcomes.pop_if(|open| is_over || saved_round(open).is_some()) {
             let placed = saved_round(&open);
+            let (now_us, delay_us) = (self.now.mono_us, self.pacer.save_delay_us());
+            let waited_us = now_us.saturating_sub(open.since_us);
+            self.intake.admission.on_answered(open.chunk.count(), waited_us, delay_us, now_us);
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
             if !settled {
                 self.outcomes.retire_promise(&open);
@@ -195,11 +201,30 @@ impl Member {
         while let Some(open) = self.outcomes.open.get(next)
             && matches!(open.promise, Promise::Writing { logged_at } if logged_at <= self.durable)
         {
-            let cases = open.chunk.transfers().map(|bytes| Case::ran(bytes, None)).collect();
-            self.ask_history(Asker::Promise(open.chunk_id), cases);
+            let (mut answers, mut offsets, mut cases) = (Vec::new(), Vec::new(), Vec::new());
+            for (offset, bytes) in open.chunk.transfers().enumerate() {
+                if self.has_unspent_input(bytes) {
+                    answers.extend(open.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
+                } else {
+                    offsets.push(offset);
+                    cases.push(Case::ran(bytes, None));
+                }
+            }
+            if !cases.is_empty() {
+                self.ask_history(Asker::Promise { chunk_id: open.chunk_id, offsets }, cases);
+            }
+            self.tell(answers);
             self.outcomes.give_promise(next);
             next += 1;
         }
+    }
+
+    /// If so, the transfer was never applied, and history need not be searched for it.
+    fn has_unspent_input(&self, bytes: &[u8]) -> bool {
+        let (Some(state), Ok(transfer)) = (&self.state, decode::<Transfer>(bytes)) else {
+            return false;
+        };
+        transfer.body.inputs.iter().any(|input| state.entry(input).is_some())
     }
 
     fn drop_stale_promises(&mut self) {
@@ -232,15 +257,17 @@ impl Member {
         self.outcomes.judging -= verdicts.len();
         let answers = match asker {
             Asker::Clients(tickets) => tickets.into_iter().zip(verdicts).collect(),
-            Asker::Promise(chunk_id) => {
-                let open = self.outcomes.open.iter_mut().find(|open| open.chunk_id == chunk_id);
-                let waiting = open.into_iter().flat_map(|open| &mut open.waiting).zip(verdicts);
-                let answered =
-                    waiting.filter_map(|((ticket, _), verdict)| match verdict.is_final() {
+            Asker::Promise { chunk_id, offsets } => {
+                let mut open = self.outcomes.open.iter_mut();
+                let Some(open) = open.find(|open| open.chunk_id == chunk_id) else { return };
+                let answer = |(offset, verdict): (usize, Answer)| {
+                    let ticket = &mut open.waiting[offset].0;
+                    match verdict.is_final() {
                         true => Some((ticket.take()?, verdict)),
                         false => Some(((*ticket)?, Answer::Pending)),
-                    });
-                answered.collect()
+                    }
+                };
+                offsets.into_iter().zip(verdicts).filter_map(answer).collect()
             }
         };
         self.tell(answers);

@@ -101,7 +101,7 @@ impl Pacer {
     }
 
     /// Seals, signatures and holds each cross the slowest link once.
-    fn save_delay_us(&self) -> u64 {
+    pub fn save_delay_us(&self) -> u64 {
         self.peers.iter().filter_map(|peer| peer.round_trip_us).max().unwrap_or(0) * 3 / 2
     }
 
