@@ -4,6 +4,7 @@ mod balances;
 mod control;
 mod funding;
 mod health;
+mod page;
 mod payments;
 mod prometheus;
 mod rounds;
@@ -26,6 +27,7 @@ pub fn router(access: &Access) -> Routes {
         .merge(funding::routes())
         .merge(websocket::routes());
     let all = health::routes()
+        .merge(page::routes())
         .merge(access.guard(Scope::Read, reads))
         .merge(access.guard(Scope::Pay, transfers::pay_routes()))
         .merge(access.guard(Scope::Admin, control::routes()));

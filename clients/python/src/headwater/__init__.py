@@ -1,0 +1,37 @@
+"""Pay, follow payments and verify receipts in a Headwater head."""
+
+from .address import Address
+from .client import Client, Rejected, Saved, Undecided
+from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
+from .keys import SecretKey
+from .proofs import Certificate, Manifest, Receipt
+from .replies import Answer, Balance, Payment, Payments, Status, Unspent
+from .transfer import Body, Output, Transfer
+from .wallet import Wallet
+
+__all__ = [
+    "Address",
+    "Answer",
+    "ApiError",
+    "Balance",
+    "Body",
+    "Certificate",
+    "Client",
+    "HeadwaterError",
+    "Invalid",
+    "Manifest",
+    "Output",
+    "Payment",
+    "Payments",
+    "Receipt",
+    "Rejected",
+    "Saved",
+    "SecretKey",
+    "Status",
+    "TooLittle",
+    "Transfer",
+    "Undecided",
+    "Unreachable",
+    "Unspent",
+    "Wallet",
+]

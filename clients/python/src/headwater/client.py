@@ -1,0 +1,231 @@
+"""One member's HTTP API."""
+
+import os
+import random
+import ssl
+import time
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+from pydantic import ValidationError
+
+from .address import Address
+from .errors import ApiError, HeadwaterError, Unreachable
+from .model import Model
+from .proofs import Manifest, Receipt
+from .replies import (
+    Answer,
+    Balance,
+    Entries,
+    ErrorBody,
+    OwnerBalance,
+    Payments,
+    Progress,
+    Status,
+    Unspent,
+)
+from .transfer import Transfer
+
+_PAGE_ITEMS = 1000
+_LONG_POLL_MS = 10_000
+_Reply = TypeVar("_Reply", bound=Model)
+
+
+class _Delivery:
+    def __bool__(self) -> bool:
+        raise TypeError("there are three outcomes: match on Saved, Rejected and Undecided")
+
+
+@dataclass(frozen=True)
+class Saved(_Delivery):
+    """Final: it is in that snapshot."""
+
+    id: str
+    snapshot: int
+
+
+@dataclass(frozen=True)
+class Rejected(_Delivery):
+    """Final: it will never be saved, so paying afresh is safe."""
+
+    id: str
+    code: str
+    message: str
+    spent_by: str | None
+
+
+@dataclass(frozen=True)
+class Undecided(_Delivery):
+    """Not a failure: it may be saved already, or later. Deliver the same transfer again."""
+
+    id: str
+    last: Answer | HeadwaterError
+
+
+class Client:
+    """Safe to share between threads. `timeout_s` is on top of any wait that a call asks for."""
+
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        if httpx.URL(url).scheme not in ("http", "https"):
+            raise ValueError(f"{url!r} is not a member's URL: start it with http:// or https://")
+        token = token.strip()
+        # The HTTP library would quote a bad header, and so the secret, in its error.
+        if not (token and token.isascii() and token.isprintable()):
+            raise ValueError("a token is one word: the contents of its file")
+        self._timeout_s = timeout_s
+        self._http = httpx.Client(
+            base_url=url,
+            headers={"Authorization": f"Bearer {token}"},
+            verify=ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)),
+            # A proxy named in the environment must not see the token.
+            trust_env=False,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def status(self) -> Status:
+        return self._call(Status, "/v1/status")
+
+    def manifest(self) -> Manifest:
+        """As the member tells it. Compare its `head_id` with one that you trust."""
+        return self._call(Manifest, "/v1/manifest")
+
+    def balance(self, address: str) -> Balance:
+        return self._call(Balance, f"/v1/addresses/{Address(address)}/balance")
+
+    def owner_balance(self, owner: str) -> OwnerBalance:
+        """All that this public key would be paid if the head ended."""
+        return self._call(OwnerBalance, f"/v1/owners/{_segment(owner)}/balance")
+
+    def entries(self, address: str) -> Iterator[Unspent]:
+        """Oldest first. Each page that this reads is true of its own snapshot."""
+        path, after = f"/v1/addresses/{Address(address)}/entries", None
+        while True:
+            page = self._call(Entries, path, {"after": after, "limit": _PAGE_ITEMS})
+            yield from page.entries
+            if (after := page.next) is None:
+                return
+
+    def lookup(self, transfer_id: str) -> Answer:
+        return self._call(Answer, f"/v1/transfers/{_segment(transfer_id)}")
+
+    def receipt(self, transfer_id: str) -> Receipt:
+        return self._call(Receipt, f"/v1/transfers/{_segment(transfer_id)}/receipt")
+
+    def deposit(self, deposit_id: str) -> Progress:
+        return self._call(Progress, f"/v1/deposits/{_segment(deposit_id)}")
+
+    def withdrawal(self, number: int) -> Progress:
+        return self._call(Progress, f"/v1/withdrawals/{number:d}")
+
+    def submit(self, transfer: Transfer, wait_ms: int = _LONG_POLL_MS) -> Answer:
+        """Sends it once. An error from this does not mean that it failed: prefer `deliver`."""
+        return self._call(Answer, "/v1/transfers", wait_ms=wait_ms, body=transfer.to_bytes())
+
+    def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
+        """Sends the same bytes until the answer is final, retrying cannot help, or time is up.
+
+        No fault of the network or the member raises. It is safe to repeat, at any member.
+        """
+        deadline, pauses, transfer_id = time.monotonic() + timeout_s, _pauses_s(), transfer.id
+        while True:
+            wait_ms = max(0, min(_LONG_POLL_MS, int((deadline - time.monotonic()) * 1000)))
+            last: Answer | HeadwaterError
+            try:
+                last = self.submit(transfer, wait_ms)
+            except HeadwaterError as error:
+                last, can_retry = error, error.is_transient
+            else:
+                if last.id == transfer_id and last.final:
+                    if last.outcome == "saved" and last.snapshot is not None:
+                        return Saved(transfer_id, last.snapshot)
+                    if last.outcome == "rejected" and last.code is not None:
+                        return Rejected(transfer_id, last.code, last.message, last.spent_by)
+                can_retry = last.can_retry is not False
+            pause_s = next(pauses)
+            if not can_retry or time.monotonic() + pause_s >= deadline:
+                return Undecided(transfer_id, last)
+            time.sleep(pause_s)
+
+    def payments(
+        self, address: str, cursor: str | None, *, limit: int = _PAGE_ITEMS, wait_ms: int = 0
+    ) -> Payments:
+        """One page of the feed. `cursor` may also be "now", or None for the head's start."""
+        path = f"/v1/addresses/{Address(address)}/payments"
+        return self._call(Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
+
+    def follow(self, address: str, cursor: str | None) -> Iterator[Payments]:
+        """Pages of the feed, without end and across outages. It raises if history was pruned.
+
+        Store each page's `next` with what you did about the page, also if the page is empty.
+        """
+        # The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
+        pauses, wait_ms = _pauses_s(), 0
+        while True:
+            try:
+                page = self.payments(address, cursor, wait_ms=wait_ms)
+            except HeadwaterError as error:
+                if not error.is_transient:
+                    raise
+                time.sleep(next(pauses))
+            else:
+                cursor, pauses, wait_ms = page.next, _pauses_s(), _LONG_POLL_MS
+                yield page
+
+    def _call(
+        self,
+        reply: type[_Reply],
+        path: str,
+        query: Mapping[str, str | int | None] | None = None,
+        *,
+        wait_ms: int | None = None,
+        body: bytes | None = None,
+    ) -> _Reply:
+        query = {**(query or {}), "wait_ms": wait_ms}
+        try:
+            response = self._http.request(
+                "GET" if body is None else "POST",
+                path,
+                params={name: value for name, value in query.items() if value is not None},
+                content=body,
+                headers=None if body is None else {"Content-Type": "application/octet-stream"},
+                timeout=self._timeout_s + (wait_ms or 0) / 1000,
+            )
+        except httpx.HTTPError as error:
+            raise Unreachable(f"no reply from {self._http.base_url}: {error!r}") from error
+        try:
+            if response.is_success:
+                return reply.model_validate_json(response.content)
+            problem = ErrorBody.model_validate_json(response.content).error
+        except ValidationError as error:
+            message = f"the reply (HTTP {response.status_code}) is not a member's: check the URL"
+            raise Unreachable(message) from error
+        raise ApiError(response.status_code, **problem.model_dump())
+
+
+def _segment(text: str) -> str:
+    return quote(text, safe="")
+
+
+def _pauses_s() -> Iterator[float]:
+    longest_s = 0.05
+    while True:
+        yield random.uniform(longest_s / 2, longest_s)
+        longest_s = min(2 * longest_s, 2.0)

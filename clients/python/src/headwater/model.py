@@ -1,0 +1,70 @@
+"""The field types that the API's JSON shares."""
+
+from typing import Annotated, Any
+
+from pydantic import (
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+    PlainValidator,
+    SerializationInfo,
+    StringConstraints,
+    ValidationInfo,
+)
+
+from .address import Address
+
+MAX_AMOUNT = 2**64 - 1
+
+
+class Model(BaseModel):
+    """`model_dump_json` gives the API's JSON, and `model_dump` what the Borsh layouts take."""
+
+    model_config = ConfigDict(frozen=True, populate_by_name=True)
+
+
+def _whole_number(value: object) -> object:
+    is_digits = isinstance(value, str) and value.isascii() and value.isdigit()
+    return int(str(value)) if is_digits else value
+
+
+def _reference(value: object, info: ValidationInfo) -> bytes:
+    # From Python, text is never taken for hex: "1234" is a likely invoice number.
+    if info.mode == "json" and isinstance(value, str):
+        return bytes.fromhex(value)
+    if isinstance(value, bytes):
+        return value
+    raise ValueError("a reference is bytes, such as b'invoice 7'")
+
+
+def _address(value: object) -> Address:
+    if isinstance(value, Address):
+        return value
+    if isinstance(value, str):
+        return Address(value)
+    if isinstance(value, dict) and isinstance(value.get("owner"), str):
+        return Address.of(value["owner"], value.get("account"))
+    raise ValueError("an address is text that starts with hw1")
+
+
+def _dump_address(address: Address, info: SerializationInfo) -> Any:
+    keys = {"owner": address.owner, "account": address.account}
+    return str(address) if info.mode_is_json() else keys
+
+
+_FROM_DIGITS = BeforeValidator(_whole_number)
+_TO_DIGITS = PlainSerializer(str, when_used="json")
+
+U8 = Annotated[int, Field(strict=True, ge=0, lt=2**8)]
+U32 = Annotated[int, Field(strict=True, ge=0, lt=2**32)]
+U64 = Annotated[int, Field(strict=True, ge=0, lt=2**64)]
+Amount = Annotated[U64, _FROM_DIGITS, _TO_DIGITS]
+Total = Annotated[int, Field(strict=True, ge=0, lt=2**128), _FROM_DIGITS, _TO_DIGITS]
+Hex32 = Annotated[str, StringConstraints(pattern="^[0-9a-fA-F]{64}$", to_lower=True)]
+Signature = Annotated[str, StringConstraints(pattern="^[0-9a-fA-F]{128}$", to_lower=True)]
+Reference = Annotated[
+    bytes, PlainValidator(_reference), PlainSerializer(lambda raw: raw.hex(), when_used="json")
+]
+AddressField = Annotated[Address, PlainValidator(_address), PlainSerializer(_dump_address)]

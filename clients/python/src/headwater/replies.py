@@ -1,0 +1,118 @@
+"""What a member answers. docs/openapi.yaml describes each field."""
+
+from typing import Literal
+
+from pydantic import Field
+
+from .model import AddressField, Amount, Hex32, Model, Reference, Total
+from .transfer import Output
+
+
+class Answer(Model):
+    """Only `saved` and `rejected` are final. After any other, the transfer may yet be saved."""
+
+    id: Hex32 | None = None
+    outcome: Literal["saved", "rejected", "refused", "pending", "unknown"]
+    final: bool
+    message: str
+    snapshot: int | None = None
+    code: str | None = None
+    can_retry: bool | None = None
+    spent_by: Hex32 | None = None
+
+
+class Problem(Model):
+    code: str
+    message: str
+    waiting_for: tuple[int, ...] = ()
+    history_from: int | None = None
+
+
+class ErrorBody(Model):
+    error: Problem
+
+
+class Balance(Model):
+    snapshot: int
+    amount: Amount
+    entries: int
+
+
+class OwnerBalance(Model):
+    snapshot: int
+    amount: Amount
+
+
+class Unspent(Model):
+    id: Hex32
+    amount: Amount
+
+
+class Entries(Model):
+    snapshot: int
+    entries: tuple[Unspent, ...]
+    next: str | None
+
+
+class Payment(Model):
+    """One movement. Only `received` and `deposit` are new money."""
+
+    cursor: str
+    snapshot: int
+    time_ms: int
+    id: Hex32
+    address: AddressField
+    amount: Amount
+    kind: Literal["deposit", "received", "change", "spent", "withdrawal"]
+    number: int | None = None
+    entry: Hex32 | None = None
+    reference: Reference = b""
+    payers: tuple[AddressField, ...] = Field(default=(), alias="from")
+    inputs: tuple[Hex32, ...] = ()
+    outputs: tuple[Output, ...] = ()
+
+
+class Payments(Model):
+    payments: tuple[Payment, ...]
+    next: str
+    caught_up: bool
+
+
+class Progress(Model):
+    """Of a deposit, which has a `stage`, or of a withdrawal, which has `paid`."""
+
+    final: bool
+    stage: Literal["not_on_ledger", "locked", "absorbed", "credited", "refunded"] | None = None
+    paid: bool | None = None
+
+
+class LedgerStatus(Model):
+    height: int
+    final_height: int
+    block_ms: int
+    lag_ms: int
+    fuel: Amount
+    has_dispute_reserve: bool
+    deposits_waiting: Total
+    deposits_uncredited: int
+    window_blocks_left: int | None
+    closes_in_blocks: int | None
+
+
+class Status(Model):
+    head: Hex32
+    member: int
+    members: int
+    condition: Literal["recovering", "opening", "saving", "stalled", "halted", "closing", "settled"]
+    halted: str | None
+    obstacle: str | None
+    waiting_for: tuple[int, ...]
+    unreachable: tuple[int, ...]
+    stall_ms: int
+    saved: int
+    history_from: int
+    snapshot_height: int
+    ledger: LedgerStatus | None
+    exit_amount: Amount
+    withdrawals_in_transit: Total
+    version: str

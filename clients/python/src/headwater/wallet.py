@@ -1,0 +1,89 @@
+"""Builds and signs payments from one address."""
+
+import secrets
+from collections.abc import Sequence
+
+from .address import Address
+from .client import Client, Saved
+from .errors import HeadwaterError, TooLittle, require
+from .keys import SecretKey
+from .replies import Unspent
+from .transfer import MAX_INPUTS, Body, Output, Transfer
+
+VALID_BLOCKS = 180
+_NONCE_BYTES = 16
+
+
+class Wallet:
+    """Spends from `address`, by default the key's owner-only one, and sends change back to it.
+
+    It reserves nothing: of two open payments that chose the same entry, one is rejected.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        key: SecretKey,
+        address: str | None = None,
+        *,
+        valid_blocks: int = VALID_BLOCKS,
+    ) -> None:
+        self.address = Address.of(key.public) if address is None else Address(address)
+        can_spend = key.public in (self.address.owner, self.address.account)
+        require(can_spend, "Key", f"the key is not the owner or account key of {self.address}")
+        self._client, self._key, self._valid_blocks = client, key, valid_blocks
+
+    def prepare(self, *outputs: Output) -> Transfer:
+        """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
+
+        If one transfer cannot hold enough of the address's entries, this first merges some.
+        """
+        require(bool(outputs), "OutputCount", "give at least one output")
+        needs = sum(output.amount for output in outputs)
+        require(needs > 0, "ZeroAmount", "each amount must be above 0")
+        while len(coins := self._gather(needs)) > MAX_INPUTS:
+            # A merge pays only this address, so losing track of one costs nothing.
+            merged = self._client.deliver(self._spend(coins[:MAX_INPUTS], ()))
+            if not isinstance(merged, Saved):
+                raise HeadwaterError(f"merging small entries failed; nothing was paid: {merged}")
+        return self._spend(coins, outputs)
+
+    def cancellation(self, transfer: Transfer) -> Transfer:
+        """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
+        amount = sum(output.amount for output in transfer.body.outputs)
+        return self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+
+    def _gather(self, needs: int) -> list[Unspent]:
+        coins, has = [], 0
+        for coin in self._client.entries(self.address):
+            coins.append(coin)
+            has += coin.amount
+            if has >= needs:
+                break
+        else:
+            raise TooLittle(self.address, has, needs)
+        coins.sort(key=lambda coin: coin.amount, reverse=True)
+        while has - coins[-1].amount >= needs:
+            has -= coins.pop().amount
+        return coins
+
+    def _spend(self, coins: Sequence[Unspent], outputs: Sequence[Output]) -> Transfer:
+        rest = sum(coin.amount for coin in coins) - sum(output.amount for output in outputs)
+        change = [Output(amount=rest, address=self.address)] if rest else []
+        return self._sign([coin.id for coin in coins], [*outputs, *change])
+
+    def _sign(self, inputs: Sequence[str], outputs: Sequence[Output]) -> Transfer:
+        # Two like payments from the same entries would share an id: both would be told `saved`.
+        *others, last = outputs
+        last = last.model_copy(
+            update={"reference": last.reference or secrets.token_bytes(_NONCE_BYTES)}
+        )
+        status = self._client.status()
+        # An idle head's own height may be far behind the ledger's.
+        height = max(status.snapshot_height, status.ledger.final_height if status.ledger else 0)
+        return Body(
+            inputs=tuple(inputs),
+            outputs=(*others, last),
+            valid_from=status.snapshot_height,
+            valid_until=height + self._valid_blocks,
+        ).sign(self._key)

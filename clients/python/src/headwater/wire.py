@@ -1,0 +1,109 @@
+"""The Borsh layouts and the hashes of docs/format.md. Hashes, keys and signatures are hex here."""
+
+import hashlib
+from typing import Any, TypeAlias
+
+import construct as c
+
+from .errors import Invalid
+
+VERSION = 1
+Layout: TypeAlias = "c.Construct[Any, Any]"
+
+
+def _hex(length: int) -> Layout:
+    return c.ExprAdapter(
+        c.Bytes(length), lambda raw, _: raw.hex(), lambda text, _: bytes.fromhex(text)
+    )
+
+
+def _list(item: Layout) -> Layout:
+    return c.PrefixedArray(c.Int32ul, item)
+
+
+def _option(item: Layout) -> Layout:
+    return c.FocusedSeq(
+        "value",
+        "some" / c.Rebuild(c.Flag, lambda context: context.value is not None),
+        "value" / c.If(c.this.some, item),
+    )
+
+
+U32, U64, U128 = c.Int32ul, c.Int64ul, c.BytesInteger(16, swapped=True)
+HASH, KEY, SIGNATURE = _hex(32), _hex(32), _hex(64)
+
+ADDRESS = c.Struct(c.Const(0, c.Byte), owner=KEY, account=_option(KEY))
+ENTRIES = _list(c.Struct(amount=U64, address=ADDRESS))
+ENTRY_SOURCE = c.Struct(tag=c.Byte, source=HASH, index=U64)
+OUTPUT = c.Struct(
+    amount=U64, address=ADDRESS, reference=c.Prefixed(U32, c.GreedyBytes), to_main_ledger=c.Flag
+)
+BODY = c.Struct(
+    version=c.Byte,
+    inputs=_list(HASH),
+    outputs=_list(OUTPUT),
+    fee=U64,
+    valid_from=_option(U64),
+    valid_until=_option(U64),
+    # Only the main ledger takes operations.
+    _operation=c.Const(0, c.Byte),
+)
+TRANSFER = c.Struct(body=BODY, witnesses=_list(c.Struct(key=KEY, signature=SIGNATURE)))
+
+MEMBER_KEYS = c.Struct(head=KEY, fuel=KEY, funds=KEY)
+MANIFEST = c.Struct(
+    version=c.Byte,
+    ledger=HASH,
+    nonce=HASH,
+    terms=c.Struct(
+        window_blocks=U64,
+        dispute_fee=U64,
+        stall_limit_blocks=U64,
+        min_deposit=U64,
+        max_entries=U64,
+        checkpoint_transfers=U64,
+    ),
+    members=_list(c.Struct(keys=MEMBER_KEYS, proofs=c.Array(3, SIGNATURE))),
+)
+HEADER = c.Struct(
+    version=c.Byte,
+    head=HASH,
+    number=U64,
+    previous=HASH,
+    inputs=HASH,
+    transfer_count=U32,
+    transfers_root=HASH,
+    ledger_height=U64,
+    time_ms=U64,
+    member_totals=_list(U64),
+    other_owners=c.Struct(total=U64, count=U64, root=HASH),
+    deposits=c.Struct(count=U64, total=U128, approved=HASH),
+    withdrawals=c.Struct(count=U64, total=U128, first_unpaid=U64, unpaid=HASH),
+    checkpoint=c.Struct(number=U64, digest=HASH),
+    last=c.Flag,
+)
+HOLD = c.Struct(head=HASH, number=U64)
+NODE = c.Array(2, HASH)
+
+
+def decode(layout: Layout, data: bytes, name: str) -> Any:
+    """Takes only the one true encoding of a value."""
+    try:
+        value = layout.parse(data)
+        if layout.build(value) == data:
+            return value
+    except c.ConstructError:
+        pass
+    raise Invalid("Undecodable", f"the bytes are not one {name}")
+
+
+def in_domain(domain: str, data: bytes) -> bytes:
+    return bytes([len(domain)]) + domain.encode() + data
+
+
+def hash_of(domain: str, layout: Layout, value: object) -> str:
+    return hashlib.sha256(in_domain(domain, layout.build(value))).hexdigest()
+
+
+def entry_id(tag: int, source: str, index: int) -> str:
+    return hash_of("entry", ENTRY_SOURCE, {"tag": tag, "source": source, "index": index})

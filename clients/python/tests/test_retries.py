@@ -1,0 +1,83 @@
+"""What the client makes of replies that a healthy devnet does not give."""
+
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from headwater import Address, ApiError, Body, Client, Output, Saved, SecretKey, Undecided
+
+KEY = SecretKey.generate()
+ADDRESS = Address.of(KEY.public)
+TRANSFER = Body(
+    inputs=("01" * 32,), outputs=(Output(amount=1, address=ADDRESS),), valid_from=0, valid_until=9
+).sign(KEY)
+HANG_UP = None
+
+
+def answer(outcome, **fields):
+    final = outcome in ("saved", "rejected")
+    return 200, {"id": TRANSFER.id, "outcome": outcome, "final": final, "message": "", **fields}
+
+
+def error(status, code, **fields):
+    return status, {"error": {"code": code, "message": "", **fields}}
+
+
+@pytest.fixture
+def scripted():
+    """Yields a client, the replies that it will get in order, and the requests that it made."""
+    replies, requests = [], []
+
+    class Member(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            requests.append((parse_qs(urlsplit(self.path).query), body))
+            if (reply := replies.pop(0)) is not HANG_UP:
+                self.send_response(reply[0])
+                self.end_headers()
+                self.wfile.write(json.dumps(reply[1]).encode())
+
+        def do_POST(self):
+            self.do_GET()
+
+    with HTTPServer(("127.0.0.1", 0), Member) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        with Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
+            yield client, replies, requests
+        server.shutdown()
+
+
+def test_the_same_bytes_are_sent_until_the_answer_is_final(scripted):
+    client, replies, requests = scripted
+    replies += [HANG_UP, (504, "from a proxy"), error(429, "rate_limited"), answer("unknown")]
+    replies += [answer("refused", code="busy", can_retry=True), answer("pending")]
+    replies += [answer("rejected", code="expired", id="ff" * 32), answer("saved", snapshot=7)]
+    assert client.deliver(TRANSFER) == Saved(TRANSFER.id, 7)
+    assert [body for _, body in requests] == [TRANSFER.to_bytes()] * 8
+
+
+@pytest.mark.parametrize(
+    "reply", [answer("refused", code="bad_witness", can_retry=False), error(401, "unauthorized")]
+)
+def test_giving_up_is_undecided_and_not_false(scripted, reply):
+    client, replies, requests = scripted
+    replies.append(reply)
+    delivery = client.deliver(TRANSFER)
+    assert isinstance(delivery, Undecided)
+    assert len(requests) == 1
+    with pytest.raises(TypeError, match="three outcomes"):
+        bool(delivery)
+
+
+def test_the_feed_keeps_its_cursor_across_faults_and_stops_at_a_gap(scripted):
+    client, replies, requests = scripted
+    replies += [(200, {"payments": [], "next": "5-0", "caught_up": True}), HANG_UP]
+    replies += [error(503, "stopping"), error(410, "pruned", history_from=9)]
+    feed = client.follow(ADDRESS, "now")
+    assert next(feed).next == "5-0"
+    with pytest.raises(ApiError) as raised:
+        next(feed)
+    assert (raised.value.code, raised.value.history_from) == ("pruned", 9)
+    assert [query["from"] for query, _ in requests] == [["now"], ["5-0"], ["5-0"], ["5-0"]]

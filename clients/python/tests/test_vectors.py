@@ -1,0 +1,181 @@
+import json
+from pathlib import Path
+
+import pytest
+from headwater import (
+    Address,
+    Body,
+    Certificate,
+    Invalid,
+    Manifest,
+    Output,
+    Receipt,
+    SecretKey,
+    Transfer,
+    keys,
+    proofs,
+    wire,
+)
+
+VECTORS = Path(__file__).parents[3] / "vectors"
+
+
+def load(name):
+    return json.loads((VECTORS / f"{name}.json").read_text())
+
+
+def each(cases):
+    names = [case.get("name", str(place)) for place, case in enumerate(cases)]
+    return pytest.mark.parametrize("case", cases, ids=names)
+
+
+def parse(model, value):
+    return model.model_validate_json(json.dumps(value))
+
+
+def broken_rule(action):
+    try:
+        action()
+    except Invalid as error:
+        return error.rule
+    return None
+
+
+def expected_rule(case):
+    """`Malformed(Version)` is Version, `Key(2)` is Key, and `Term { .. }` is Term."""
+    error = case["error"]
+    if error is None:
+        return None
+    inner = error.removeprefix("Malformed(").removeprefix("Certificate(")
+    return inner.split("(")[0].split(" ")[0].rstrip(")")
+
+
+ADDRESSES, TRANSFERS, SIGNATURES = load("addresses"), load("transfers"), load("signatures")
+HEAD, RECEIPTS = load("head"), load("receipts")
+KEYS = {pair["key"]: SecretKey(bytes.fromhex(pair["seed"])) for pair in TRANSFERS["keys"]}
+# A member finds these by looking at its entries, which a client cannot do offline.
+NEEDS_STATE = {"InputMissing", "Unbalanced", "Expired", "NotYetValid"}
+WRONG_SIGNER = {"one input not witnessed", "signed by a stranger"}
+
+
+@each(ADDRESSES["valid"])
+def test_address(case):
+    address = Address(case["text"].upper())
+    assert (address.owner, address.account) == (case["owner"], case["account"])
+    assert Address.of(case["owner"], case["account"]) == address == case["text"]
+    assert wire.ADDRESS.build(case).hex() == case["bytes"]
+
+
+@each(ADDRESSES["invalid"])
+def test_invalid_address(case):
+    assert broken_rule(lambda: Address(case["text"])) == case["error"]
+
+
+@each(TRANSFERS["valid"])
+def test_transfer(case):
+    signers = [KEYS[witness["key"]] for witness in case["transfer"]["witnesses"]]
+    transfer = parse(Body, case["transfer"]["body"]).sign(*signers)
+    assert transfer.id == case["id"]
+    assert transfer.to_bytes().hex() == case["bytes"]
+    assert json.loads(transfer.model_dump_json()) == case["transfer"]
+    assert Transfer.from_bytes(bytes.fromhex(case["bytes"])) == transfer
+    assert [transfer.output_id(i) for i in range(len(transfer.body.outputs))] == case["output_ids"]
+
+
+@each(TRANSFERS["invalid"])
+def test_invalid_transfer(case):
+    data, rule = bytes.fromhex(case["bytes"]), expected_rule(case)
+    if rule == "SmallOrderKey" or case["name"] == "an operation":
+        with pytest.raises(ValueError, match=r"anyone could sign|for a head"):
+            Transfer.from_bytes(data)
+        return
+    transfer = Transfer.from_bytes(data)
+    assert transfer.id == case["id"]
+    needs_state = rule in NEEDS_STATE or case["name"] in WRONG_SIGNER
+    assert broken_rule(transfer.check) == (None if needs_state else rule)
+
+
+@each(TRANSFERS["undecodable"])
+def test_undecodable(case):
+    assert broken_rule(lambda: Transfer.from_bytes(bytes.fromhex(case["bytes"]))) == "Undecodable"
+
+
+@each(load("entry_ids"))
+def test_entry_id(case):
+    assert wire.entry_id(case["tag"], case["source"], case["index"]) == case["id"]
+
+
+@each(SIGNATURES["signed"])
+def test_signing(case):
+    key, claim = SecretKey(bytes.fromhex(case["seed"])), case["claim"]
+    assert key.public == claim["key"]
+    assert key.sign(claim["domain"], claim["hash"]) == claim["signature"]
+    assert case["seed"] not in repr(key)
+
+
+@each(SIGNATURES["zip215"])
+def test_zip215(case):
+    claim = [case["claim"][name] for name in ("domain", "hash", "key", "signature")]
+    assert keys.is_signed(*claim) == case["valid"]
+
+
+def test_small_order_keys():
+    for key in SIGNATURES["small_order_keys"]:
+        assert keys.has_small_order(key)
+    assert not any(map(keys.has_small_order, KEYS))
+
+
+@each(load("merkle"))
+def test_merkle(case):
+    count = len(case["leaves"])
+    for index, (leaf, proof) in enumerate(zip(case["leaves"], case["proofs"], strict=True)):
+        assert proofs.merkle_root(leaf, index, count, proof) == case["root"]
+    assert proofs.merkle_root(case["root"], count, count, []) is None
+
+
+@each(HEAD["manifests"])
+def test_manifest(case):
+    manifest = parse(Manifest, case["manifest"])
+    assert manifest.head_id == case["head_id"]
+    assert broken_rule(manifest.check) == expected_rule(case)
+
+
+@each(HEAD["headers"])
+def test_header(case):
+    assert parse(proofs.Header, case["header"]).hash == case["hash"]
+
+
+@each(HEAD["certificates"])
+def test_certificate(case):
+    certificate = parse(Certificate, case["certificate"])
+    manifest = parse(Manifest, HEAD["manifest"])
+    assert broken_rule(lambda: certificate.verify(manifest)) == case["error"]
+
+
+@each(RECEIPTS["receipts"])
+def test_receipt(case):
+    receipt, manifest = parse(Receipt, case["receipt"]), parse(Manifest, RECEIPTS["manifest"])
+    assert json.loads(receipt.model_dump_json()) == case["receipt"]
+
+    def verify():
+        assert receipt.verify(manifest, receipt.id, case["settled"]) == case["snapshot"]
+
+    assert broken_rule(verify) == expected_rule(case)
+    assert broken_rule(lambda: receipt.verify(manifest, "ff" * 32)) == "OtherTransfer"
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        {"amount": 2.0},
+        {"amount": True},
+        {"amount": -1},
+        {"amount": 2**64},
+        {"amount": "1e3"},
+        {"reference": "1234"},
+        {"to_ledger": True},
+    ],
+)
+def test_an_output_takes_nothing_inexact(mistake):
+    with pytest.raises(ValueError, match=next(iter(mistake))):
+        Output(**{"amount": 1, "address": ADDRESSES["valid"][0]["text"], **mistake})

@@ -1,0 +1,21 @@
+/** Pay, follow payments and verify receipts in a Headwater head. Fields are named as in the API. */
+
+export { addressOf, parseAddress, type AddressKeys } from "./address.js";
+export { Client, type ClientOptions, type Delivery } from "./client.js";
+export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
+export { SecretKey } from "./keys.js";
+export {
+  checkManifest,
+  headId,
+  parseManifest,
+  parseReceipt,
+  receiptToJson,
+  verifyCertificate,
+  verifyReceipt,
+  type Certificate,
+  type Manifest,
+  type Receipt,
+} from "./proofs.js";
+export type { Answer, Balance, Payment, Payments, Progress, Status, Unspent } from "./replies.js";
+export { Transfer, type Body, type Output, type Witness } from "./transfer.js";
+export { Wallet, type Payout } from "./wallet.js";

@@ -1,0 +1,113 @@
+/** What a member answers. docs/openapi.yaml describes each field. */
+
+import { z } from "zod";
+
+import { Amount, Count, Hex32, Reference, Total } from "./json.js";
+import { Output } from "./transfer.js";
+
+const answer = { id: Hex32.optional(), message: z.string() };
+const final = { ...answer, final: z.literal(true) };
+const open = { ...answer, final: z.literal(false) };
+
+export const Answer = z.discriminatedUnion("outcome", [
+  z.object({ ...final, outcome: z.literal("saved"), snapshot: Count }),
+  z.object({
+    ...final,
+    outcome: z.literal("rejected"),
+    code: z.string(),
+    spent_by: Hex32.optional(),
+  }),
+  z.object({ ...open, outcome: z.literal("refused"), code: z.string(), can_retry: z.boolean() }),
+  z.object({ ...open, outcome: z.enum(["pending", "unknown"]) }),
+]);
+/** Only `saved` and `rejected` are final. After any other, the transfer may yet be saved. */
+export type Answer = z.output<typeof Answer>;
+
+export const ErrorBody = z.object({
+  error: z.object({
+    code: z.string(),
+    message: z.string(),
+    waiting_for: z.array(Count).optional(),
+    history_from: Count.optional(),
+  }),
+});
+
+export const OwnerBalance = z.object({ snapshot: Count, amount: Amount });
+export type OwnerBalance = z.output<typeof OwnerBalance>;
+
+export const Balance = OwnerBalance.extend({ entries: Count });
+export type Balance = z.output<typeof Balance>;
+
+const Unspent = z.object({ id: Hex32, amount: Amount });
+export type Unspent = z.output<typeof Unspent>;
+
+export const Entries = z.object({ entries: z.array(Unspent), next: z.string().nullable() });
+
+const Movement = z.object({
+  cursor: z.string(),
+  snapshot: Count,
+  // The members' clocks set this, and a wild one must not stop the feed.
+  time_ms: z.coerce.number(),
+  id: Hex32,
+  address: z.string(),
+  amount: Amount,
+});
+const paid = { reference: Reference, from: z.array(z.string()) };
+
+const Payment = z.discriminatedUnion("kind", [
+  Movement.extend({ kind: z.literal("deposit"), number: Count, entry: Hex32 }),
+  Movement.extend({ kind: z.literal("received"), entry: Hex32, ...paid }),
+  Movement.extend({ kind: z.literal("change"), entry: Hex32, reference: Reference }),
+  Movement.extend({ kind: z.literal("spent"), inputs: z.array(Hex32), outputs: z.array(Output) }),
+  Movement.extend({ kind: z.literal("withdrawal"), number: Count, ...paid }),
+]);
+/** One movement. Only `received` and `deposit` are new money. */
+export type Payment = z.output<typeof Payment>;
+
+export const Payments = z.object({
+  payments: z.array(Payment),
+  next: z.string(),
+  caught_up: z.boolean(),
+});
+export type Payments = z.output<typeof Payments>;
+
+export const Progress = z.object({
+  final: z.boolean(),
+  stage: z.enum(["not_on_ledger", "locked", "absorbed", "credited", "refunded"]).optional(),
+  paid: z.boolean().optional(),
+});
+/** Of a deposit, which has a `stage`, or of a withdrawal, which has `paid`. */
+export type Progress = z.output<typeof Progress>;
+
+export const Status = z.object({
+  head: Hex32,
+  member: Count,
+  members: Count,
+  condition: z.enum(["recovering", "opening", "saving", "stalled", "halted", "closing", "settled"]),
+  halted: z.string().nullable(),
+  obstacle: z.string().nullable(),
+  waiting_for: z.array(Count),
+  unreachable: z.array(Count),
+  stall_ms: Count,
+  saved: Count,
+  history_from: Count,
+  snapshot_height: Count,
+  ledger: z
+    .object({
+      height: Count,
+      final_height: Count,
+      block_ms: Count,
+      lag_ms: Count,
+      fuel: Amount,
+      has_dispute_reserve: z.boolean(),
+      deposits_waiting: Total,
+      deposits_uncredited: Count,
+      window_blocks_left: Count.nullable(),
+      closes_in_blocks: Count.nullable(),
+    })
+    .nullable(),
+  exit_amount: Amount,
+  withdrawals_in_transit: Total,
+  version: z.string(),
+});
+export type Status = z.output<typeof Status>;

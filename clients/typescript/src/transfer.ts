@@ -1,0 +1,158 @@
+/** Transfers inside a head: building, signing, encoding and the checks that need no state. */
+
+import * as P from "micro-packed";
+import { z } from "zod";
+
+import { ADDRESS, parseAddress } from "./address.js";
+import { ensure, Invalid } from "./errors.js";
+import { Amount, Hex32, Reference, U8, U64 } from "./json.js";
+import { isSigned, type SecretKey } from "./keys.js";
+import * as wire from "./wire.js";
+
+export const MAX_INPUTS = 128;
+export const MAX_WITHDRAWALS = 64;
+const MAX_OUTPUTS = 300;
+const MAX_REFERENCE_BYTES = 36;
+const MAX_TRANSFER_BYTES = 16_384;
+const DOMAIN = "headwater/transfer";
+
+export const Output = z.object({
+  amount: Amount,
+  address: z.string(),
+  reference: Reference,
+  to_main_ledger: z.boolean(),
+});
+export type Output = z.output<typeof Output>;
+
+export const Body = z.object({
+  version: U8,
+  inputs: z.array(Hex32),
+  outputs: z.array(Output),
+  fee: Amount,
+  valid_from: U64.nullable(),
+  valid_until: U64.nullable(),
+});
+/** All that a transfer's id covers. Heights are the main ledger's, and both ends count. */
+export type Body = z.output<typeof Body>;
+
+export interface Witness {
+  key: string;
+  signature: string;
+}
+
+const BODY = P.struct({
+  version: P.U8,
+  inputs: wire.list(wire.HASH),
+  outputs: wire.list(
+    P.struct({
+      amount: P.U64LE,
+      address: ADDRESS,
+      reference: P.bytes(P.U32LE),
+      to_main_ledger: P.bool,
+    }),
+  ),
+  fee: P.U64LE,
+  valid_from: wire.option(P.U64LE),
+  valid_until: wire.option(P.U64LE),
+  // Only the main ledger takes operations.
+  operation: P.magic(P.U8, 0),
+});
+const TRANSFER = P.struct({
+  body: BODY,
+  witnesses: wire.list(P.struct({ key: wire.KEY, signature: wire.SIGNATURE })),
+});
+
+/** Signed and encoded once, so that every resend has the same bytes. */
+export class Transfer {
+  readonly id: string;
+  readonly body: Readonly<Body>;
+  readonly witnesses: readonly Witness[];
+  readonly #bytes: Uint8Array;
+
+  private constructor(bytes: Uint8Array) {
+    this.#bytes = Uint8Array.from(bytes);
+    const { body, witnesses } = TRANSFER.decode(this.toBytes());
+    this.id = wire.hashOf("transfer", BODY, body);
+    const { version, inputs, outputs, fee, valid_from = null, valid_until = null } = body;
+    this.body = { version, inputs, outputs, fee, valid_from, valid_until };
+    this.witnesses = witnesses;
+  }
+
+  /** Throws `Invalid` if no head would take the result. */
+  static sign(body: Body, ...keys: SecretKey[]): Transfer {
+    checkBody(body);
+    const id = wire.hashOf("transfer", BODY, body);
+    const witnesses = keys.map((key) => ({ key: key.public, signature: key.sign(DOMAIN, id) }));
+    const transfer = new Transfer(TRANSFER.encode({ body, witnesses }));
+    transfer.#checkSize();
+    return transfer;
+  }
+
+  static fromBytes(bytes: Uint8Array): Transfer {
+    try {
+      return new Transfer(bytes);
+    } catch (error) {
+      throw new Invalid("Undecodable", `the bytes are not a transfer for a head: ${String(error)}`);
+    }
+  }
+
+  /** What to keep on disk before sending. */
+  toBytes(): Uint8Array<ArrayBuffer> {
+    return Uint8Array.from(this.#bytes);
+  }
+
+  /** The id of the entry that output `index` becomes. */
+  outputId(index: number): string {
+    return wire.entryId(0, this.id, index);
+  }
+
+  /** Throws `Invalid` unless the shape and the signatures are right. */
+  check(): void {
+    checkBody(this.body);
+    this.#checkSize();
+    const areTrue = this.witnesses.every((one) =>
+      isSigned(DOMAIN, this.id, one.key, one.signature),
+    );
+    ensure(areTrue, "BadWitness", "a signature is false");
+  }
+
+  #checkSize(): void {
+    const fits = isCount(this.witnesses, this.body.inputs.length + 1);
+    ensure(fits, "BadWitness", "sign with at least one key, and at most one for each input");
+    const complaint = `it is over ${MAX_TRANSFER_BYTES} bytes: use fewer outputs`;
+    ensure(this.#bytes.length <= MAX_TRANSFER_BYTES, "TooLarge", complaint);
+  }
+}
+
+function checkBody({ version, inputs, outputs, fee, valid_from, valid_until }: Body): void {
+  ensure(version === wire.VERSION, "Version", "the version must be 1");
+  ensure(isCount(inputs, MAX_INPUTS), "InputCount", `give 1 to ${MAX_INPUTS} inputs`);
+  ensure(new Set(inputs).size === inputs.length, "RepeatedInput", "an input is listed twice");
+  checkOutputs(outputs);
+  const isEmpty = valid_until !== null && (valid_from ?? 0n) > valid_until;
+  ensure(!isEmpty, "EmptyInterval", "valid_from is above valid_until");
+  ensure(fee === 0n, "NotForHead", "a transfer in a head has no fee");
+}
+
+export function checkOutputs(outputs: readonly Output[]): void {
+  ensure(isCount(outputs, MAX_OUTPUTS), "OutputCount", `give 1 to ${MAX_OUTPUTS} outputs`);
+  for (const { amount, address, reference } of outputs) {
+    // Callers in plain JavaScript get no help from the types.
+    ensure(typeof amount === "bigint", "Amount", "an amount is a bigint, such as 250n");
+    ensure(amount > 0n, "ZeroAmount", "each amount must be above 0");
+    parseAddress(address);
+    const fits = reference instanceof Uint8Array && reference.length <= MAX_REFERENCE_BYTES;
+    ensure(fits, "LongReference", `a reference is a Uint8Array of at most ${MAX_REFERENCE_BYTES}`);
+  }
+  ensure(totalOf(outputs) <= wire.MAX_AMOUNT, "Overflow", "the amounts add up to over 2^64 - 1");
+  const fits = outputs.filter((output) => output.to_main_ledger).length <= MAX_WITHDRAWALS;
+  ensure(fits, "TooManyWithdrawals", `give at most ${MAX_WITHDRAWALS} withdrawals`);
+}
+
+export function totalOf(items: readonly { amount: bigint }[]): bigint {
+  return wire.sum(items.map((item) => item.amount));
+}
+
+function isCount(items: readonly unknown[], most: number): boolean {
+  return items.length >= 1 && items.length <= most;
+}

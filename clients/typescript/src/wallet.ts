@@ -1,0 +1,112 @@
+/** Builds and signs payments from one address. */
+
+import { randomBytes } from "@noble/hashes/utils.js";
+
+import { addressOf, parseAddress, tidyAddress } from "./address.js";
+import type { Client } from "./client.js";
+import { ensure, HeadwaterError, TooLittle } from "./errors.js";
+import type { SecretKey } from "./keys.js";
+import type { Unspent } from "./replies.js";
+import { checkOutputs, MAX_INPUTS, type Output, totalOf, Transfer } from "./transfer.js";
+import { VERSION } from "./wire.js";
+
+const VALID_BLOCKS = 180;
+const NONCE_BYTES = 16;
+
+/** An output, where only the amount and the address must be given. */
+export type Payout = Pick<Output, "amount" | "address"> & Partial<Output>;
+
+/**
+ * Spends from `address`, by default the key's owner-only one, and sends change back to it.
+ * It reserves nothing: of two open payments that chose the same entry, one is rejected.
+ */
+export class Wallet {
+  readonly address: string;
+  readonly #client: Client;
+  readonly #key: SecretKey;
+  readonly #validBlocks: number;
+
+  constructor(
+    client: Client,
+    key: SecretKey,
+    { address = addressOf(key.public), validBlocks = VALID_BLOCKS } = {},
+  ) {
+    const canSpend = Object.values(parseAddress(address)).includes(key.public);
+    ensure(canSpend, "Key", `the key is not the owner or account key of ${address}`);
+    this.address = tidyAddress(address);
+    this.#client = client;
+    this.#key = key;
+    this.#validBlocks = validBlocks;
+  }
+
+  /**
+   * Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
+   * If one transfer cannot hold enough of the address's entries, this first merges some.
+   */
+  async prepare(...payouts: Payout[]): Promise<Transfer> {
+    const outputs = payouts.map(outputOf);
+    checkOutputs(outputs);
+    for (;;) {
+      const coins = await this.#gather(totalOf(outputs));
+      if (coins.length <= MAX_INPUTS) return this.#spend(coins, outputs);
+      // A merge pays only this address, so losing track of one costs nothing.
+      const merged = await this.#client.deliver(await this.#spend(coins.slice(0, MAX_INPUTS), []));
+      if (merged.outcome !== "saved") {
+        throw new HeadwaterError("merging small entries failed; nothing was paid", {
+          cause: merged,
+        });
+      }
+    }
+  }
+
+  /** Returns a prepared payment's inputs to this address. At most one of the two is saved. */
+  cancellation({ body }: Transfer): Promise<Transfer> {
+    return this.#sign(body.inputs, [this.#back(totalOf(body.outputs))]);
+  }
+
+  async #gather(needs: bigint): Promise<Unspent[]> {
+    const coins: Unspent[] = [];
+    let has = 0n;
+    for await (const coin of this.#client.entries(this.address)) {
+      coins.push(coin);
+      has += coin.amount;
+      if (has >= needs) break;
+    }
+    if (has < needs) throw new TooLittle(this.address, has, needs);
+    coins.sort((a, b) => Number(b.amount - a.amount));
+    let missing = needs;
+    const last = coins.findIndex((coin) => (missing -= coin.amount) <= 0n);
+    return coins.slice(0, last + 1);
+  }
+
+  #spend(coins: Unspent[], outputs: Output[]): Promise<Transfer> {
+    const rest = totalOf(coins) - totalOf(outputs);
+    const inputs = coins.map((coin) => coin.id);
+    return this.#sign(inputs, rest === 0n ? outputs : [...outputs, this.#back(rest)]);
+  }
+
+  #back(amount: bigint): Output {
+    return outputOf({ amount, address: this.address });
+  }
+
+  async #sign(inputs: string[], outputs: Output[]): Promise<Transfer> {
+    // Two like payments from the same entries would share an id: both would be told `saved`.
+    const last = outputs.at(-1);
+    if (last?.reference.length === 0) last.reference = randomBytes(NONCE_BYTES);
+    const status = await this.#client.status();
+    // An idle head's own height may be far behind the ledger's.
+    const height = Math.max(status.snapshot_height, status.ledger?.final_height ?? 0);
+    const valid_from = BigInt(status.snapshot_height);
+    const valid_until = BigInt(height + this.#validBlocks);
+    const body = { version: VERSION, inputs, outputs, fee: 0n, valid_from, valid_until };
+    return Transfer.sign(body, this.#key);
+  }
+}
+
+function outputOf(payout: Payout): Output {
+  const { amount, address, reference = new Uint8Array(), to_main_ledger = false, ...rest } = payout;
+  // A misspelt `to_main_ledger` or `reference` must not be dropped silently.
+  const unknown = Object.keys(rest).join(", ");
+  ensure(unknown === "", "Output", `an output has no field ${unknown}`);
+  return { amount, address, reference, to_main_ledger };
+}

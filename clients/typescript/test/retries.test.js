@@ -1,0 +1,90 @@
+// What the client makes of replies that a healthy devnet does not give.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { addressOf, Client, SecretKey, Transfer } from "headwater-client";
+
+const key = SecretKey.generate();
+const address = addressOf(key.public);
+const outputs = [{ amount: 1n, address, reference: new Uint8Array(), to_main_ledger: false }];
+const body = { version: 1, inputs: ["01".repeat(32)], outputs, fee: 0n };
+const transfer = Transfer.sign({ ...body, valid_from: 0n, valid_until: 9n }, key);
+const HANG_UP = (response) => response.destroy();
+const SILENCE = () => undefined;
+
+const reply = (status, json) => (response) => response.writeHead(status).end(JSON.stringify(json));
+const error = (status, code, fields) => reply(status, { error: { code, message: "", ...fields } });
+
+function answer(outcome, fields) {
+  const final = ["saved", "rejected"].includes(outcome);
+  return reply(200, { id: transfer.id, outcome, final, message: "", ...fields });
+}
+
+async function scripted(context, replies, options) {
+  const requests = [];
+  const server = createServer(async (request, response) => {
+    const from = new URLSearchParams(request.url.split("?")[1]).get("from");
+    requests.push({ from, body: await buffer(request) });
+    (replies.shift() ?? SILENCE)(response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const client = new Client(`http://127.0.0.1:${server.address().port}`, "token", options);
+  return { client, requests };
+}
+
+test("the same bytes are sent until the answer is final", async (context) => {
+  const { client, requests } = await scripted(context, [
+    HANG_UP,
+    reply(504, "from a proxy"),
+    error(429, "rate_limited"),
+    answer("unknown"),
+    answer("refused", { code: "busy", can_retry: true }),
+    answer("pending"),
+    answer("rejected", { code: "expired", id: "ff".repeat(32) }),
+    answer("saved", { snapshot: 7 }),
+  ]);
+  assert.equal((await client.deliver(transfer)).snapshot, 7);
+  const bodies = requests.map((request) => request.body);
+  assert.deepEqual(bodies, Array(8).fill(Buffer.from(transfer.toBytes())));
+});
+
+test("giving up is undecided", async (context) => {
+  const hopeless = answer("refused", { code: "bad_witness", can_retry: false });
+  const { client, requests } = await scripted(context, [hopeless, error(401, "unauthorized")]);
+  for (const code of ["bad_witness", "unauthorized"]) {
+    const { outcome, last } = await client.deliver(transfer);
+    assert.deepEqual([outcome, last.code], ["undecided", code]);
+  }
+  assert.equal(requests.length, 2);
+});
+
+test("a member that never answers is undecided", async (context) => {
+  const { client } = await scripted(context, [], { timeoutMs: 50 });
+  const { outcome, last } = await client.deliver(transfer, { timeoutMs: 0 });
+  assert.deepEqual([outcome, last.name], ["undecided", "Unreachable"]);
+});
+
+test("the feed keeps its cursor across faults, and stops at a gap", async (context) => {
+  const { client, requests } = await scripted(context, [
+    reply(200, { payments: [], next: "5-0", caught_up: true }),
+    HANG_UP,
+    error(503, "stopping"),
+    error(410, "pruned", { history_from: 9 }),
+  ]);
+  const feed = client.follow(address, "now");
+  assert.equal((await feed.next()).value.next, "5-0");
+  await assert.rejects(feed.next(), { code: "pruned", historyFrom: 9 });
+  const cursors = requests.map((request) => request.from);
+  assert.deepEqual(cursors, ["now", "5-0", "5-0", "5-0"]);
+});
+
+test("a signal ends the feed while it waits", async (context) => {
+  const stop = new AbortController();
+  const { client } = await scripted(context, [() => stop.abort()]);
+  assert.ok((await client.follow(address, null, stop).next()).done);
+});

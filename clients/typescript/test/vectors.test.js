@@ -1,0 +1,130 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { inspect } from "node:util";
+
+import * as hw from "headwater-client";
+import * as format from "headwater-client/format";
+
+const load = (name) => JSON.parse(readFileSync(`${process.env.HEADWATER_VECTORS}/${name}.json`));
+const bytes = (hex) => Buffer.from(hex, "hex");
+const parse = (schema, value) => format.fromJson(schema, JSON.stringify(value));
+const manifestOf = ({ manifest }) => hw.parseManifest(JSON.stringify(manifest));
+
+function each(title, cases, check) {
+  describe(title, () => {
+    for (const [place, one] of cases.entries()) test(one.name ?? `${place}`, () => check(one));
+  });
+}
+
+function brokenRule(action) {
+  try {
+    action();
+    return null;
+  } catch (error) {
+    if (error instanceof hw.Invalid) return error.rule;
+    throw error;
+  }
+}
+
+/** `Malformed(Version)` is Version, `Key(2)` is Key, and `Term { .. }` is Term. */
+const expectedRule = ({ error }) => error && /^(?:Malformed\(|Certificate\()?(\w+)/.exec(error)[1];
+
+const [addresses, transfers, signatures] = ["addresses", "transfers", "signatures"].map(load);
+const [head, receipts] = ["head", "receipts"].map(load);
+const keys = new Map(transfers.keys.map(({ key, seed }) => [key, new hw.SecretKey(bytes(seed))]));
+// A member finds these by looking at its entries, which a client cannot do offline.
+const NEEDS_STATE = ["InputMissing", "Unbalanced", "Expired", "NotYetValid"];
+const WRONG_SIGNER = ["one input not witnessed", "signed by a stranger"];
+
+each("addresses", addresses.valid, ({ owner, account, text }) => {
+  assert.equal(hw.addressOf(owner, account), text);
+  assert.deepEqual(hw.parseAddress(text.toUpperCase()), { owner, account });
+});
+
+each("invalid addresses", addresses.invalid, ({ text, error }) => {
+  assert.throws(() => hw.parseAddress(text), { rule: error });
+});
+
+each("transfers", transfers.valid, (one) => {
+  const signers = one.transfer.witnesses.map(({ key }) => keys.get(key));
+  const transfer = hw.Transfer.sign(parse(format.Body, one.transfer.body), ...signers);
+  transfer.check();
+  assert.equal(transfer.id, one.id);
+  assert.deepEqual(Buffer.from(transfer.toBytes()), bytes(one.bytes));
+  assert.deepEqual(hw.Transfer.fromBytes(bytes(one.bytes)), transfer);
+  const outputIds = transfer.body.outputs.map((_, index) => transfer.outputId(index));
+  assert.deepEqual(outputIds, one.output_ids);
+});
+
+each("invalid transfers", transfers.invalid, (one) => {
+  const [decode, rule] = [() => hw.Transfer.fromBytes(bytes(one.bytes)), expectedRule(one)];
+  if (rule === "SmallOrderKey") return assert.throws(decode, /anyone could sign/);
+  if (one.name === "an operation") return assert.throws(decode, /for a head/);
+  assert.equal(decode().id, one.id);
+  const needsState = NEEDS_STATE.includes(rule) || WRONG_SIGNER.includes(one.name);
+  const broken = brokenRule(() => decode().check());
+  assert.equal(broken, needsState ? null : rule);
+});
+
+each("undecodable transfers", transfers.undecodable, (one) => {
+  assert.throws(() => hw.Transfer.fromBytes(bytes(one.bytes)), { rule: "Undecodable" });
+});
+
+each("entry ids", load("entry_ids"), ({ tag, source, index, id }) => {
+  assert.equal(format.entryId(tag, source, index), id);
+});
+
+each("signing", signatures.signed, ({ seed, claim }) => {
+  const key = new hw.SecretKey(bytes(seed));
+  assert.equal(key.sign(claim.domain, claim.hash), claim.signature);
+  assert.equal(inspect(key, { breakLength: Infinity }), `SecretKey { public: '${claim.key}' }`);
+});
+
+each("ZIP-215", signatures.zip215, ({ claim, valid }) => {
+  assert.equal(format.isSigned(claim.domain, claim.hash, claim.key, claim.signature), valid);
+});
+
+test("small-order keys", () => {
+  assert.ok(signatures.small_order_keys.every(format.hasSmallOrder));
+  assert.ok(![...keys.keys()].some(format.hasSmallOrder));
+});
+
+each("Merkle trees", load("merkle"), ({ leaves, proofs, root }) => {
+  for (const [index, leaf] of leaves.entries()) {
+    assert.equal(format.merkleRoot(leaf, index, leaves.length, proofs[index]), root);
+  }
+  assert.equal(format.merkleRoot(root, leaves.length, leaves.length, []), undefined);
+});
+
+each("manifests", head.manifests, (one) => {
+  assert.equal(hw.headId(manifestOf(one)), one.head_id);
+  const broken = brokenRule(() => hw.checkManifest(manifestOf(one)));
+  assert.equal(broken, expectedRule(one));
+});
+
+each("headers", head.headers, ({ header, hash }) => {
+  assert.equal(format.headerHash(parse(format.Header, header)), hash);
+});
+
+each("certificates", head.certificates, (one) => {
+  const certificate = parse(format.Certificate, one.certificate);
+  const broken = brokenRule(() => hw.verifyCertificate(certificate, manifestOf(head)));
+  assert.equal(broken, one.error);
+});
+
+each("receipts", receipts.receipts, (one) => {
+  const [receipt, manifest] = [hw.parseReceipt(JSON.stringify(one.receipt)), manifestOf(receipts)];
+  assert.deepEqual(JSON.parse(hw.receiptToJson(receipt)), one.receipt);
+  const verify = (id) => hw.verifyReceipt(receipt, manifest, id, one.settled ?? undefined);
+  const broken = brokenRule(() => assert.equal(verify(receipt.id), one.snapshot));
+  assert.equal(broken, expectedRule(one));
+  assert.throws(() => verify("ff".repeat(32)), { rule: "OtherTransfer" });
+});
+
+test("a signed number above 2^53 is read and written exactly", () => {
+  const largest = '"time_ms":18446744073709551615';
+  const json = JSON.stringify(receipts.receipts[0].receipt).replace(/"time_ms":\d+/, largest);
+  assert.equal(hw.parseReceipt(json).certificate.header.time_ms, 2n ** 64n - 1n);
+  assert.ok(hw.receiptToJson(hw.parseReceipt(json)).includes(largest));
+});

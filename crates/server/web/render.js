@@ -1,0 +1,75 @@
+// Writes to the page. All that comes from the node goes in as text.
+
+import { describe } from "./describe.js";
+
+const RATE_SAMPLES = 60;
+const RATE_HEIGHT = 20;
+const rates = [];
+
+export const find = (selector) => document.querySelector(selector);
+
+/** Leaves equal text alone, so that it stays selected and is not read out again. */
+function write(selector, text) {
+  if (find(selector).textContent !== text) find(selector).textContent = text;
+}
+
+export function showSignIn(error) {
+  find("main").hidden = find("#cards").hidden = true;
+  find("#sign-in").hidden = false;
+  document.title = "Headwater";
+  write("#identity", "");
+  write("#details", "");
+  write("#sign-in-error", error);
+  find("#token").focus();
+}
+
+export function showStatus(status) {
+  const { identity, verdict, members, countdown, cards, details } = describe(status);
+  showVerdict(verdict, members, countdown);
+  write("#identity", identity);
+  write("#details", `${details} · As of ${new Date().toLocaleTimeString()}`);
+  for (const [id, { title, value, note, tone = "plain" }] of Object.entries(cards)) {
+    find(`#${id}`).dataset.tone = tone;
+    if (title) write(`#${id} h2`, title);
+    write(`#${id} p`, value);
+    write(`#${id} small`, note);
+  }
+  plotRate(status.recent.saved_per_s);
+  find("#cards").hidden = false;
+  find("main").classList.remove("stale");
+}
+
+/** Old figures stay, greyed. Links and countdowns go, since old ones would mislead. */
+export function showSilence(explanation) {
+  showVerdict({ tone: "bad", headline: "Node unreachable", explanation }, [], null);
+  find("main").classList.add("stale");
+}
+
+function showVerdict({ tone, headline, explanation }, members, countdown) {
+  find("#sign-in").hidden = true;
+  find("main").hidden = false;
+  document.title = `${headline} · Headwater`;
+  find("#verdict").dataset.tone = tone;
+  write("#headline", headline);
+  write("#explanation", explanation);
+  find("#members").replaceChildren(...members.map(chip));
+  find("#countdown").hidden = !countdown;
+  if (!countdown) return;
+  find("#countdown").dataset.tone = countdown.tone;
+  write("#countdown strong", countdown.title);
+  write("#countdown span", countdown.note);
+}
+
+function chip({ text, tone }) {
+  const item = document.createElement("li");
+  item.textContent = text;
+  item.dataset.tone = tone;
+  return item;
+}
+
+function plotRate(rate) {
+  if (rates.push(rate) > RATE_SAMPLES) rates.shift();
+  const [top, step] = [Math.max(1, ...rates), (RATE_SAMPLES - 1) / Math.max(1, rates.length - 1)];
+  const points = rates.map((one, place) => `${place * step},${RATE_HEIGHT * (1 - one / top)}`);
+  find("#rate polyline").setAttribute("points", points.join(" "));
+}

@@ -1,0 +1,91 @@
+# Sample Prometheus rules for a member that is scraped as the job "headwater".
+# The waits suit blocks of about a second. docs/monitoring.md says what to do about each.
+groups:
+  - name: headwater
+    interval: 5s
+    rules:
+      - alert: HeadwaterDown
+        expr: up{job="headwater"} == 0 or absent(up{job="headwater"})
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: The member does not answer. Without it the head cannot save.
+
+      - alert: HeadwaterStalled
+        expr: headwater_stall_seconds > 15 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: Work has waited for {{ $value | humanizeDuration }}.
+
+      - alert: HeadwaterWaitingForMember
+        expr: headwater_waiting_for == 1 and ignoring (member) headwater_stall_seconds > 15
+        labels: { severity: ticket }
+        annotations:
+          summary: The head waits for member {{ $labels.member }}.
+
+      - alert: HeadwaterPeerUnreachable
+        expr: headwater_unreachable == 1 unless ignoring (member, condition) headwater_condition{condition=~"closing|settled"} == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: There is no link to member {{ $labels.member }}.
+
+      - alert: HeadwaterAboutToClose
+        expr: headwater_closes_in_blocks < 90
+        labels: { severity: page }
+        annotations:
+          summary: This member closes the stalled head in {{ $value }} blocks, unless you postpone that.
+
+      - alert: HeadwaterHalted
+        expr: headwater_condition{condition="halted"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: The member has stopped signing. Its status says why.
+
+      - alert: HeadwaterClosing
+        expr: headwater_condition{condition="closing"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: The head is closing. Keep the member or its watchtower running until it settles.
+
+      - alert: HeadwaterNotStarted
+        expr: headwater_condition{condition=~"recovering|opening"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The member is still {{ $labels.condition }}.
+
+      - alert: HeadwaterLedgerLost
+        expr: headwater_ledger_lag_seconds > 5 * headwater_ledger_block_seconds or (headwater_stall_seconds unless headwater_ledger_lag_seconds)
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: The member has no fresh view of the main ledger, so it can neither save nor contest.
+
+      - alert: HeadwaterFuelLow
+        expr: headwater_dispute_reserve == 0 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The fuel key cannot pay for a dispute, so the member does not sign.
+
+      - alert: HeadwaterDiskLow
+        expr: headwater_disk_free_bytes / headwater_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the data disk is free.
+
+      - alert: HeadwaterSlowSaves
+        expr: histogram_quantile(0.99, rate(headwater_save_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: One save in a hundred takes over {{ $value | humanizeDuration }}.
+
+      - alert: HeadwaterRefusing
+        expr: sum without (outcome) (rate(headwater_answers_total{outcome="refused"}[5m])) / sum without (outcome) (rate(headwater_answers_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers are refusals."

@@ -1,0 +1,161 @@
+// The status page in Chromium, against real members. SCREENSHOTS names a folder for pictures.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+
+import { chromium } from "playwright-core";
+
+import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.js";
+
+const PHONE = { viewport: { width: 360, height: 740 } };
+const DESK = { viewport: { width: 1100, height: 600 } };
+
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+after(() => browser.close());
+// Slow blocks keep a withdrawal in transit for long enough to be seen.
+const { members, ledger_url, stop } = await startDevnet("--block-ms", "3000");
+after(stop);
+const [me, payee, third] = members;
+
+async function headwater(...command) {
+  const env = {
+    HEADWATER_URL: me.url,
+    HEADWATER_LEDGER_URL: ledger_url,
+    HEADWATER_TOKEN_FILE: me.token_file,
+    HEADWATER_KEY_FILE: me.key_file,
+    HOME: me.key_file.replace(/[^/]+$/, ""),
+  };
+  return (await promisify(execFile)(process.env.HEADWATER_BIN, command, { env })).stdout;
+}
+
+/** The test fails on any script error, breach of the page's policy, or request to elsewhere. */
+async function open(context, url, options = DESK) {
+  const page = await browser.newPage(options);
+  const faults = [];
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+  page.on("request", (request) => {
+    const isOwnRead = request.method() === "GET" && request.url().startsWith(`${me.url}/`);
+    if (!isOwnRead) faults.push(request.url());
+  });
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(faults, []);
+  });
+  const response = await page.goto(url);
+  assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
+  return page;
+}
+
+const sees = (page, selector, hasText) => page.locator(selector, { hasText }).waitFor();
+
+async function looksWhole(page, name) {
+  const overflow = await page.locator("html").evaluate((all) => all.scrollWidth - all.clientWidth);
+  assert.equal(overflow, 0);
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
+}
+
+test("devnet's link shows a saving head, as `headwater status` does", async (context) => {
+  const page = await open(context, me.status_page);
+  await sees(page, "#headline", "Saving");
+  assert.equal(page.url(), `${me.url}/`);
+  await headwater("pay", payee.address, "250");
+  await sees(page, "#exit p", "999,750");
+  await sees(page, "#latency p", /\d ms/);
+  await sees(page, "#rate p", /^(?!0\/s)/);
+  await sees(page, "#fuel", "Enough for a dispute");
+  await sees(page, "#disk p", /\d GiB/);
+  await sees(page, "#ledger", /Height \d+/);
+  await looksWhole(page, "saving");
+  const text = await headwater("status");
+  const fingerprint = /head +(\S+)/.exec(text)[1];
+  await sees(page, "#identity", `Member 0 · head ${fingerprint}`);
+  assert.match(text, /condition +saving\n[^]*on exit +999750 /);
+  await page.reload();
+  await sees(page, "#headline", "Saving");
+});
+
+test("without a token it asks for one, and can forget it", async (context) => {
+  const page = await open(context, me.url, PHONE);
+  const enter = async (token) => {
+    await page.getByLabel("Token").fill(token);
+    await page.keyboard.press("Enter");
+  };
+  await enter("not-this-node's-token");
+  await sees(page, "#sign-in-error", "does not know");
+  await looksWhole(page, "sign-in");
+  await enter("two wörds");
+  await sees(page, "#sign-in-error", "one word");
+  await enter(me.token);
+  await sees(page, "#headline", "Saving");
+  await page.getByText("Forget token").click();
+  await page.reload();
+  await sees(page, "form h1", "Enter a token");
+});
+
+test("a paused member is named, with the countdown and the funds in transit", async (context) => {
+  const page = await open(context, me.status_page, { ...PHONE, colorScheme: "dark" });
+  await headwater("withdraw", "1000", "--no-wait");
+  let paying;
+  await whilePaused(third, async () => {
+    await sees(page, "#transit", "Going out: 1,000");
+    paying = headwater("pay", payee.address, "1");
+    await sees(page, "#headline", "Stalled: waiting for member 2");
+    await sees(page, "#members li", "Member 2 · awaited");
+    await sees(page, "#countdown", /closes the head in \d+ blocks \(about /);
+    await looksWhole(page, "stalled");
+    assert.match(await headwater("status"), /STALLED[^]*waiting for +member 2\n[^]*closes in/);
+  });
+  await paying;
+  await sees(page, "#headline", "Saving");
+  await page.locator("#countdown").waitFor({ state: "hidden" });
+});
+
+test("a silent node is not shown as saving", async (context) => {
+  const page = await open(context, me.status_page);
+  await sees(page, "#headline", "Saving");
+  await whilePaused(me, async () => {
+    await sees(page, "#headline", "Node unreachable");
+    await sees(page, "#explanation", /figures below are .* old/);
+    assert.equal(await page.title(), "Node unreachable · Headwater");
+    await looksWhole(page, "unreachable");
+  });
+  await sees(page, "#headline", "Saving");
+});
+
+test("the worst status fits a phone, with text as text and amounts exact", async (context) => {
+  const status = JSON.parse(await headwater("status", "--json"));
+  const [markup, largest] = ["<img src=x><b>disk</b>", "18446744073709551615"];
+  Object.assign(status, { condition: "halted", halted: markup, exit_amount: largest, members: 16 });
+  Object.assign(status, { unreachable: [3], waiting_for: [3, 7], withdrawals_in_transit: largest });
+  Object.assign(status.ledger, { has_dispute_reserve: false, lag_ms: 600_000 });
+  status.disk = { free_bytes: 2 ** 30, total_bytes: 2 ** 40 };
+  const page = await open(context, me.status_page, PHONE);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await sees(page, "#headline", "Halted: waiting for members 3 and 7");
+  await sees(page, "#explanation", markup);
+  await sees(page, "#exit p", "18,446,744,073,709,551,615");
+  await sees(page, "#fuel", "Too little");
+  await sees(page, "#ledger", "Too old");
+  await sees(page, "#disk", "Low");
+  await looksWhole(page, "halted");
+  Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });
+  await sees(page, "#ledger", "No answer");
+});
+
+test("a close shows the contest window", async (context) => {
+  const page = await open(context, me.status_page, { ...DESK, colorScheme: "dark" });
+  const closed = await fetch(`${me.url}/v1/head/close`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${me.token}` },
+    body: JSON.stringify({ confirm: me.head }),
+  });
+  assert.equal(closed.status, 200);
+  await sees(page, "#headline", "Closing");
+  await sees(page, "#countdown", /contest window ends in \d+ blocks/);
+  await looksWhole(page, "closing");
+});
