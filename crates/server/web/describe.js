@@ -97,7 +97,8 @@ function countdown({ window_blocks_left, closes_in_blocks, block_ms }) {
     return { tone: "warn", title: `The contest window ends in ${left(window_blocks_left)}`, note };
   }
   if (closes_in_blocks === null) return null;
-  const note = "“headwater close --postpone” puts that off. So does an end to the stall.";
+  const note =
+    "“headwater close --postpone” puts that off. If the stall ends, the head stays open.";
   return { tone: "bad", title: `This member closes the head in ${left(closes_in_blocks)}`, note };
 }
 
