@@ -67,6 +67,10 @@ impl Member {
             self.catch_up.failures = 0;
         }
         let asked = match &self.catch_up.download {
+            // Peers may have cut all up to the checkpoint. Later headers vouch for those rounds too.
+            None if checkpoint.number <= executed => {
+                Fetch::Rounds { from: self.votes.certified.max(checkpoint.number) + 1 }
+            }
             None => Fetch::Rounds { from: self.votes.certified + 1 },
             Some(it) if it.index.is_empty() => Fetch::Index { checkpoint: it.checkpoint.number },
             Some(it) => {
@@ -163,15 +167,19 @@ impl Member {
         let FetchedRound { header, inputs, certificate } = fetched;
         let Some(state) = &mut self.state else { return false };
         let number = header.number;
-        if let Some(own) = self.votes.own_header(number) {
-            if *own != header {
+        let (own, newest) = (self.votes.own_header(number), state.header());
+        let is_next = number == newest.number + 1;
+        if own.is_some_and(|own| *own != header) || (is_next && header.previous != newest.hash()) {
+            if !self.votes.executed.is_empty() {
                 self.warn(format!("certificate {number} outranks this member's own version of it"));
                 self.reload(self.votes.certified);
+            }
+            return false;
+        }
+        if own.is_none() {
+            if !is_next {
                 return false;
             }
-        } else if header.previous != state.header().hash() {
-            return false;
-        } else {
             let round = Arc::new(state.replay(inputs));
             let (unpaid, approved) = (state.unpaid(), state.approved());
             if round.header != header {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{CheckpointRef, Hash};
 use headwater_store::{Archive, Usage, piece_hash};
 
@@ -32,7 +33,8 @@ pub(crate) struct Checkpoints {
     pub history_from: u64,
     /// History is over its limit and cannot be cut: first new transfers stop, and then rounds.
     is_history_full: bool,
-    pub is_history_overfull: bool,
+    /// The round at which it reached twice its limit.
+    overfull_at: Option<u64>,
 }
 
 pub(crate) enum Progress {
@@ -75,7 +77,14 @@ impl Member {
     /// full history full for good.
     pub(crate) fn is_out_of_history(&self) -> bool {
         let awaits_cut = self.state.as_ref().is_some_and(|it| it.pending_checkpoint().is_some());
-        self.checkpoints.is_history_overfull || (self.checkpoints.is_history_full && awaits_cut)
+        self.checkpoints.overfull_at.is_some() || (self.checkpoints.is_history_full && awaits_cut)
+    }
+
+    /// An overfull history takes only the few rounds that certify the checkpoint which will cut it.
+    pub(crate) fn has_history_for(&self, round: u64) -> bool {
+        self.checkpoints.overfull_at.is_none_or(|since| {
+            round <= since + 2 * MAX_OPEN_ROUNDS && self.checkpoint_to_propose().is_some()
+        })
     }
 
     pub(crate) fn write_checkpoint(&mut self) {
@@ -163,13 +172,16 @@ impl Member {
     }
 
     pub(crate) fn on_upkeep(&mut self, result: io::Result<Upkeep>) {
+        let executed = self.executed();
         let checkpoints = &mut self.checkpoints;
         checkpoints.is_upkeep_running = false;
         match result {
             Ok(Upkeep { usage, history_from, has_more, is_adrift }) => {
                 checkpoints.history_from = history_from;
                 checkpoints.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
-                checkpoints.is_history_overfull = !has_more && usage.bytes / 2 > usage.limit_bytes;
+                let is_overfull = !has_more && usage.bytes / 2 > usage.limit_bytes;
+                checkpoints.overfull_at =
+                    is_overfull.then(|| checkpoints.overfull_at.unwrap_or(executed));
                 if has_more {
                     (checkpoints.upkeep_wanted, checkpoints.upkeep_us) = (true, 0);
                 }

@@ -140,7 +140,7 @@ impl Member {
             round += 1;
         }
         self.sealing.sealed = round - 1;
-        if round > self.votes.saved + MAX_OPEN_ROUNDS || self.checkpoints.is_history_overfull {
+        if round > self.votes.saved + MAX_OPEN_ROUNDS || !self.has_history_for(round) {
             return None;
         }
         if round <= self.lanes.highest_round() {

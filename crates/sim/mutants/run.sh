@@ -28,8 +28,8 @@ for name in "${names[@]}"; do
         status=1
         continue
     fi
-    cargo build --release --quiet -p headwater-sim 2>"$work/build.log" || { cat "$work/build.log"; exit 1; }
-    found=$("$CARGO_TARGET_DIR/release/headwater-sim" 0 --count "${SEEDS:-5000}" --max-failures 1 \
+    cargo build --release --quiet --example sweep -p headwater-sim 2>"$work/build.log" || { cat "$work/build.log"; exit 1; }
+    found=$("$CARGO_TARGET_DIR/release/examples/sweep" 0 --count "${SEEDS:-5000}" --max-failures 1 \
         ${THREADS:+--threads "$THREADS"} 2>&1 | grep -m1 '^FAILED' || true)
     [ -n "$found" ] || status=1
     echo "$name: ${found:-NOT CAUGHT}" | cut -c1-160

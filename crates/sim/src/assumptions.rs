@@ -9,7 +9,7 @@ use std::sync::Arc;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{CheckpointRef, HeadId, Phase};
 use headwater_head::{Condition, Request, Status};
-use headwater_store::{FakeDisk, StoreConfig};
+use headwater_store::{Archive, FakeDisk, StoreConfig};
 
 use crate::Verdict;
 use crate::world::World;
@@ -33,6 +33,13 @@ fn has_hidden_damage(disk: &FakeDisk, head: HeadId, config: StoreConfig) -> bool
         io::Result::Ok(())
     };
     read_all().is_err()
+}
+
+/// A member that replayed past a checkpoint without writing it cannot bring a peer back yet.
+fn has_certified_checkpoint(archive: &Archive) -> bool {
+    let newest = archive.certified().and_then(|number| archive.certificate(number).ok()?);
+    let wanted = newest.map(|it| it.header.checkpoint).filter(|it| it.number > 0);
+    wanted.is_none_or(|wanted| archive.checkpoints().contains(&wanted))
 }
 
 impl World {
@@ -59,6 +66,7 @@ impl World {
             && !this.has_rot
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
             && this.durable_best >= head.model.saved.max(head.highest_signed[member])
+            && this.archive().is_some_and(has_certified_checkpoint)
             && !(this.had_rot && has_hidden_damage(&this.disk, head.id, self.setup.store))
         {
             this.has_lost_data = false;

@@ -16,7 +16,6 @@ const RECOVERY_US: u64 = 40_000_000;
 
 /// Twice to finality, and the turns of members who have no fuel.
 const FUNDING_BLOCKS: u64 = 60;
-const ENLARGED: &str = "history had to be enlarged";
 
 impl World {
     pub(crate) fn end(&mut self) -> Verdict {
@@ -36,6 +35,9 @@ impl World {
             if !self.heads[head].may_close && self.dice.percent(40) {
                 self.require_rest(head)?;
             }
+            self.make_room(head)?;
+        }
+        for head in 0..self.heads.len() {
             if self.heads[head].model.certificates.is_empty() {
                 self.paths.reach("ending: closed before it was opened");
                 return Ok(());
@@ -126,9 +128,14 @@ impl World {
 
     /// Every member must get a transfer saved, unless the head had a right to close.
     pub fn require_progress(&mut self, head: usize) -> Verdict {
+        self.make_room(head)?;
         if self.heads[head].may_close {
             return self.run_blocks(3);
         }
+        // Depositors bid low, and offer only once.
+        self.run_until(10, |world| {
+            world.ledger.queued() < world.setup.ledger.queue_tx as usize / 2
+        })?;
         let limit_us = self.now_us() + RECOVERY_US + 30 * self.setup.block_us();
         if self.heads[head].model.last_saved().entries.is_empty() {
             self.fund();
@@ -142,6 +149,9 @@ impl World {
                 }
                 self.make_room(head)?;
                 let this = &mut self.heads[head];
+                if this.may_close {
+                    return Ok(());
+                }
                 let mut open = this.versions.range(this.model.highest_certified() + 1..);
                 if this.data_losses > 1 && open.any(|(_, versions)| versions.len() > 1) {
                     this.may_close = true;
@@ -174,13 +184,7 @@ impl World {
         };
         if !self.run_until(FUNDING_BLOCKS, is_funded)? {
             // The last rounds may have filled the history.
-            let had_room = self.paths.count(ENLARGED);
-            self.make_room(head)?;
-            require!(
-                Progress,
-                self.paths.count(ENLARGED) > had_room,
-                "a deposit or a withdrawal is stuck"
-            );
+            require!(Progress, self.make_room(head)?, "a deposit or a withdrawal is stuck");
             return Ok(());
         }
         let writes = |world: &Self| {
@@ -198,16 +202,18 @@ impl World {
     }
 
     /// A history too small for the rounds between two checkpoints is the operator's to enlarge.
-    fn make_room(&mut self, head: usize) -> Verdict {
-        let limit_bytes = self.setup.store.history_bytes;
-        for node in self.heads[head].seats.clone() {
-            if self.nodes[node].disk.used_bytes() > 2 * limit_bytes {
-                self.paths.reach(ENLARGED);
-                self.setup.store.history_bytes = 64 << 20;
-                return (0..self.nodes.len()).try_for_each(|node| self.restart(node));
-            }
+    /// Returns whether it was.
+    fn make_room(&mut self, head: usize) -> Verdict<bool> {
+        let is_overfull =
+            |node: &usize| self.nodes[*node].disk.used_bytes() > 2 * self.setup.store.history_bytes;
+        if !self.heads[head].seats.iter().any(is_overfull) {
+            return Ok(false);
         }
-        Ok(())
+        self.paths.reach("history had to be enlarged");
+        self.setup.store.history_bytes = 64 << 20;
+        self.excuse_stall();
+        (0..self.nodes.len()).try_for_each(|node| self.restart(node))?;
+        Ok(true)
     }
 
     /// Requires every head's `Settle` within the window, the slack and `extra_blocks`. A block that

@@ -124,8 +124,7 @@ impl World {
         }
         trace!(self, "FAULT {fault:?}");
         self.faults.push(fault);
-        let closes_in_a_stall = self.setup.terms.stall_limit_blocks < NO_STALL_LIMIT;
-        self.heads.iter_mut().for_each(|head| head.may_close |= closes_in_a_stall);
+        self.excuse_stall();
         if let Some(node) = fault.node() {
             self.nodes[node].troubled_until_us = u64::MAX;
             if loses_data {
@@ -206,6 +205,12 @@ impl World {
             Fault::Lie { head, lie, victims } => self.end_lie(head, lie, victims),
         }
         Ok(())
+    }
+
+    /// Something has happened that can stall a head for longer than a short limit.
+    pub(crate) fn excuse_stall(&mut self) {
+        let has_limit = self.setup.terms.stall_limit_blocks < NO_STALL_LIMIT;
+        self.heads.iter_mut().for_each(|head| head.may_close |= has_limit);
     }
 
     pub fn heal_all(&mut self) -> Verdict {

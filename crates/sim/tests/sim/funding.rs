@@ -175,10 +175,13 @@ fn a_ledger_event_that_reaches_each_member_at_another_point_stalls_nothing() -> 
             world.run_errand(0, Errand::Chain);
             world.run_us(step_us)?;
             world.heal(Fault::LedgerCut { node })?;
-            world.trade(if node < 2 { 10 } else { 0 })?;
         }
         assert!(world.run_until(1, |world| world.is_credited(deposit))?);
-        world.trade(3)?;
+        world.run_blocks(1)?;
+        assert_eq!(
+            (world.heads[0].history.unanswered(), world.paths.count("answer: pending")),
+            (None, 0)
+        );
     }
     Ok(())
 }

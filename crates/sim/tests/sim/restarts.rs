@@ -64,6 +64,41 @@ fn a_member_further_behind_than_history_is_kept_catches_up() -> Verdict {
 }
 
 #[test]
+fn an_old_disk_with_uncertified_rounds_catches_up_after_peers_have_cut_them() -> Verdict {
+    let mut setup = Setup { members: 2, delay_us: 5_000, ..Setup::default() };
+    setup.terms.checkpoint_transfers = 1;
+    setup.store = StoreConfig { history_bytes: 32 << 10, segment_bytes: 4 << 10 };
+    for seed in 0..40 {
+        let mut world = World::funded(setup.clone(), seed)?;
+        world.run_blocks(1)?;
+        let next = world.saved() + 1;
+        world.run_errand(0, Errand::Pay);
+        world.wait_for("the round", |world| {
+            world.nodes[0].archive().is_some_and(|it| it.rounds().contains(&next))
+        })?;
+        world.back_up(0);
+        // A burst fills the history before a second checkpoint is certified.
+        world.run_errand(0, Errand::LongChain);
+        world.run_us(world.setup.block_us())?;
+        world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
+        world.require_progress(0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_history_filled_by_one_burst_frees_itself() -> Verdict {
+    let store = StoreConfig { history_bytes: 48 << 10, segment_bytes: 4 << 10 };
+    let mut world = World::funded(Setup { store, ..Setup::default() }, 1)?;
+    for _ in 0..10 {
+        world.run_errand(0, Errand::LongChain);
+        world.run_blocks(2)?;
+        world.trade(1)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
     let store = StoreConfig { history_bytes: 8 << 20, segment_bytes: 1 << 20 };
     let mut world = World::funded(Setup { liars: 1, store, ..Setup::default() }, 1)?;

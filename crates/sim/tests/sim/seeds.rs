@@ -34,7 +34,8 @@ const PATHS: [&str; 22] = [
 ];
 
 fn assert_clean(found: &Sweep) {
-    let replay = "HEADWATER_SIM_TRACE=1 cargo run --release -p headwater-sim -- SEED";
+    let replay =
+        "HEADWATER_SIM_TRACE=1 cargo run --release --example sweep -p headwater-sim -- SEED";
     assert!(found.failures.is_empty(), "{:#?}\nreplay one with: {replay}", found.failures);
 }
 
