@@ -1,0 +1,1 @@
+"""An independent check of what Headwater promises, on real processes under faults."""

@@ -1,0 +1,83 @@
+"""Runs a head under faults and checks the record. The exit status is 1 if any promise was broken."""
+
+import argparse
+import asyncio
+import json
+import os
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from .checks import judge
+from .harness.cluster import Plan
+from .harness.endings import ENDINGS
+from .harness.faults import ALL_FAULTS
+from .harness.run import plan_for, run
+from .record import load
+from .summary import coverage, symptoms
+
+SHOWN_PER_CHECK = 3
+
+
+def check(folder: Path) -> bool:
+    record = load(folder)
+    violations = judge(record)
+    lines = [f"{'FAILED' if violations else 'passed'}: {folder}", f"  {json.dumps(coverage(record))}"]
+    for name, found in violations.items():
+        lines += [f"  {name}: {len(found)} violations", *(f"    {line}" for line in found[:SHOWN_PER_CHECK])]
+    print("\n".join(lines), flush=True)
+    return not violations
+
+
+def run_and_check(binary: Path, plan: Plan, keep: bool) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"headwater-check-{plan.seed}-"))
+    print(f"seed {plan.seed}: {plan.members} members, ending {plan.ending}, in {folder}", flush=True)
+    asyncio.run(run(binary, folder, plan))
+    passed = check(folder)
+    if passed and not keep:
+        shutil.rmtree(folder)
+    return passed
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    running = commands.add_parser("run", help="run heads under faults, and check their records")
+    running.add_argument("--binary", type=Path, default=os.environ.get("HEADWATER_BIN", "target/release/headwater"))
+    running.add_argument("--seed", type=int, default=0, help="the first run's seed")
+    running.add_argument("--runs", type=int, default=1, help="how many seeds; eight cover every ending")
+    running.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about two cores")
+    running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
+    running.add_argument("--ending", choices=ENDINGS, help="instead of the seed's")
+    running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
+    running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
+    commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
+    commands.add_parser("symptoms", help="show what each fault of a kept run looked like").add_argument(
+        "folder", type=Path
+    )
+    arguments = parser.parse_args()
+    if arguments.command == "run" and not arguments.binary.is_file():
+        parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
+    return arguments
+
+
+def main() -> bool:
+    arguments = parse()
+    if arguments.command == "check":
+        return check(arguments.folder)
+    if arguments.command == "symptoms":
+        print(json.dumps(symptoms(load(arguments.folder)), indent=1))
+        return True
+    seeds = range(arguments.seed, arguments.seed + arguments.runs)
+    plans = [plan_for(seed, arguments.seconds, arguments.ending, arguments.faults) for seed in seeds]
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        runs = {plan.seed: pool.submit(run_and_check, arguments.binary, plan, arguments.keep) for plan in plans}
+    failed = [seed for seed, passed in runs.items() if not passed.result()]
+    print(f"{len(runs) - len(failed)} of {len(runs)} runs passed" + (f"; failed seeds: {failed}" if failed else ""))
+    return not failed
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,50 @@
+"""Judges a record. Each check yields one line for each violation."""
+
+from collections.abc import Callable, Iterator
+
+from ..record import Record
+from . import answers, chain, money, operation, reads, wallet
+from .replay import Truth
+
+CHECKS: list[Callable[[Truth], Iterator[str]]] = [
+    chain.chain_is_signed,
+    chain.chain_obeys_rules,
+    chain.one_chain,
+    chain.each_member_can_enforce,
+    chain.receipts_verify,
+    answers.saved_is_true,
+    answers.rejected_is_proven,
+    answers.refused_has_no_effect,
+    answers.bad_witness_harms_no_other,
+    answers.pending_comes_true,
+    answers.none_is_dropped,
+    answers.history_is_consulted,
+    answers.chains_need_no_wait,
+    answers.saving_needs_everyone,
+    answers.lease_runs_out,
+    reads.reads_are_fresh,
+    reads.reads_are_true,
+    reads.snapshots_rise,
+    reads.feed_is_exact,
+    reads.feed_cursors_agree,
+    reads.caught_up_is_true,
+    reads.statements_are_true,
+    money.settles_on_all_told,
+    money.payouts_are_exact,
+    money.exit_is_bounded,
+    money.deposits_end_once,
+    operation.head_recovers,
+    operation.nothing_crashes,
+    operation.twin_fences_first,
+    wallet.wallet_pays_once,
+    wallet.wallet_reports_are_true,
+    wallet.wallet_finishes,
+]
+
+
+def judge(record: Record) -> dict[str, list[str]]:
+    """The violations, by the name of the check that found them."""
+    if not record["setup"]:
+        return {"head_recovers": [f"the head never started: {record['stuck']}"]}
+    truth = Truth(record)
+    return {check.__name__: found for check in CHECKS if (found := list(check(truth)))}

@@ -1,0 +1,185 @@
+"""The five answers, held against the chain."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from ..client.codec import Json
+from ..client.transfers import MadeBy, entry_id
+from .replay import Truth, flaws_of, is_valid_at
+
+LEASE_BLOCKS = 5
+
+
+class Told(NamedTuple):
+    id: str
+    node: int
+    asked: float
+    answered: float
+    answer: Json
+    sent: Json | None
+
+    def __str__(self) -> str:
+        how = "look-up" if self.sent is None else f"submission {self.sent['tag']}"
+        return (
+            f"node {self.node} answered {self.answer} to {how} of {self.id} ({self.asked:.3f} to {self.answered:.3f} s)"
+        )
+
+
+def all_told(truth: Truth) -> Iterator[Told]:
+    for event in truth.record["answer"]:
+        sent = truth.sent[event["tag"]]
+        yield Told(sent["id"], sent["node"], sent["t"], event["t"], event["answer"], sent)
+    for event in truth.record["lookup"]:
+        if "error" not in event["reply"]:
+            yield Told(event["subject"], event["node"], event["t0"], event["t"], event["reply"], None)
+
+
+def _told(truth: Truth, outcome: str) -> Iterator[Told]:
+    return (told for told in all_told(truth) if told.answer["outcome"] == outcome)
+
+
+def _submissions(truth: Truth) -> dict[str, list[Json]]:
+    by_id = defaultdict(list)
+    for sent in truth.record["sent"]:
+        by_id[sent["id"]].append(sent)
+    return by_id
+
+
+def saved_is_true(truth: Truth) -> Iterator[str]:
+    for told in _told(truth, "saved"):
+        # A run that was cut short has no record of its last snapshots.
+        is_on_record = truth.ledger or told.answer["snapshot"] <= truth.last
+        if is_on_record and truth.saved_in.get(told.id) != told.answer["snapshot"]:
+            yield f"{told}, but the chain has it in {truth.saved_in.get(told.id)}"
+
+
+def _is_proven(truth: Truth, told: Told) -> bool:
+    body, code = truth.bodies[told.id], told.answer["code"]
+    inputs = [truth.entries[each] for each in body["inputs"] if each in truth.entries]
+    if code == "input_spent":
+        return any(entry.spent_by == told.answer["spent_by"] for entry in inputs)
+    if code == "unbalanced":
+        paid = sum(int(out["amount"]) for out in body["outputs"])
+        return len(inputs) == len(body["inputs"]) and sum(entry.amount for entry in inputs) != paid
+    if code == "expired":
+        return body["valid_until"] is not None and body["valid_until"] < truth.headers[truth.last]["ledger_height"]
+    if code == "head_settled":
+        return any(ending["t"] < told.answered for ending in truth.record["ending"])
+    return code in flaws_of(body)
+
+
+def rejected_is_proven(truth: Truth) -> Iterator[str]:
+    for told in _told(truth, "rejected"):
+        if told.id in truth.saved_in:
+            yield f"{told}, but it is saved in {truth.saved_in[told.id]}"
+        elif told.id in truth.built and not _is_proven(truth, told):
+            yield f"{told}, but the chain does not bear that out"
+
+
+def refused_has_no_effect(truth: Truth) -> Iterator[str]:
+    refused = {told.sent["tag"]: told for told in _told(truth, "refused") if told.sent}
+    for transfer, sends in _submissions(truth).items():
+        if transfer in truth.saved_in and all(sent["tag"] in refused for sent in sends):
+            yield f"{refused[sends[0]['tag']]}; every copy was refused, yet it is saved in {truth.saved_in[transfer]}"
+
+
+def bad_witness_harms_no_other(truth: Truth) -> Iterator[str]:
+    for told in _told(truth, "refused"):
+        if told.sent and told.sent["good_witness"] and told.answer["code"] == "bad_witness":
+            yield f"{told}, but that copy's witness was good"
+
+
+def pending_comes_true(truth: Truth) -> Iterator[str]:
+    """Once all is quiet, a pending transfer that nothing stands in the way of must have been saved."""
+    for quiet in truth.record["quiet"]:
+        snapshot = truth.told.before(quiet["t"])
+        for told in _told(truth, "pending"):
+            body = truth.bodies.get(told.id)
+            if not body or told.answered > quiet["t"] or truth.lost_data(told.node, told.answered, quiet["t"]):
+                continue
+            known = truth.told.before(told.asked)
+            inputs = [truth.entries.get(each) for each in body["inputs"]]
+            if (
+                all(entry and entry.made_in <= known and entry.unspent_at(snapshot) for entry in inputs)
+                and sum(entry.amount for entry in inputs if entry) == sum(int(o["amount"]) for o in body["outputs"])
+                and all(
+                    is_valid_at(body, truth.headers[min(n, truth.last)]["ledger_height"]) for n in (known, snapshot)
+                )
+                and not any(out["to_main_ledger"] for out in body["outputs"])
+                and told.sent
+                and told.sent["good_witness"]
+            ):
+                yield f"{told}, but it was never saved, though its inputs stayed unspent"
+
+
+def none_is_dropped(truth: Truth) -> Iterator[str]:
+    outcomes = defaultdict(list)
+    for event in truth.record["answer"]:
+        outcomes[event["tag"]].append(event["answer"]["outcome"])
+    drained = {stream: event["t"] for event in truth.record["drained"] for stream in event["streams"]}
+    for tag, sent in truth.sent.items():
+        if sent["stream"] is not None:
+            after_pending = outcomes[tag][outcomes[tag][:1] == ["pending"] :]
+            is_owed = sent["t"] < drained.get(sent["stream"], 0)
+            if "pending" in after_pending or len(after_pending) > 1 or (is_owed and not after_pending):
+                yield f"{sent} got the answers {outcomes[tag]} on its connection"
+
+
+def _wait_ran_out(told: Told, wait_ms: int | None) -> bool:
+    """Then the API may say `unknown`, whatever history holds."""
+    return told.answer["outcome"] == "unknown" and wait_ms is not None and told.answered - told.asked >= wait_ms / 1000
+
+
+def history_is_consulted(truth: Truth) -> Iterator[str]:
+    """A member whose status shows a transfer's snapshot in its history, before and after, must answer `saved`."""
+    statuses = defaultdict(list)
+    for event in truth.record["status"]:
+        statuses[event["node"]].append(event)
+    for told in all_told(truth):
+        snapshot, seen = truth.saved_in.get(told.id), statuses[told.node]
+        if snapshot is None or told.answer["outcome"] in ("saved", "pending") or told.answer.get("code") == "busy":
+            continue
+        if told.sent and (not told.sent["good_witness"] or _wait_ran_out(told, told.sent["wait_ms"])):
+            continue
+        at = bisect_left(seen, told.asked, key=lambda event: event["t"])
+        after = next((seen[each] for each in range(at, len(seen)) if seen[each]["t0"] > told.answered), None)
+        if not at or not after or after["start"] != seen[at - 1]["start"]:
+            continue
+        if all(e["reply"]["history_from"] <= snapshot <= e["reply"]["saved"] for e in (seen[at - 1], after)):
+            yield f"{told}, though its history had snapshot {snapshot}, which saved it"
+
+
+def chains_need_no_wait(truth: Truth) -> Iterator[str]:
+    submissions = _submissions(truth)
+    outcomes = {told.sent["tag"]: told.answer["outcome"] for told in all_told(truth) if told.sent}
+    for told in _told(truth, "refused"):
+        if not told.sent or told.sent["stream"] is None or told.answer["code"] != "input_missing":
+            continue
+        parent = truth.sent.get(told.sent["tag"] - 1)
+        if (
+            parent
+            and (parent["stream"], outcomes.get(parent["tag"])) == (told.sent["stream"], "saved")
+            and truth.bodies.get(told.id, {}).get("inputs") == [entry_id(MadeBy.TRANSFER, parent["id"], 0)]
+            and sum(sent["t"] < told.answered for each in (parent["id"], told.id) for sent in submissions[each]) == 2
+        ):
+            yield f"{told}, though its input came just before it on that connection"
+
+
+def _saved_within(truth: Truth, spans: list[tuple[float, float, Json]]) -> Iterator[str]:
+    submissions = _submissions(truth)
+    saved = sorted((submissions[t.id][0]["t"], t.answered, t.id) for t in _told(truth, "saved") if t.id in submissions)
+    for start, end, spell in spans:
+        for first_sent, answered, transfer in saved[bisect_left(saved, (start,)) : bisect_left(saved, (end,))]:
+            if answered < end:
+                yield f"{transfer}, first sent at {first_sent:.3f} s, was saved by {answered:.3f} s, within {spell}"
+
+
+def saving_needs_everyone(truth: Truth) -> Iterator[str]:
+    return _saved_within(truth, [(spell["t0"], spell["t"], spell) for spell in truth.record["silent"]])
+
+
+def lease_runs_out(truth: Truth) -> Iterator[str]:
+    lease_s = LEASE_BLOCKS * truth.record["setup"][0]["block_ms"] / 1000
+    return _saved_within(truth, [(spell["t0"] + lease_s, spell["t"], spell) for spell in truth.record["cut_off"]])

@@ -1,0 +1,77 @@
+"""The chain of snapshots: one, signed by all, obeying the rules, and enforceable by each member."""
+
+from collections.abc import Iterator
+
+from ..client.codec import Json
+from ..client.proofs import certificate_flaw, header_hash, merkle_root, receipt_flaw, receipt_header
+from .replay import Truth
+
+
+def chain_is_signed(truth: Truth) -> Iterator[str]:
+    before: Json | None = None
+    for number, round_ in enumerate(truth.record["round"], 1):
+        header, certificate, transfers = round_["header"], round_["certificate"], round_["transfers"]
+        if header["number"] != number or (before and header["previous"] != header_hash(before)):
+            yield f"snapshot {header['number']} from node {round_['node']} does not follow the one before"
+        if before and any(header[field] < before[field] for field in ("ledger_height", "time_ms")):
+            yield f"snapshot {number} goes back in height or time"
+        if (header["transfer_count"], header["transfers_root"]) != (len(transfers), merkle_root(transfers)):
+            yield f"the transfers of snapshot {number} are not those in its header"
+        if certificate and (
+            flaw := "it has another header"
+            if certificate["header"] != header
+            else certificate_flaw(truth.manifest, certificate)
+        ):
+            yield f"the certificate of snapshot {number} is invalid: {flaw}"
+        before = header
+
+
+def chain_obeys_rules(truth: Truth) -> Iterator[str]:
+    yield from truth.broken_rules
+    authorised = {event["id"] for event in truth.record["sent"] if event["good_witness"]}
+    for transfer in (truth.built & truth.saved_in.keys()) - authorised:
+        yield f"{transfer} was saved, though it was never sent with its owner's signature"
+
+
+def one_chain(truth: Truth) -> Iterator[str]:
+    hashes = {number: header_hash(header) for number, header in truth.headers.items()}
+    shown = [(e, number, hashed) for e in truth.record["followed"] for number, hashed in e["snapshots"]]
+    certificates = [(e, e["reply"]) for e in truth.record["latest"] if "error" not in e["reply"]]
+    for kind in ("exit_kit", "receipt"):
+        certificates += [(e, e["reply"]["certificate"]) for e in truth.record[kind] if "error" not in e["reply"]]
+    if truth.ledger:
+        certificates.append((truth.ledger, truth.ledger["head"]["certificate"]))
+    for event, certificate in certificates:
+        shown.append((event, certificate["header"]["number"], header_hash(certificate["header"])))
+        if flaw := certificate_flaw(truth.manifest, certificate):
+            yield f"{where(event)}: the certificate is invalid: {flaw}"
+    for event, number, hashed in shown:
+        if hashes.get(number, hashed) != hashed:
+            yield f"{where(event)}: another snapshot {number} than history has"
+
+
+def each_member_can_enforce(truth: Truth) -> Iterator[str]:
+    for event in truth.record["exit_kit"]:
+        if "error" not in event["reply"] and not truth.lost_data(event["node"], event["t0"], event["t"]):
+            number, told = event["reply"]["certificate"]["header"]["number"], truth.told.before(event["t0"])
+            if number < told:
+                yield f"{where(event)}: it can only enforce snapshot {number}, but clients were told of {told}"
+
+
+def receipts_verify(truth: Truth) -> Iterator[str]:
+    for event in truth.record["receipt"]:
+        receipt = event["reply"]
+        if "error" in receipt:
+            continue
+        by_settlement = not receipt["holds"] and any(event["t"] > e["t"] for e in truth.record["ending"])
+        if flaw := receipt_flaw(truth.manifest, receipt, truth.last if by_settlement else None):
+            yield f"{where(event)}: {flaw}"
+        elif (receipt["id"], receipt_header(receipt)["number"]) != (
+            event["subject"],
+            truth.saved_in.get(event["subject"]),
+        ):
+            yield f"{where(event)}: it proves another transfer or snapshot"
+
+
+def where(event: Json) -> str:
+    return f"{event['kind']} {event.get('subject', '')} at {event['t']:.3f} s from node {event.get('node')}"

@@ -1,0 +1,72 @@
+"""What the main ledger holds once the head has ended."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from ..client.codec import address_of
+from ..client.proofs import head_id
+from ..client.transfers import MadeBy, entry_id
+from .chain import where
+from .replay import Truth
+
+BLOCKS_PER_ROLLBACK = 11
+DEPOSIT_FEE = 1
+
+
+def settles_on_all_told(truth: Truth) -> Iterator[str]:
+    if truth.ledger:
+        final, told = truth.ledger["head"]["certificate"]["header"]["number"], truth.told.before(float("inf"))
+        if truth.ledger["head"]["settled_height"] is None or not final == told == truth.last:
+            yield f"the ledger ended on snapshot {final}; clients were told of {told}, and history ends at {truth.last}"
+
+
+def payouts_are_exact(truth: Truth) -> Iterator[str]:
+    if not truth.ledger:
+        return
+    head, on_ledger = head_id(truth.manifest), truth.ledger["entries"]
+    owed: dict[str, Counter[int]] = defaultdict(Counter)
+    named = [
+        (entry_id(MadeBy.WITHDRAWAL, head, n), out["address"], int(out["amount"]))
+        for n, out in enumerate(truth.withdrawals)
+    ]
+    for place, key in enumerate(truth.funds_keys):
+        named.append((entry_id(MadeBy.MEMBER_PAYOUT, head, place), address_of(key), truth.owner_totals[key]))
+    for entry, address, amount in named:
+        if int(on_ledger.get(address, {}).get(entry, 0)) != amount:
+            yield f"{address} lacks the entry {entry} of {amount}"
+    for out in truth.withdrawals:
+        owed[out["address"]][int(out["amount"])] += 1
+    for owner, total in (+truth.owner_totals).items():
+        owed[address_of(owner)][total] += 1
+    for address in (owed.keys() | on_ledger.keys()) - {deposit["refund"] for deposit in truth.deposits.values()}:
+        if (paid := Counter(map(int, on_ledger.get(address, {}).values()))) != owed[address]:
+            yield f"{address} is owed {dict(owed[address])}, but was paid {dict(paid)}"
+    supply = {place: int(amount) for place, amount in truth.ledger["supply"].items()}
+    if supply["in_heads"] or supply["in_deposits"] or supply["granted"] != supply["in_entries"] + supply["fees"]:
+        yield f"the ledger's money does not add up, or is still locked: {supply}"
+
+
+def exit_is_bounded(truth: Truth) -> Iterator[str]:
+    if truth.ledger and (settled := truth.ledger["head"]["settled_height"]) is not None:
+        dispute, window = truth.record["dispute"][0], truth.manifest["terms"]["window_blocks"]
+        rollbacks = sum(event["done"] and event["t"] > dispute["t"] for event in truth.record["rollback"])
+        if settled - dispute["height"] > window + 2 + BLOCKS_PER_ROLLBACK * rollbacks:
+            yield f"the exit began at height {dispute['height']} and paid at {settled}, with {rollbacks} rollbacks"
+        closes = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "close"]
+        if closes and settled <= closes[0] + window and not truth.headers[truth.last]["last"]:
+            yield f"the head closed at height {closes[0]} and settled at {settled}, within its window"
+
+
+def deposits_end_once(truth: Truth) -> Iterator[str]:
+    if not truth.ledger:
+        return
+    for deposit, made in truth.deposits.items():
+        amount = sum(int(entry["amount"]) for entry in made["entries"])
+        back = sum(map(int, truth.ledger["entries"][made["refund"]].values()))
+        if back not in ((0,) if deposit in truth.credited_in else (amount, amount + DEPOSIT_FEE)):
+            yield f"deposit {deposit} of {amount}: credited in {truth.credited_in.get(deposit)}, refunded {back}"
+    for event in truth.record["deposit_progress"]:
+        if event["reply"].get("final") and (event["reply"]["stage"] == "credited") != (
+            event["subject"] in truth.credited_in
+        ):
+            yield f"{where(event)}: {event['reply']} did not stay true"

@@ -1,0 +1,148 @@
+"""Reads, snapshot streams and the feed of payments."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from ..client.codec import Json, owner_of
+from .chain import where
+from .replay import Highest, Movement, Truth
+
+
+def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
+    return ((event, event["reply"]) for kind in kinds for event in truth.record[kind] if "error" not in event["reply"])
+
+
+def reads_are_fresh(truth: Truth) -> Iterator[str]:
+    timed = defaultdict(list)
+    for event, status in _replies(truth, "status"):
+        timed[event["node"], event["start"]].append((event["t"], status["signed"]))
+    signed = {process: Highest(numbers) for process, numbers in timed.items()}
+    for event, reply in _replies(truth, "balance", "entries", "owner_balance", "accounts", "barrier", "latest"):
+        snapshot = reply["header"]["number"] if event["kind"] == "latest" else reply["snapshot"]
+        own = signed.get((event["node"], event["start"]), Highest([])).before(event["t0"])
+        # What a member signed after the final snapshot never counts.
+        floor = max(truth.told.before(event["t0"]), min(own, truth.last))
+        if snapshot < floor:
+            yield f"{where(event)}: snapshot {snapshot}, after {floor} was signed there or told to a client"
+
+
+def _is_true(truth: Truth, kind: str, subject: str, reply: Json) -> bool:
+    snapshot = reply["snapshot"]
+    if kind == "balance":
+        return (int(reply["amount"]), reply["entries"]) == truth.holding(subject, snapshot)
+    if kind == "owner_balance":
+        return int(reply["amount"]) == sum(truth.accounts(subject, snapshot).values())
+    if kind == "accounts":
+        return {each["address"]: int(each["amount"]) for each in reply["accounts"]} == truth.accounts(subject, snapshot)
+    made_in = []
+    for listed in reply["entries"]:
+        entry = truth.entries.get(listed["id"])
+        if (
+            not entry
+            or not entry.unspent_at(snapshot)
+            or (entry.address, entry.amount) != (subject, int(listed["amount"]))
+        ):
+            return False
+        made_in.append(entry.made_in)
+    distinct = len({listed["id"] for listed in reply["entries"]})
+    return made_in == sorted(made_in) and distinct == (
+        len(made_in) if reply["next"] else truth.holding(subject, snapshot)[1]
+    )
+
+
+def reads_are_true(truth: Truth) -> Iterator[str]:
+    for event, reply in _replies(truth, "balance", "entries", "owner_balance", "accounts"):
+        if reply["snapshot"] <= truth.last and not _is_true(truth, event["kind"], event["subject"], reply):
+            yield f"{where(event)}: not what snapshot {reply['snapshot']} holds"
+
+
+def snapshots_rise(truth: Truth) -> Iterator[str]:
+    streams: dict[tuple[int, float, int | None], list[int]] = defaultdict(list)
+    for event in truth.record["followed"]:
+        streams[event["node"], event["t0"], event["after"]] += [number for number, _ in event["snapshots"]]
+    for (node, opened, after), numbers in streams.items():
+        floor = truth.told.before(opened) - 1 if after is None else after
+        for earlier, later in pairwise([floor, *numbers]):
+            if later <= earlier:
+                yield f"node {node} streamed snapshot {later}, not above {earlier}, to a follower from {opened:.3f} s"
+
+
+def _movement(item: Json) -> Movement:
+    known = (item["snapshot"], item["id"], item["kind"], item["address"], int(item["amount"]))
+    return Movement(*known, item.get("entry", ""), item.get("reference", ""))
+
+
+def _place(cursor: str) -> tuple[int, ...]:
+    return tuple(map(int, cursor.split(".")))
+
+
+def _expected(truth: Truth, scope: str, subject: str) -> dict[int, list[Movement]]:
+    def concerns(address: str) -> bool:
+        return scope == "all" or subject == (address if scope == "addresses" else owner_of(address))
+
+    paid_from = {move.id for move in truth.movements if move.kind == "spent" and concerns(move.address)}
+    by_snapshot = defaultdict(list)
+    for move in truth.movements:
+        if concerns(move.address) or (move.kind == "withdrawal" and move.id in paid_from):
+            by_snapshot[move.snapshot].append(move)
+    return by_snapshot
+
+
+def feed_is_exact(truth: Truth) -> Iterator[str]:
+    """Pages that one reader took from many members must join up to each movement once, in order."""
+    readers = defaultdict(list)
+    for event, _ in _replies(truth, "feed"):
+        readers[event["scope"], event["subject"], event["reader"]].append(event)
+    expected = {feed: _expected(truth, *feed) for feed in {reader[:2] for reader in readers}}
+    for (scope, subject, reader), pages in readers.items():
+        items = [item for page in pages for item in page["reply"]["payments"]]
+        if any(_place(a["cursor"]) >= _place(b["cursor"]) for a, b in pairwise(items)):
+            yield f"the cursors of feed {reader} do not rise"
+        got = defaultdict(list)
+        for item in items:
+            got[item["snapshot"]].append(_movement(item))
+        reached = _place(pages[-1]["reply"]["next"])[0]
+        for snapshot in range(_place(pages[0]["cursor"])[0], min(reached, truth.last) + 1):
+            wanted, listed = expected[scope, subject].get(snapshot, []), got[snapshot]
+            extra, missing = Counter(listed) - Counter(wanted), Counter(wanted) - Counter(listed)
+            is_in_order = [move.id for move in listed] == [move.id for move in wanted[: len(listed)]]
+            if extra or (missing and snapshot < reached) or not is_in_order:
+                yield f"feed {reader} is wrong in snapshot {snapshot}: extra {list(extra)}, missing {list(missing)}"
+
+
+def feed_cursors_agree(truth: Truth) -> Iterator[str]:
+    seen: dict[str, Movement] = {}
+    for event, page in _replies(truth, "feed"):
+        if event["scope"] == "all":
+            for item in page["payments"]:
+                if seen.setdefault(item["cursor"], _movement(item)) != _movement(item):
+                    yield f"{where(event)}: cursor {item['cursor']} names something else at another member"
+
+
+def caught_up_is_true(truth: Truth) -> Iterator[str]:
+    for event, page in _replies(truth, "feed"):
+        if page["caught_up"] and _place(page["next"])[0] <= (told := truth.told.before(event["t0"])):
+            yield f"{where(event)}: caught up at {page['next']}, after clients were told of snapshot {told}"
+
+
+def statements_are_true(truth: Truth) -> Iterator[str]:
+    for event, statement in _replies(truth, "statement"):
+        subject, lines = event["subject"], statement["movements"]
+        start, end = statement["opening"]["snapshot"], statement["closing"]["snapshot"]
+        claimed = [int(statement["opening"]["balance"])]
+        balances = {start: claimed[0]}
+        for line in lines:
+            claimed.append(claimed[-1] + int(line["amount"]))
+            balances[line["snapshot"]] = claimed[-1]
+        balances[end] = int(statement["closing"]["balance"])
+        if claimed[1:] != [int(line["balance"]) for line in lines] or claimed[-1] != balances[end]:
+            yield f"{where(event)}: its lines do not add up"
+        for snapshot, balance in balances.items():
+            held = (
+                truth.accounts(subject, snapshot).values()
+                if "owner" in statement
+                else truth.holding(subject, snapshot)[:1]
+            )
+            if balance != sum(held):
+                yield f"{where(event)}: {balance} after snapshot {snapshot}, which holds {sum(held)}"

@@ -1,0 +1,67 @@
+"""Builds and signs transfers. A body is kept in its JSON form."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+
+from .codec import Json, Key, address_bytes, counted, digest, entry_bytes, optional, raw, sized, u8, u64
+from .proofs import certificate_bytes
+
+
+class MadeBy(IntEnum):
+    TRANSFER = 0
+    DEPOSIT = 1
+    REFUND = 2
+    WITHDRAWAL = 3
+    MEMBER_PAYOUT = 4
+
+
+def entry_id(made_by: MadeBy, source: str, index: int) -> str:
+    return digest("entry", u8(made_by) + raw(source) + u64(index))
+
+
+def output(amount: int, address: str, reference: bytes = b"", withdraw: bool = False) -> Json:
+    return {"amount": str(amount), "address": address, "reference": reference.hex(), "to_main_ledger": withdraw}
+
+
+def _operation_bytes(operation: Json) -> bytes:
+    if deposit := operation.get("deposit"):
+        entries = counted(map(entry_bytes, deposit["entries"]))
+        return u8(1) + raw(deposit["head"]) + entries + address_bytes(deposit["refund"]) + u64(deposit["deadline"])
+    if recover := operation.get("recover"):
+        return u8(3) + raw(recover["deposit"])
+    close = operation["close"]
+    return u8(4) + raw(close["head"] + close["by"]) + optional(certificate_bytes(close["certificate"]))
+
+
+def body_bytes(body: Json) -> bytes:
+    outputs = counted(
+        entry_bytes(out) + sized(raw(out.get("reference", ""))) + u8(out.get("to_main_ledger", False))
+        for out in body["outputs"]
+    )
+    ends = (body.get("valid_from"), body.get("valid_until"))
+    interval = b"".join(optional(None if end is None else u64(end)) for end in ends)
+    operation = optional(_operation_bytes(body["operation"]) if body.get("operation") else None)
+    return u8(body["version"]) + counted(map(raw, body["inputs"])) + outputs + u64(body["fee"]) + interval + operation
+
+
+def transfer_id(body: Json) -> str:
+    return digest("transfer", body_bytes(body))
+
+
+@dataclass(frozen=True)
+class Transfer:
+    id: str
+    body: Json
+    witnesses: list[Json]
+
+    def encode(self) -> bytes:
+        return body_bytes(self.body) + counted(raw(w["key"] + w["signature"]) for w in self.witnesses)
+
+
+def sign(body: Json, keys: Iterable[Key]) -> Transfer:
+    hashed = transfer_id(body)
+    distinct = {key.public: key for key in keys}.values()
+    return Transfer(
+        hashed, body, [{"key": k.public, "signature": k.sign("headwater/transfer", hashed)} for k in distinct]
+    )

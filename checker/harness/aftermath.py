@@ -1,0 +1,85 @@
+"""After the settlement: last questions to the survivor, and what the ledger then holds."""
+
+import asyncio
+import contextlib
+
+from ..client.codec import Json, address_of, owner_of
+from ..client.transfers import sign
+from .cluster import Cluster, Node
+from .readers import Readers
+from .service import Stuck, until
+from .traders import Traders
+
+
+async def question_survivor(survivor: Node, traders: Traders, readers: Readers) -> None:
+    cluster = traders.cluster
+
+    async def settled() -> bool:
+        return (await cluster.status(survivor)).get("condition") == "settled"
+
+    await until("the survivor saw the settlement", settled)
+    final = (await survivor.insist("/v1/barrier"))["snapshot"]
+    await readers.catch_up(final)
+    await traders.submitter.drain(30)
+    for transfer in traders.abandoned[-50:]:
+        await traders.submitter.send(survivor, transfer)
+    for _ in range(30):
+        await readers.read_state(survivor, traders.addresses)
+        await readers.look_up(survivor)
+
+
+async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
+    """Lets the survivor pay the pages, and takes back the deposits that are still locked."""
+    ledger = cluster.ledger
+    await ledger.insist("/v1/admin/config", {"block_ms": 100})
+    payer = traders.new_key()
+    for deposit in cluster.deposits:
+        if (await ledger.insist(f"/v1/deposits/{deposit}") or {}).get("state") == "open":
+            body = {"version": 1, "inputs": await cluster.faucet(payer.address, [2]), "outputs": [], "fee": "2"}
+            await cluster.offer(sign(body | {"operation": {"recover": {"deposit": deposit}}}, [payer]))
+
+    async def all_paid() -> bool:
+        supply = await ledger.insist("/v1/supply")
+        return supply["in_heads"] == supply["in_deposits"] == "0" and not (await ledger.insist("/v1/info"))["queued"]
+
+    # If money stays behind, the checks say whose it is.
+    with contextlib.suppress(Stuck):
+        await until("everyone was paid", all_paid, 60)
+    await asyncio.gather(*(member.stop() for member in cluster.members))
+
+
+async def _entries(cluster: Cluster, address: str) -> dict[str, str]:
+    found: dict[str, str] = {}
+    after = ""
+    while True:
+        page = await cluster.ledger.insist(f"/v1/addresses/{address}/entries?limit=1000{after}")
+        found |= {item["id"]: item["entry"]["amount"] for item in page["entries"]}
+        if not page["next"]:
+            return found
+        after = f"&after_amount={page['next']['amount']}&after_id={page['next']['id']}"
+
+
+async def record_deposits(cluster: Cluster) -> None:
+    """Also after a run that got stuck, because the replay needs the deposits' numbers."""
+    found = {each: await cluster.ledger.get(f"/v1/deposits/{each}") or {} for each in cluster.deposits}
+    cluster.recorder.write("deposit_states", states={each: reply.get("state") for each, reply in found.items()})
+
+
+async def record_ledger(cluster: Cluster, traders: Traders) -> None:
+    ledger, operations, height = cluster.ledger, list[Json](), 1
+    await ledger.insist("/v1/admin/config", {"block_ms": 600_000})
+    while blocks := await ledger.insist(f"/v1/blocks?from={height}"):
+        for block in blocks:
+            for transaction in block["transactions"]:
+                for name in transaction["transfer"]["body"]["operation"] or []:
+                    operations.append({"height": block["height"], "name": name})
+        height = blocks[-1]["height"] + 1
+    owners = {address_of(owner_of(address)) for address in traders.paid}
+    addresses = [*owners, *(key.address for key in cluster.deposits.values())]
+    cluster.recorder.write(
+        "ledger",
+        head=await ledger.insist(f"/v1/heads/{cluster.head}"),
+        supply=await ledger.insist("/v1/supply"),
+        operations=operations,
+        entries={address: await _entries(cluster, address) for address in addresses},
+    )

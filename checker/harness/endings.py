@@ -1,0 +1,162 @@
+"""The ways a run's head ends. Each begins under load.
+
+Once the dispute is under way the harness makes the blocks itself, and waits for whoever has a duty before each.
+So the number of blocks that an exit takes does not depend on how busy the machine is.
+"""
+
+import asyncio
+import contextlib
+import json
+import random
+
+from ..client.codec import Json
+from ..client.transfers import sign
+from .cluster import DISPUTE_FEE, WINDOW_BLOCKS, Cluster, Node
+from .faults import roll_back
+from .readers import Readers
+from .service import Stuck, until
+
+ENDINGS = [
+    "stale_close",
+    "stale_close_full_disk",
+    "stale_close_unseen",
+    "vanish",
+    "no_node",
+    "stall",
+    "cooperative",
+    "tower",
+]
+
+
+class Ending:
+    def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random, old_certificate: Json) -> None:
+        self.cluster, self.readers, self.rng, self.old_certificate = cluster, readers, rng, old_certificate
+        self.ledger = cluster.ledger
+        self.survivor = cluster.members[0] if cluster.plan.ending == "tower" else rng.choice(cluster.members)
+        self.others = [member for member in cluster.members if member is not self.survivor]
+
+    async def _head(self) -> Json:
+        head: Json = await self.ledger.insist(f"/v1/heads/{self.cluster.head}")
+        return head
+
+    async def _vanish(self, members: list[Node]) -> None:
+        await asyncio.gather(*(member.stop() for member in members))
+
+    async def _stop_the_clock(self) -> None:
+        await self.ledger.insist("/v1/admin/config", {"block_ms": 600_000})
+
+    async def _mine(self, blocks: int = 1) -> None:
+        await self.ledger.insist("/v1/admin/mine", {"blocks": blocks})
+
+    async def _close_stale(self) -> None:
+        cheat = self.others[0].keys["head"]
+        close = {"head": self.cluster.head, "by": cheat.public, "certificate": self.old_certificate}
+        inputs = await self.cluster.faucet(cheat.address, [DISPUTE_FEE])
+        transfer = sign(
+            {"version": 1, "inputs": inputs, "outputs": [], "fee": str(DISPUTE_FEE), "operation": {"close": close}},
+            [cheat],
+        )
+
+        async def closed() -> bool:
+            await self.cluster.offer(transfer)
+            return (await self._head())["blocks_left"] is not None
+
+        await until("the stale close was on the ledger", closed)
+
+    async def stale_close(self, disk_full: bool = False) -> None:
+        await self._close_stale()
+        await self._vanish(self.cluster.members)
+        await self._stop_the_clock()
+        await self.survivor.start(disk_full)
+
+    async def stale_close_full_disk(self) -> None:
+        await self.stale_close(disk_full=True)
+
+    async def stale_close_unseen(self) -> None:
+        """No member can see the close, so they go on saving for as long as their leases last."""
+        for link in self.cluster.ledger_links:
+            link.cut()
+        await self._close_stale()
+        await asyncio.sleep(2)
+        await self._vanish(self.others)
+        await self._stop_the_clock()
+        self.cluster.ledger_links[self.survivor.index].heal()
+
+    async def tower(self) -> None:
+        await self._vanish(self.cluster.members)
+        await self._close_stale()
+        await self._stop_the_clock()
+
+    async def vanish(self) -> None:
+        await self._vanish(self.others)
+        await asyncio.sleep(2)
+        await self._stop_the_clock()
+        await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head})
+
+    async def stall(self) -> None:
+        await self._vanish(self.others)
+        await asyncio.sleep(2)
+        await self.ledger.insist("/v1/admin/config", {"block_ms": 10})
+
+        async def closing() -> bool:
+            return (await self.cluster.status(self.survivor)).get("condition") == "closing"
+
+        await until("the stall made the survivor close", closing)
+        await self._stop_the_clock()
+
+    async def no_node(self) -> None:
+        await self._vanish(self.cluster.members)
+        await self.survivor.start()
+        command, home = self.cluster.exit, self.survivor.folder
+        (command.folder / "kit.json").write_text(json.dumps(await self.survivor.insist("/v1/exit-kit")))
+        await self.survivor.stop()
+        await self._stop_the_clock()
+        command.command = [self.cluster.binary, "exit", "kit.json", "--yes", "--ledger", self.ledger.url]
+        command.command += ["--key", f"{home}/head.key", "--fuel-key", f"{home}/fuel.key"]
+        await command.start()
+
+    async def cooperative(self) -> None:
+        for member in self.cluster.members:
+            await member.insist("/v1/head/end", {"confirm": self.cluster.head})
+
+        async def settled() -> bool:
+            return (await self._head())["settled_height"] is not None
+
+        await until("the head ended by agreement", settled)
+        await self._stop_the_clock()
+
+    async def _next_block(self, head: Json) -> None:
+        async def offered() -> bool:
+            return bool((await self.ledger.insist("/v1/info"))["queued"])
+
+        behind = head["certificate"]["header"]["number"] < self.readers.newest_told
+        if head["settled_height"] is None and (not head["blocks_left"] or behind):
+            with contextlib.suppress(Stuck):
+                await until("a duty was offered", offered, 20)
+            await asyncio.sleep(1)
+        await asyncio.sleep(0.03)
+        await self._mine()
+
+    async def run(self) -> None:
+        """Returns once the settlement is final, with the survivor running."""
+        recorder = self.cluster.recorder
+        recorder.write("ending", name=self.cluster.plan.ending, survivor=self.survivor.index)
+        await getattr(self, self.cluster.plan.ending)()
+        recorder.write("dispute", height=(await self.ledger.insist("/v1/info"))["height"])
+
+        rollback_at = self.rng.choice([4, 20, WINDOW_BLOCKS + 4])
+        # A watchtower cannot close, so nobody would replace an erased close.
+        erased = "requeue" if self.cluster.plan.ending == "tower" else "drop"
+        for step in range(4 * WINDOW_BLOCKS):
+            head, info = await self._head(), await self.ledger.insist("/v1/info")
+            if head["settled_height"] is not None and head["settled_height"] <= info["final_height"]:
+                break
+            if step == rollback_at:
+                await roll_back(self.cluster, 10, erased)
+            else:
+                await self._next_block(head)
+        else:
+            raise Stuck("the head did not settle")
+        if self.cluster.plan.ending == "stale_close_full_disk":
+            await self.survivor.stop()
+        await self.survivor.start()

@@ -1,0 +1,151 @@
+"""Clients that only read. The historian's copy of the chain is what the checks replay."""
+
+import asyncio
+import contextlib
+import random
+from collections import deque
+
+import aiohttp
+
+from ..client.codec import Json, owner_of
+from ..client.stream import follow_frame, snapshots_in
+from .cluster import Cluster, Node
+from .service import NETWORK_ERRORS, Stuck, until
+
+
+class Readers:
+    def __init__(self, cluster: Cluster, rng: random.Random) -> None:
+        self.cluster, self.recorder, self.rng = cluster, cluster.recorder, rng
+        self.header: Json = {"number": 0, "ledger_height": 0}
+        self.saved: dict[str, int] = {}
+        self.recent_ids: deque[str] = deque(["11" * 32], maxlen=300)
+        self.old_ids: list[str] = ["22" * 32]
+        self.feeds_at: dict[str, int] = {}
+        self.newest_told = 0
+
+    def _any_node(self) -> Node:
+        return self.rng.choice(self.cluster.nodes())
+
+    @property
+    def slowest(self) -> int:
+        """All snapshots up to this have been read by everyone who needs them before they are pruned."""
+        return min([self.header["number"], *self.feeds_at.values()])
+
+    @property
+    def keep_up(self) -> bool:
+        """History is short, so trade waits while this is false."""
+        return self.newest_told - self.slowest < 150
+
+    async def catch_up(self, number: int) -> None:
+        async def there() -> bool:
+            return self.slowest >= number
+
+        await until(f"history and feeds were read up to snapshot {number}", there)
+
+    async def keep_history(self) -> None:
+        while True:
+            node = self._any_node()
+            page = await node.get(f"/v1/history?after={self.header['number']}&limit=300&wait_ms=200", 2)
+            for round_ in page.get("rounds", []):
+                self.recorder.write("round", node=node.index, **round_)
+                self.header = round_["header"]
+                self.saved.update(dict.fromkeys(round_["transfers"], self.header["number"]))
+                self.old_ids += round_["transfers"][:1]
+            await asyncio.sleep(0.03)
+
+    async def follow_feed(self, scope: str, subject: str) -> None:
+        """Reads one feed from the head's start, each page from another member."""
+        feed, cursor = f"{scope}/{subject}", "0"
+        self.feeds_at[feed] = 0
+        while True:
+            page = await self._feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]))
+            if "error" not in page:
+                cursor = page["next"]
+                self.feeds_at[feed] = int(cursor.split(".")[0]) - 1
+            await asyncio.sleep(0.03)
+
+    async def _feed_page(self, reader: str, scope: str, subject: str, cursor: str, limit: int) -> Json:
+        node, t0 = self._any_node(), self.recorder.now()
+        path = "/v1/payments" if scope == "all" else f"/v1/{scope}/{subject}/payments"
+        page = await node.get(f"{path}?from={cursor}&limit={limit}", 1.5)
+        self.recorder.write(
+            "feed", t0=t0, node=node.index, reader=reader, scope=scope, subject=subject, cursor=cursor, reply=page
+        )
+        return page
+
+    async def sample_feed(self) -> None:
+        """Reads the same few pages of everyone's feed twice, from a place that may have been pruned."""
+        while True:
+            start = max(1, self.header["number"] - self.rng.choice([5, 50, 500, 5000]))
+            for _ in range(2):
+                reader, cursor = f"sample/{self.recorder.now()}", str(start)
+                for _ in range(2):
+                    page = await self._feed_page(reader, "all", "", cursor, self.rng.randint(1, 30))
+                    cursor = page.get("next", cursor)
+            await asyncio.sleep(0.3)
+
+    async def take_statements(self, addresses: list[str]) -> None:
+        while True:
+            await asyncio.sleep(3)
+            node, address, end = self._any_node(), self.rng.choice(addresses), self.header["number"]
+            subject = self.rng.choice([[address], ["--owner", owner_of(address)]])
+            period = ["--from", max(0, end - self.rng.choice([1, 100])), "--to", end]
+            access = ["--url", node.url, "--token-file", node.token_file]
+            with contextlib.suppress(Stuck):
+                statement = await self.cluster.cli(node.folder, "statement", *subject, *period, *access)
+                self.recorder.write("statement", node=node.index, subject=subject[-1], reply=statement)
+
+    async def follow_snapshots(self, node: Node) -> None:
+        while True:
+            after = self.rng.choice([None, self.header["number"]])
+            newest_only, t0 = self.rng.random() < 0.5, self.recorder.now()
+            with contextlib.suppress(*NETWORK_ERRORS):
+                async with (
+                    asyncio.timeout(10),
+                    node.http.ws_connect(node.url + "/v1/stream", headers=node.authorization) as socket,
+                ):
+                    await socket.send_bytes(follow_frame(after, newest_only))
+                    async for message in socket:
+                        if message.type is not aiohttp.WSMsgType.BINARY:
+                            break
+                        seen = snapshots_in(message.data)
+                        self.recorder.write("followed", t0=t0, node=node.index, after=after, snapshots=seen)
+                        self.newest_told = max([self.newest_told, *(number for number, _ in seen)])
+            await asyncio.sleep(0.1)
+
+    async def read(self, node: Node, what: str, subject: str, path: str) -> Json:
+        t0, starts = self.recorder.now(), node.starts
+        reply = await node.get(path, 7)
+        self.recorder.write(what, t0=t0, node=node.index, start=starts, subject=subject, reply=reply)
+        return reply
+
+    async def read_state(self, node: Node, addresses: list[str]) -> None:
+        """Status comes first, so that each read can be held against what the member had signed."""
+        address = self.rng.choice(addresses)
+        owner = owner_of(address)
+        reads = [
+            ("balance", address, f"/v1/addresses/{address}/balance"),
+            ("balance", address, f"/v1/addresses/{address}/balance"),
+            ("entries", address, f"/v1/addresses/{address}/entries?limit={self.rng.choice([3, 1000])}"),
+            ("owner_balance", owner, f"/v1/owners/{owner}/balance"),
+            ("accounts", owner, f"/v1/owners/{owner}/accounts"),
+            ("barrier", "", "/v1/barrier"),
+            ("latest", "", "/v1/snapshots/latest"),
+            ("exit_kit", "", "/v1/exit-kit"),
+        ]
+        await self.cluster.status(node)
+        await self.read(node, *self.rng.choice(reads))
+
+    async def look_up(self, node: Node) -> None:
+        """Status comes before and after, to show how far the member's history reached meanwhile."""
+        transfer = self.rng.choice(self.rng.choice([self.recent_ids, self.recent_ids, self.old_ids]))
+        await self.cluster.status(node)
+        await self.read(node, "lookup", transfer, f"/v1/transfers/{transfer}")
+        await self.read(node, "receipt", transfer, f"/v1/transfers/{transfer}/receipt")
+        await self.cluster.status(node)
+
+    async def probe(self, node: Node, addresses: list[str] | None) -> None:
+        while True:
+            if node.running:
+                await (self.read_state(node, addresses) if addresses else self.look_up(node))
+            await asyncio.sleep(0.04 if addresses else 0.15)

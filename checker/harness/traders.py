@@ -1,0 +1,251 @@
+"""Clients that move money: honest ones, impatient ones and careless ones."""
+
+import asyncio
+import random
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from ..client.codec import Json, Key, address_of
+from ..client.transfers import MadeBy, Transfer, entry_id, output, sign
+from .cluster import Cluster, Node
+from .readers import Readers
+from .service import until
+from .submit import Submitter
+
+COINS = 768
+COIN_AMOUNT = 10**9
+FINAL = ("saved", "rejected")
+
+
+@dataclass(frozen=True)
+class Coin:
+    id: str
+    amount: int
+    address: str
+
+
+class Traders:
+    def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random) -> None:
+        self.cluster, self.readers, self.rng, self.recorder = cluster, readers, rng, cluster.recorder
+        self.submitter = Submitter(cluster, rng)
+        self.active = True
+        self.coins: deque[Coin] = deque()
+        self.spenders: dict[str, list[Key]] = {}
+        self.abandoned: list[Transfer] = []
+        outsiders = [self.new_key() for _ in range(4)]
+        for owner in [*(member.keys["funds"] for member in cluster.members), *outsiders]:
+            account = self.new_key()
+            self.spenders[owner.address] = [owner]
+            self.spenders[address_of(owner.public, account.public)] = [owner, account]
+        self.addresses = list(self.spenders)
+        self.payees_on_ledger = [self.new_key().address for _ in range(3)]
+        self.paid = {*self.addresses, *self.payees_on_ledger}
+
+    def new_key(self) -> Key:
+        return Key(self.rng.randbytes(32))
+
+    def _any_node(self) -> Node:
+        return self.rng.choice(self.cluster.nodes())
+
+    async def _key_with(self, amount: int) -> tuple[Key, list[str]]:
+        """A grant that the ledger's crash left unanswered may have counted, so each try has a new key."""
+        while True:
+            key = self.new_key()
+            inputs = await self.cluster.faucet(key.address, [amount])
+            if len((await self.cluster.ledger.insist(f"/v1/addresses/{key.address}/entries"))["entries"]) == 1:
+                return key, inputs
+
+    async def deposit(self, entries: list[Json], deadline_blocks: int) -> Transfer:
+        """Each deposit has a key of its own, so that the key's balance at the end shows what became of it."""
+        key, inputs = await self._key_with(sum(int(entry["amount"]) for entry in entries) + 1)
+        deadline = (await self.cluster.ledger.insist("/v1/info"))["height"] + deadline_blocks
+        operation = {"head": self.cluster.head, "entries": entries, "refund": key.address, "deadline": deadline}
+        transfer = sign(
+            {"version": 1, "inputs": inputs, "outputs": [], "fee": "1", "operation": {"deposit": operation}}, [key]
+        )
+        self.cluster.deposits[transfer.id] = key
+        self.recorder.write("deposit", id=transfer.id, **operation)
+        await self.cluster.offer(transfer)
+        return transfer
+
+    async def fund(self, addresses: list[str]) -> list[Coin]:
+        entries = [{"amount": str(COIN_AMOUNT), "address": address} for address in addresses]
+        deposit = await self.deposit(entries, 10_000)
+
+        async def credited() -> bool:
+            progress = await self.cluster.members[0].get(f"/v1/deposits/{deposit.id}")
+            return progress.get("stage") == "credited"
+
+        await until("a first deposit was credited", credited)
+        return [Coin(entry_id(MadeBy.DEPOSIT, deposit.id, at), COIN_AMOUNT, a) for at, a in enumerate(addresses)]
+
+    async def start(self) -> None:
+        for coins in await asyncio.gather(
+            *(self.fund(self.rng.choices(self.addresses, k=64)) for _ in range(COINS // 64))
+        ):
+            self.coins.extend(coins)
+
+    async def keep_depositing(self) -> None:
+        while self.active:
+            entries = [
+                {"amount": str(self.rng.randint(100, 999)), "address": a} for a in self.rng.choices(self.addresses, k=2)
+            ]
+            await self.deposit(entries, self.rng.choice([2, 3, 6, 15, 60, 1000]))
+            for _ in range(5):
+                deposit = self.rng.choice(list(self.cluster.deposits)[-30:])
+                await self.readers.read(self._any_node(), "deposit_progress", deposit, f"/v1/deposits/{deposit}")
+                await asyncio.sleep(0.1)
+
+    def build(self, coins: list[Coin], outputs: list[Json] | None = None, **changes: object) -> Transfer:
+        total, height = sum(coin.amount for coin in coins), self.readers.header["ledger_height"]
+        if outputs is None:
+            part = self.rng.randint(total // 3, total // 2)
+            amounts = [part, total - part] if part > 1000 and len(self.coins) < COINS else [total]
+            outputs = [output(a, self.rng.choice(self.addresses), self.rng.randbytes(8)) for a in amounts]
+        body = {"version": 1, "inputs": [coin.id for coin in coins], "outputs": outputs, "fee": "0"}
+        body |= {"valid_from": height, "valid_until": height + self.rng.choice([1, 8, 400, 400, 400, 400])} | changes
+        transfer = sign(body, [self.rng.choice(self.spenders[coin.address]) for coin in coins])
+        self.recorder.write("built", id=transfer.id, body=body)
+        self.paid.update(out["address"] for out in outputs)
+        self.readers.recent_ids.append(transfer.id)
+        return transfer
+
+    def coins_of(self, transfer: Transfer) -> list[Coin]:
+        return [
+            Coin(entry_id(MadeBy.TRANSFER, transfer.id, at), int(out["amount"]), out["address"])
+            for at, out in enumerate(transfer.body["outputs"])
+            if not out["to_main_ledger"] and out["address"] in self.spenders
+        ]
+
+    async def resolve(self, transfer: Transfer, answer: Json | None = None) -> str:
+        """Sends the same bytes to one member after another, until an answer is final."""
+        for attempt in range(60):
+            if answer and answer["outcome"] in FINAL:
+                return str(answer["outcome"])
+            if not self.active:
+                break
+            await asyncio.sleep(min(0.05 * attempt, 0.5))
+            answer = await self.submitter.send(self._any_node(), transfer)
+        return "open"
+
+    async def finish(self, coins: list[Coin], transfer: Transfer, answer: Json | None = None) -> None:
+        outcome = await self.resolve(transfer, answer)
+        if outcome != "open":
+            self.coins.extend(self.coins_of(transfer) if outcome == "saved" else coins)
+
+    async def pay(self, coin: Coin) -> None:
+        coins = [coin, self.coins.popleft()] if self.coins and self.rng.random() < 0.4 else [coin]
+        transfer = self.build(coins)
+        await self.finish(coins, transfer)
+        if self.rng.random() < 0.2:
+            await self.submitter.send(self._any_node(), transfer)
+
+    async def pay_twice_at_once(self, coin: Coin) -> None:
+        transfer = self.build([coin])
+        answers = await asyncio.gather(*(self.submitter.send(self._any_node(), transfer) for _ in range(2)))
+        await self.finish([coin], transfer, answers[0])
+
+    async def pay_a_stranger(self, coin: Coin) -> None:
+        """Makes new owners, so that the exit has several pages to pay."""
+        outputs = [output(1, self.new_key().address), output(coin.amount - 1, coin.address)]
+        await self.finish([coin], self.build([coin], outputs))
+
+    async def withdraw(self, coin: Coin) -> None:
+        amount = self.rng.randint(1, 9)
+        outputs = [output(amount, self.rng.choice(self.payees_on_ledger), withdraw=True)]
+        await self.finish([coin], self.build([coin], [*outputs, output(coin.amount - amount, coin.address)]))
+
+    async def chain(self, coin: Coin) -> None:
+        links: list[Transfer] = []
+        spent = [coin]
+        for _ in range(self.rng.randint(2, 6)):
+            paid = [output(coin.amount, self.rng.choice(self.addresses), self.rng.randbytes(8))]
+            links.append(self.build([spent[-1]], paid, valid_until=None))
+            spent += self.coins_of(links[-1])
+        answers = await self.submitter.pipeline(self._any_node(), links)
+        if all([await self.resolve(link, answer) == "saved" for link, answer in zip(links, answers, strict=True)]):
+            self.coins.append(spent[-1])
+
+    async def rivals(self, coin: Coin) -> None:
+        transfers = [self.build([coin]) for _ in range(self.rng.randint(2, 3))]
+        for transfer, outcome in zip(transfers, await asyncio.gather(*map(self.resolve, transfers)), strict=True):
+            if outcome == "saved":
+                self.coins.extend(self.coins_of(transfer))
+
+    async def forge(self, coin: Coin) -> None:
+        """A false or a stranger's witness. Half of the time a true one follows, or races it."""
+        transfer = self.build([coin])
+        false = [
+            {"key": transfer.witnesses[0]["key"], "signature": self.new_key().sign("headwater/transfer", transfer.id)}
+        ]
+        forged = self.rng.choice([Transfer(transfer.id, transfer.body, false), sign(transfer.body, [self.new_key()])])
+        forging = self.submitter.send(self._any_node(), forged, good_witness=False)
+        if self.rng.random() < 0.5:
+            await asyncio.gather(forging, self.finish([coin], transfer))
+        else:
+            await forging
+            self.coins.append(coin)
+
+    async def blunder(self, coin: Coin) -> None:
+        whole = [output(coin.amount, coin.address, self.rng.randbytes(8))]
+        mistakes: list[Json] = [
+            {"outputs": [output(coin.amount + self.rng.choice([-1, 1]), coin.address)]},
+            {"outputs": [*whole, output(0, coin.address)]},
+            {"inputs": [coin.id, coin.id], "outputs": whole + whole},
+            {"inputs": [self.rng.randbytes(32).hex()]},
+            {"fee": "1", "outputs": [output(coin.amount - 1, coin.address)]},
+            {"valid_from": 0, "valid_until": 1},
+            {"valid_from": 10**9, "valid_until": None},
+        ]
+        await self.submitter.send(self._any_node(), self.build([coin], **self.rng.choice(mistakes)))
+        self.coins.append(coin)
+
+    async def fill_history(self) -> None:
+        """Large transfers with no real input. They take room in every log, so that history is pruned early."""
+        key = self.new_key()
+        outputs = [output(1, self.addresses[1], bytes(36))] * 130
+        while self.active:
+            if self.readers.keep_up:
+                bodies = [
+                    {"version": 1, "inputs": [self.rng.randbytes(32).hex()], "outputs": outputs, "fee": "0"}
+                    for _ in range(8)
+                ]
+                await self.submitter.pipeline(self._any_node(), [sign(body, [key]) for body in bodies])
+            await asyncio.sleep(0.06)
+
+    async def _next_coin(self) -> Coin | None:
+        while self.active:
+            if self.coins and self.readers.keep_up:
+                return self.coins.popleft()
+            await asyncio.sleep(0.05)
+        return None
+
+    async def trade(self) -> None:
+        weights: dict[Callable[[Coin], Awaitable[None]], float] = {
+            self.pay: 55,
+            self.pay_twice_at_once: 8,
+            self.chain: 8,
+            self.rivals: 10,
+            self.forge: 5,
+            self.blunder: 6,
+            self.pay_a_stranger: 4,
+            self.withdraw: 3,
+        }
+        while coin := await self._next_coin():
+            await self.rng.choices(list(weights), list(weights.values()))[0](coin)
+            await asyncio.sleep(self.rng.uniform(0, 0.1))
+
+    async def send_once_and_leave(self) -> None:
+        """Never resends, so that only the member's own word decides: `pending` must come true, `refused` must not."""
+        async with asyncio.TaskGroup() as sends:
+            while self.active:
+                done = [transfer for transfer in self.abandoned if transfer.id in self.readers.saved]
+                self.abandoned = [
+                    transfer for transfer in self.abandoned[-300:] if transfer.id not in self.readers.saved
+                ]
+                self.coins.extend(coin for transfer in done for coin in self.coins_of(transfer))
+                if len(self.coins) > COINS // 4:
+                    self.abandoned.append(self.build([self.coins.popleft()], valid_until=None))
+                    sends.create_task(self.submitter.send(self._any_node(), self.abandoned[-1]))
+                await asyncio.sleep(0.07)

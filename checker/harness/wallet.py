@@ -1,0 +1,103 @@
+"""Runs `headwater wallet serve`, its callers, and its own faults."""
+
+import asyncio
+import itertools
+import random
+
+from ..client.codec import Json, address_of
+from .service import passes
+from .traders import Traders
+
+
+class WalletCallers:
+    def __init__(self, traders: Traders, rng: random.Random) -> None:
+        self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
+        self.service = self.cluster.wallet
+        self.address = ""
+        self._numbers = itertools.count()
+        self._open: set[str] = set()
+        self._finished: list[Json] = []
+
+    async def set_up(self) -> None:
+        service, owner = self.service, self.cluster.members[0].keys["funds"].public
+        self.address = address_of(owner, (await self.cluster.keygen(service.folder / "desk.key")).public)
+        service.token = self.rng.randbytes(24).hex()
+        (service.folder / "token").touch(0o600)
+        (service.folder / "token").write_text(service.token)
+        lines = ['journal = "journal"', 'manifest = "../manifest.json"', "[api]", f'listen = "{service.port.address}"']
+        lines += ['tokens = [{ file = "token", scope = "pay" }]']
+        lines += ["[accounts.desk]", 'key = "desk.key"', f'owner = "{owner}"']
+        for member in self.cluster.members:
+            lines += ["[[members]]", f'url = "{member.url}"', f'token_file = "{member.folder}/pay.token"']
+        (service.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
+        await self.cluster.cli(service.folder, "wallet", "init")
+        service.command = [self.cluster.binary, "wallet", "serve"]
+        await service.start()
+
+    async def _call(self, action: str, order: Json, wait_ms: int = 1500) -> Json:
+        payment, t0 = order["id"], self.recorder.now()
+        if action in ("look", "last_look"):
+            reply = await self.service.get(f"/v1/payments/{payment}?wait_ms={wait_ms}", 70)
+        elif action == "cancel":
+            reply = await self.service.post(f"/v1/payments/{payment}/cancel?wait_ms={wait_ms}", None)
+        else:
+            body = {"id": payment, "to": order["to"], "amount": order["amount"], "reference": payment}
+            path = "withdrawals" if order["withdrawal"] else "payments"
+            reply = await self.service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
+        self.recorder.write("wallet", t0=t0, id=payment, action=action, reply=reply)
+        if reply.get("final"):
+            self._open.discard(payment)
+        return reply
+
+    async def _until_final(self, action: str, order: Json, delay_s: float = 0) -> None:
+        await asyncio.sleep(delay_s)
+        while self.traders.active:
+            if (await self._call(action, order)).get("final"):
+                self._finished.append(order)
+                return
+            await asyncio.sleep(0.1)
+
+    def _order(self) -> Json:
+        withdrawal = self.rng.random() < 0.03
+        payee = self.rng.choice(self.traders.payees_on_ledger if withdrawal else self.traders.addresses)
+        amount = 10**15 if self.rng.random() < 0.01 else self.rng.randint(1, 1000)
+        order = {"id": f"order-{next(self._numbers)}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
+        self.recorder.write("wallet_order", **order)
+        self._open.add(str(order["id"]))
+        return order
+
+    async def call(self) -> None:
+        while self.traders.active:
+            await asyncio.sleep(self.rng.uniform(0, 0.2))
+            match self.rng.choice(["pay", "pay", "twice", "race", "race", "leave", "again"]):
+                case "again" if self._finished:
+                    order = self.rng.choice(self._finished)
+                    await self._call(self.rng.choice(["pay", "cancel", "look"]), order)
+                    await self._call("alter", order | {"amount": str(int(order["amount"]) + 1)})
+                case "twice":
+                    order = self._order()
+                    await asyncio.gather(self._until_final("pay", order), self._until_final("pay", order))
+                case "race":
+                    order, delay_s = self._order(), self.rng.choice([0, 0.003, 0.01, 0.5])
+                    paying = self._until_final("pay", order, self.rng.choice([0, 0, 0.002]))
+                    await asyncio.gather(paying, self._until_final("cancel", order, delay_s))
+                case "leave":
+                    await self._call("pay", self._order(), wait_ms=0)
+                case _:
+                    await self._until_final("pay", self._order())
+
+    async def crash(self, calm: asyncio.Event) -> None:
+        """Some outages outlast the members' history."""
+        while not await passes(calm, self.rng.uniform(2, 10)):
+            if self.rng.random() < 0.2:
+                self.service.fill_disk()
+                await asyncio.sleep(0.5)
+            await self.service.stop()
+            await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
+            await self.service.start()
+
+    async def take_last_look(self) -> None:
+        await self.service.insist("/v1/status")
+        deadline = self.recorder.now() + 60
+        for payment in sorted(self._open):
+            await self._call("last_look", {"id": payment}, max(0, int(1000 * (deadline - self.recorder.now()))))

@@ -1,0 +1,42 @@
+"""The record of a run: one JSON event a line. It is all that the harness and the checks share.
+
+Every event has a `kind`, and the time `t` when it was written. A request also has `t0`, from before it was sent.
+`node` is a member's number, or one past the last for a second process with some member's key.
+"""
+
+import gzip
+import json
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from .client.codec import Json
+
+Record = dict[str, list[Json]]
+FILE_NAME = "record.jsonl.gz"
+
+
+class Recorder:
+    def __init__(self, folder: Path) -> None:
+        self._file = gzip.open(folder / FILE_NAME, "wt", compresslevel=1)  # noqa: SIM115
+        self._started = time.monotonic()
+
+    def now(self) -> float:
+        return time.monotonic() - self._started
+
+    def write(self, kind: str, /, **fields: Any) -> None:
+        self._file.write(json.dumps({"kind": kind, "t": self.now(), **fields}, separators=(",", ":")) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load(folder: Path) -> Record:
+    """The events of each kind, in the order of time."""
+    record: Record = defaultdict(list)
+    with gzip.open(folder / FILE_NAME, "rt") as lines:
+        for line in lines:
+            event = json.loads(line)
+            record[event["kind"]].append(event)
+    return record

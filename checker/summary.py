@@ -1,0 +1,54 @@
+"""What a record covers, and what clients and operators saw during each fault."""
+
+from collections import Counter, defaultdict
+
+from .client.codec import Json
+from .record import Record
+
+COUNTED = (
+    "round",
+    "built",
+    "sent",
+    "lookup",
+    "receipt",
+    "balance",
+    "feed",
+    "statement",
+    "deposit",
+    "wallet_order",
+    "rollback",
+)
+
+
+def _outcome(answer: Json) -> str:
+    return ":".join(filter(None, (answer.get("outcome") or answer.get("status"), answer.get("code"))))
+
+
+def coverage(record: Record) -> Json:
+    return {
+        "events": {kind: len(record[kind]) for kind in COUNTED},
+        "saved_transfers": sum(len(round_["transfers"]) for round_ in record["round"]),
+        "faults": dict(Counter(fault["name"] for fault in record["fault"])),
+        "answers": dict(Counter(_outcome(event["answer"]) for event in record["answer"])),
+        "wallet": dict(Counter(_outcome(event["reply"].get("error", event["reply"])) for event in record["wallet"])),
+        "history_from": max((event["reply"]["history_from"] for event in record["status"]), default=0),
+    }
+
+
+def symptoms(record: Record) -> dict[str, dict[str, Counter[str]]]:
+    """For each fault that came alone: what its victim and the other members showed until the head was healthy."""
+    seen: dict[str, dict[str, Counter[str]]] = defaultdict(lambda: defaultdict(Counter))
+    nodes = {sent["tag"]: sent["node"] for sent in record["sent"]}
+    signs = [(e["t"], nodes[e["tag"]], _outcome(e["answer"])) for e in record["answer"]]
+    signs += [(e["t"], e["node"], f"read:{e['reply'].get('error', {}).get('code', 'ok')}") for e in record["balance"]]
+    signs += [(e["t"], e["node"], f"status:{e['reply']['condition']}") for e in record["status"]]
+    signs += [
+        (e["t"], e["node"], why) for e in record["status"] if (why := e["reply"]["halted"] or e["reply"]["obstacle"])
+    ]
+    for fault in record["fault"]:
+        end = min((e["t"] for e in record["healthy"] if e["t"] > fault["t"]), default=fault["t"])
+        if sum(fault["t0"] <= other["t"] <= end for other in record["fault"]) == 1:
+            for time, node, sign in signs:
+                if fault["t0"] <= time <= end:
+                    seen[fault["name"]]["victim" if node == fault["node"] else "others"][sign] += 1
+    return seen

@@ -1,0 +1,185 @@
+"""The record of a small, faultless run, made up with real keys and signatures."""
+
+from collections import defaultdict
+from typing import Any
+
+from ..client.codec import ZERO_HASH, Json, Key, counted, digest, entry_bytes, raw, u64
+from ..client.proofs import head_id, header_hash, merkle_root
+from ..client.transfers import MadeBy, entry_id, output, transfer_id
+from ..record import Record
+
+KEYS = [Key(bytes([seed]) * 32) for seed in range(1, 10)]
+HEAD_KEYS, ACME, BOLT = KEYS[:2], KEYS[2].address, KEYS[3].address
+PAYEE, DEPOSITOR, LATE_DEPOSITOR = (key.address for key in KEYS[4:7])
+MANIFEST: Json = {
+    "version": 1,
+    "ledger": ZERO_HASH,
+    "nonce": ZERO_HASH,
+    "terms": {
+        "window_blocks": 44,
+        "dispute_fee": "10",
+        "stall_limit_blocks": 99,
+        "min_deposit": "1",
+        "max_entries": 99,
+        "checkpoint_transfers": 99,
+    },
+    "members": [
+        {"keys": {"head": KEYS[at].public, "fuel": KEYS[at + 7].public, "funds": KEYS[at + 2].public}, "proofs": []}
+        for at in range(2)
+    ],
+}
+HEAD = head_id(MANIFEST)
+DEPOSIT, LATE_DEPOSIT, BY_WALLET = "d0" * 32, "d1" * 32, "ee" * 32
+COINS = [entry_id(MadeBy.DEPOSIT, DEPOSIT, at) for at in range(3)]
+
+
+def body(spent: str, *outputs: Json) -> Json:
+    return {"version": 1, "inputs": [spent], "outputs": list(outputs), "fee": "0", "valid_from": 0, "valid_until": 50}
+
+
+PAYMENT_BODY = body(COINS[0], output(100, BOLT))
+PAYMENT = transfer_id(PAYMENT_BODY)
+RECEIVED = entry_id(MadeBy.TRANSFER, PAYMENT, 0)
+BODIES = [
+    PAYMENT_BODY,
+    body(RECEIVED, output(30, PAYEE, withdraw=True), output(70, BOLT)),
+    body(COINS[0], output(100, ACME)),
+    body(COINS[2], output(100, BOLT)),
+]
+_, WITHDRAWAL, RIVAL, REFUSED = map(transfer_id, BODIES)
+WALLET_OUTPUTS = [output(100, BOLT, b"order-0")]
+
+
+def rounds() -> list[Json]:
+    """A deposit to Acme, then its payment to Bolt and Bolt's withdrawal, then the wallet's payment."""
+    made: list[Json] = []
+    steps: list[tuple[list[str], int, int]] = [([], 300, 0), ([PAYMENT, WITHDRAWAL], 200, 70), ([BY_WALLET], 100, 170)]
+    for number, (transfers, acme, bolt) in enumerate(steps, 1):
+        unpaid = [{"amount": "30", "address": PAYEE}] * (number > 1)
+        header = {
+            "version": 1,
+            "head": HEAD,
+            "number": number,
+            "inputs": ZERO_HASH,
+            "ledger_height": 5,
+            "time_ms": number,
+            "previous": header_hash(made[-1]["header"]) if made else ZERO_HASH,
+            "transfer_count": len(transfers),
+            "transfers_root": merkle_root(transfers),
+            "member_totals": [str(acme), str(bolt)],
+            "other_owners": {"total": "0", "count": 0, "root": ZERO_HASH},
+            "deposits": {"count": 1, "total": "300", "approved": ZERO_HASH},
+            "withdrawals": {
+                "count": len(unpaid),
+                "total": str(30 * len(unpaid)),
+                "first_unpaid": 0,
+                "unpaid": digest("unpaid", counted(map(entry_bytes, unpaid))),
+            },
+            "checkpoint": {"number": 0, "digest": ZERO_HASH},
+            "last": False,
+        }
+        signatures = [key.sign("headwater/header", header_hash(header)) for key in HEAD_KEYS]
+        certificate = {"header": header, "signatures": signatures, "unpaid": unpaid}
+        made.append({"header": header, "certificate": certificate, "transfers": transfers})
+    return made
+
+
+def feed_of_acme() -> Json:
+    items: list[Json] = [
+        {"cursor": f"1.{at + 1}", "snapshot": 1, "id": DEPOSIT, "kind": "deposit", "entry": coin}
+        for at, coin in enumerate(COINS)
+    ]
+    items.append({"cursor": "2.1", "snapshot": 2, "id": PAYMENT, "kind": "spent", "inputs": COINS[:1], "outputs": []})
+    items.append(
+        {
+            "cursor": "3.1",
+            "snapshot": 3,
+            "id": BY_WALLET,
+            "kind": "spent",
+            "inputs": COINS[1:2],
+            "outputs": WALLET_OUTPUTS,
+        }
+    )
+    return {"payments": [item | {"address": ACME, "amount": "100"} for item in items], "next": "4.0", "caught_up": True}
+
+
+def sample() -> Record:
+    record: Record = defaultdict(list)
+
+    def add(kind: str, t: float, **fields: Any) -> None:
+        record[kind].append({"kind": kind, "t": t, "t0": t - 0.1, "node": 0, "start": 1, **fields})
+
+    def submit(t: float, transfer: str, answer: Json, stream: int | None = 0) -> None:
+        tag = len(record["sent"])
+        add("sent", t, tag=tag, id=transfer, stream=stream, good_witness=True, wait_ms=None if stream == 0 else 2000)
+        add("answer", t + 0.5, tag=tag, answer=answer)
+
+    chain = rounds()
+    second, final = chain[1]["certificate"], chain[2]["certificate"]
+    add("setup", 0, manifest=MANIFEST, block_ms=100)
+    add("deposit", 0, id=DEPOSIT, entries=[{"amount": "100", "address": ACME}] * 3, refund=DEPOSITOR)
+    add("deposit", 0, id=LATE_DEPOSIT, entries=[{"amount": "7", "address": BOLT}], refund=LATE_DEPOSITOR)
+    for each in BODIES:
+        add("built", 1, id=transfer_id(each), body=each)
+    for t, round_ in zip((1, 3, 7), chain, strict=True):
+        add("round", t, **round_)
+    submit(2, PAYMENT, {"outcome": "saved", "snapshot": 2})
+    submit(2, WITHDRAWAL, {"outcome": "saved", "snapshot": 2})
+    submit(2, RIVAL, {"outcome": "rejected", "code": "input_spent", "spent_by": PAYMENT})
+    submit(2, REFUSED, {"outcome": "refused", "code": "busy"}, stream=None)
+    for t in (4, 6):
+        add("status", t, reply={"signed": 2, "saved": 2, "history_from": 1})
+    add("lookup", 5, subject=PAYMENT, reply={"outcome": "saved", "snapshot": 2})
+    add("balance", 5, subject=BOLT, reply={"snapshot": 2, "amount": "70", "entries": 1})
+    add(
+        "entries",
+        5,
+        subject=ACME,
+        reply={"snapshot": 2, "entries": [{"id": c, "amount": "100"} for c in COINS[1:]], "next": None},
+    )
+    add("owner_balance", 5, subject=KEYS[2].public, reply={"snapshot": 2, "amount": "200"})
+    add("accounts", 5, subject=KEYS[2].public, reply={"snapshot": 2, "accounts": [{"address": ACME, "amount": "200"}]})
+    add("barrier", 5, reply={"snapshot": 2})
+    add("exit_kit", 5, reply={"certificate": second})
+    holds = [
+        {"number": 2, "signature": key.sign("headwater/hold", digest("hold", raw(HEAD) + u64(2)))} for key in HEAD_KEYS
+    ]
+    receipt = {"id": PAYMENT, "index": 0, "proof": [WITHDRAWAL], "links": [], "certificate": second, "holds": holds}
+    add("receipt", 5, subject=PAYMENT, reply=receipt)
+    add("wallet_order", 6, id="order-0", to=BOLT, amount="100", withdrawal=False)
+    for t in (7, 8):
+        add(
+            "wallet",
+            t,
+            id="order-0",
+            action="pay",
+            reply={"status": "saved", "final": True, "transfer": BY_WALLET, "amount": "100"},
+        )
+    add("followed", 8, after=0, snapshots=[[r["header"]["number"], header_hash(r["header"])] for r in chain])
+    add("feed", 8, reader="acme", scope="addresses", subject=ACME, cursor="0", reply=feed_of_acme())
+    lines = [{"snapshot": 2, "amount": "-100", "balance": "200"}]
+    ends = {"opening": {"snapshot": 1, "balance": "300"}, "closing": {"snapshot": 2, "balance": "200"}}
+    add("statement", 8, subject=ACME, reply={**ends, "movements": lines})
+    add("deposit_progress", 8, subject=LATE_DEPOSIT, reply={"stage": "refunded", "final": True})
+    add("fenced", 8, reply={"condition": "halted", "halted": "another process has its key"})
+    add("drained", 9, streams=[0])
+    add("quiet", 9)
+    add("ending", 10)
+    add("dispute", 10, height=100)
+    add("exited", 11, process="member-1", status=-9, signalled=True, disk_full=False)
+    add("deposit_states", 12, states={DEPOSIT: {"absorbed": {"number": 0}}, LATE_DEPOSIT: "recovered"})
+    add(
+        "ledger",
+        12,
+        head={"certificate": final, "settled_height": 146},
+        operations=[{"height": 101, "name": "close"}],
+        supply={"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"},
+        entries={
+            ACME: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 0): "100"},
+            BOLT: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 1): "170"},
+            PAYEE: {entry_id(MadeBy.WITHDRAWAL, HEAD, 0): "30"},
+            DEPOSITOR: {},
+            LATE_DEPOSITOR: {entry_id(MadeBy.REFUND, LATE_DEPOSIT, 0): "7"},
+        },
+    )
+    return record

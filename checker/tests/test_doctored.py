@@ -1,0 +1,164 @@
+"""Every check must pass a true record, and fail one that was doctored to break its promise."""
+
+import json
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from ..checks import CHECKS, judge
+from ..record import Record
+from .sample import (
+    ACME,
+    BOLT,
+    BY_WALLET,
+    COINS,
+    DEPOSITOR,
+    LATE_DEPOSITOR,
+    PAYEE,
+    PAYMENT,
+    RIVAL,
+    WITHDRAWAL,
+    feed_of_acme,
+    rounds,
+    sample,
+)
+
+REMOVE = object()
+ITEMS = feed_of_acme()["payments"]
+OLD_CERTIFICATE = rounds()[0]["certificate"]
+ANY_FEED = {"kind": "feed", "t0": 0, "t": 8, "node": 0, "scope": "all", "subject": "", "cursor": "1"}
+EMPTY_PAGE = {"payments": [], "next": "1.0", "caught_up": False}
+
+# The check, the lie, and the edits that tell it. A path ends in `+` to append.
+LIES: list[tuple[str, str, dict[str, Any]]] = [
+    ("chain_is_signed", "a false signature", {"round/1/certificate/signatures/1": "00" * 64}),
+    ("chain_is_signed", "a missing signature", {"round/1/certificate/signatures/1": REMOVE}),
+    ("chain_is_signed", "a broken link", {"round/2/header/previous": "11" * 32, "round/2/certificate": None}),
+    ("chain_is_signed", "a gap", {"round/1": REMOVE}),
+    ("chain_is_signed", "other transfers", {"round/1/transfers": [WITHDRAWAL, PAYMENT]}),
+    ("chain_obeys_rules", "a double spend", {"round/2/transfers/+": RIVAL}),
+    ("chain_obeys_rules", "applied twice", {"round/2/transfers/+": PAYMENT}),
+    ("chain_obeys_rules", "made by nobody", {"round/2/transfers/+": "11" * 32}),
+    ("chain_obeys_rules", "money from nothing", {"built/1/body/outputs/1/amount": "71"}),
+    ("chain_obeys_rules", "the wrong member's total", {"round/2/header/member_totals": ["170", "100"]}),
+    ("chain_obeys_rules", "expired", {"built/0/body/valid_until": 4}),
+    ("chain_obeys_rules", "forged", {"sent/0/good_witness": False}),
+    ("one_chain", "a fork", {"followed/0/snapshots/1/1": "11" * 32}),
+    ("one_chain", "a false exit kit", {"exit_kit/0/reply/certificate/unpaid": []}),
+    ("each_member_can_enforce", "a lost certificate", {"exit_kit/0/reply/certificate": OLD_CERTIFICATE}),
+    ("receipts_verify", "no holds", {"receipt/0/reply/holds": []}),
+    ("receipts_verify", "a false hold", {"receipt/0/reply/holds/0/number": 3}),
+    ("receipts_verify", "a false proof", {"receipt/0/reply/index": 1}),
+    ("receipts_verify", "another transfer's", {"receipt/0/subject": WITHDRAWAL}),
+    ("saved_is_true", "not in the chain", {"answer/2/answer": {"outcome": "saved", "snapshot": 2}}),
+    ("saved_is_true", "another snapshot", {"lookup/0/reply/snapshot": 1}),
+    ("rejected_is_proven", "saved after all", {"answer/0/answer": {"outcome": "rejected", "code": "expired"}}),
+    ("rejected_is_proven", "the wrong spender", {"answer/2/answer/spent_by": WITHDRAWAL}),
+    *(
+        ("rejected_is_proven", f"{code} guessed", {"answer/3/answer": {"outcome": "rejected", "code": code}})
+        for code in ("expired", "unbalanced", "head_settled", "zero_amount")
+    ),
+    ("refused_has_no_effect", "saved after all", {"answer/0/answer": {"outcome": "refused", "code": "busy"}}),
+    ("bad_witness_harms_no_other", "a good copy blamed", {"answer/3/answer/code": "bad_witness"}),
+    ("pending_comes_true", "forgotten", {"answer/3/answer": {"outcome": "pending"}}),
+    ("none_is_dropped", "no answer", {"answer/2": REMOVE}),
+    ("none_is_dropped", "only pending", {"answer/2/answer": {"outcome": "pending"}}),
+    ("none_is_dropped", "two answers", {"answer/3/tag": 2}),
+    ("history_is_consulted", "unknown though kept", {"lookup/0/reply": {"outcome": "unknown"}}),
+    ("chains_need_no_wait", "overtaken", {"answer/1/answer": {"outcome": "refused", "code": "input_missing"}}),
+    ("saving_needs_everyone", "saved without one", {"silent/+": {"t0": 1.9, "t": 3, "node": 1}}),
+    ("lease_runs_out", "saved while cut off", {"cut_off/+": {"t0": 1.4, "t": 3, "node": 1}}),
+    ("reads_are_fresh", "behind another client", {"barrier/0/reply/snapshot": 1}),
+    ("reads_are_fresh", "behind what was signed", {"status/0/reply/signed": 3}),
+    ("reads_are_true", "a balance", {"balance/0/reply/amount": "100"}),
+    ("reads_are_true", "a spent entry", {"entries/0/reply/entries/0/id": COINS[0]}),
+    ("reads_are_true", "an entry left out", {"entries/0/reply/entries/0": REMOVE}),
+    ("reads_are_true", "an owner's total", {"owner_balance/0/reply/amount": "300"}),
+    ("reads_are_true", "an account", {"accounts/0/reply/accounts/0/address": BOLT}),
+    ("snapshots_rise", "a repeat", {"followed/0/snapshots/2/0": 2}),
+    ("snapshots_rise", "starting behind the barrier", {"followed/0/after": None}),
+    ("feed_is_exact", "an item skipped", {"feed/0/reply/payments/3": REMOVE}),
+    ("feed_is_exact", "an item twice", {"feed/0/reply/payments/+": ITEMS[4] | {"cursor": "3.2"}}),
+    ("feed_is_exact", "another amount", {"feed/0/reply/payments/0/amount": "99"}),
+    ("feed_is_exact", "a falling cursor", {"feed/0/reply/payments/1/cursor": "1.0"}),
+    (
+        "feed_cursors_agree",
+        "one cursor, two items",
+        {
+            "feed/+": ANY_FEED
+            | {"reader": "r", "reply": EMPTY_PAGE | {"payments": [ITEMS[0], ITEMS[1] | {"cursor": "1.1"}]}}
+        },
+    ),
+    ("caught_up_is_true", "too early", {"feed/0/reply/next": "3.0"}),
+    ("statements_are_true", "a line left out", {"statement/0/reply/movements": []}),
+    ("statements_are_true", "another's", {"statement/0/subject": BOLT}),
+    ("settles_on_all_told", "a stale close won", {"ledger/0/head/certificate": OLD_CERTIFICATE}),
+    ("payouts_are_exact", "a member unpaid", {f"ledger/0/entries/{ACME}": {}}),
+    ("payouts_are_exact", "a withdrawal paid twice", {f"ledger/0/entries/{PAYEE}/again": "30"}),
+    ("payouts_are_exact", "money left in the head", {"ledger/0/supply/in_heads": "1"}),
+    ("exit_is_bounded", "late", {"ledger/0/head/settled_height": 147}),
+    ("exit_is_bounded", "within the window", {"ledger/0/head/settled_height": 145}),
+    ("deposits_end_once", "both", {f"ledger/0/entries/{DEPOSITOR}/refund": "300"}),
+    ("deposits_end_once", "neither", {f"ledger/0/entries/{LATE_DEPOSITOR}": {}}),
+    ("deposits_end_once", "final, then undone", {"deposit_progress/0/reply/stage": "credited"}),
+    ("head_recovers", "wedged", {"stuck/+": {"t": 9, "why": "no saving", "statuses": []}}),
+    ("nothing_crashes", "killed by another", {"exited/0/signalled": False}),
+    ("nothing_crashes", "a panic", {"panic/+": {"t": 9, "process": "member-0", "text": "panicked"}}),
+    ("twin_fences_first", "both go on", {"fenced/0/reply/condition": "saving"}),
+    ("wallet_pays_once", "another amount", {"wallet_order/0/amount": "99"}),
+    (
+        "wallet_pays_once",
+        "twice",
+        {
+            "feed/0/reply/payments/4/outputs": [{"amount": "50", "address": BOLT, "reference": b"order-0".hex()}] * 2,
+            "wallet_order/0/amount": "50",
+        },
+    ),
+    ("wallet_reports_are_true", "cancelled yet paid", {f"wallet/{at}/reply/status": "cancelled" for at in (0, 1)}),
+    ("wallet_reports_are_true", "saved yet not paid", {"round/2/transfers": []}),
+    ("wallet_reports_are_true", "no longer final", {"wallet/1/reply": {"status": "pending", "final": False}}),
+    (
+        "wallet_reports_are_true",
+        "another snapshot",
+        {"wallet/1/reply": {"status": "saved", "final": True, "transfer": BY_WALLET, "snapshot": 2}},
+    ),
+    ("wallet_reports_are_true", "forgotten", {"wallet/1/reply": {"error": {"code": "not_found"}}}),
+    ("wallet_reports_are_true", "other details taken", {"wallet/1/action": "alter"}),
+    ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
+]
+
+
+def doctored(edits: dict[str, Any]) -> Record:
+    record: Record = defaultdict(list, json.loads(json.dumps(sample())))
+    for path, value in edits.items():
+        *steps, last = (int(step) if step.isdigit() else step for step in path.split("/"))
+        place: Any = record
+        for step in steps:
+            place = place[step]
+        if last == "+":
+            place.append(value)
+        elif value is REMOVE:
+            del place[last]
+        else:
+            place[last] = value
+    return record
+
+
+def test_a_true_record_passes() -> None:
+    assert judge(doctored({})) == {}
+
+
+@pytest.mark.parametrize(
+    ("check", "edits"), [pytest.param(check, edits, id=f"{check}: {lie}") for check, lie, edits in LIES]
+)
+def test_a_lie_is_caught(check: str, edits: dict[str, Any]) -> None:
+    assert check in judge(doctored(edits))
+
+
+def test_every_check_has_a_lie_and_a_promise() -> None:
+    readme = (Path(__file__).parents[1] / "README.md").read_text()
+    for check in CHECKS:
+        assert check.__name__ in {name for name, _, _ in LIES}
+        assert f"`{check.__name__}`" in readme
