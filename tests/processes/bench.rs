@@ -76,6 +76,20 @@ fn a_stale_close_passes_the_audit_and_its_history_gives_the_same_report() {
 }
 
 #[test]
+fn more_heads_than_fit_a_block_are_all_paid_through_floods_and_a_rollback() {
+    let folder = tempfile::tempdir().unwrap();
+    let report = report(start(folder.path(), &["bench", &workload("mass-exit")]));
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!(report["missed"], json!([]));
+    assert_eq!(report["unpaid_pages"], 0);
+    let blocks = report["blocks"].as_array().unwrap();
+    let total = |operation: &str| -> u64 {
+        blocks.iter().filter_map(|block| block["operations"][operation].as_u64()).sum()
+    };
+    assert_eq!((total("close"), total("settle"), total("fanout")), (8, 8, 16));
+}
+
+#[test]
 fn rule_1_catches_a_saved_answer_with_no_certificate_behind_it() {
     assert_breaks(1, "no certificate shows", |head| {
         let step = saved(head, Kind::Payment);

@@ -46,6 +46,8 @@ pub struct HostRecord {
     pub usage: Vec<Usage>,
     /// From the start of traffic. Only the ledger's host has them.
     pub blocks: Vec<BlockUse>,
+    /// The longest from a block being due to its being durable, set-up included.
+    pub slowest_block_ms: u64,
 }
 
 /// The most that any one member used at one time.

@@ -23,6 +23,8 @@ pub struct Report {
     pub exit_blocks: Option<u64>,
     pub deposit_blocks: Option<u64>,
     pub withdrawal_blocks: Option<u64>,
+    pub unpaid_pages: Option<u64>,
+    pub slowest_block_ms: u64,
     pub peak_member_rss_mib: f64,
     pub member_cpu_us_per_transfer: f64,
     pub driver_cores: f64,
@@ -112,6 +114,8 @@ impl Report {
             exit_blocks: worst(|head| head.exit_blocks),
             deposit_blocks: worst(|head| head.deposit_blocks),
             withdrawal_blocks: worst(|head| head.withdrawal_blocks),
+            unpaid_pages: heads.iter().filter_map(|h| h.unpaid_pages).reduce(u64::saturating_add),
+            slowest_block_ms: record.slowest_block_ms,
             peak_member_rss_mib: record.peak_member_rss_mib,
             member_cpu_us_per_transfer: per(record.member_cpu_us, checks),
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
@@ -151,6 +155,8 @@ impl Report {
         ] {
             blocks.map_or(Ok(()), |blocks| writeln!(f, "{what:20}{blocks} blocks"))?;
         }
+        self.unpaid_pages.map_or(Ok(()), |pages| writeln!(f, "pages left unpaid   {pages}"))?;
+        writeln!(f, "slowest block       {} ms late", self.slowest_block_ms)?;
         writeln!(f, "member memory       {:.0} MiB at most", self.peak_member_rss_mib)?;
         writeln!(f, "member CPU          {:.1} us a transfer", self.member_cpu_us_per_transfer)?;
         writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)

@@ -8,7 +8,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -22,6 +22,9 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How long requests under way may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEAD_BYTES: usize = 64 * 1024;
+/// Connections that may wait to be accepted. Thousands of members reach a ledger at each block,
+/// and one that finds this full loses a second or more. The kernel caps it at `somaxconn`.
+const BACKLOG: u32 = 8192;
 
 pub struct Listener {
     socket: TcpListener,
@@ -38,9 +41,7 @@ impl Listener {
              set tls.certificate and tls.key, or listen on 127.0.0.1"
         );
         let tls = tls.map(TlsFiles::acceptor).transpose()?;
-        let socket = TcpListener::bind(address)
-            .await
-            .with_context(|| format!("cannot listen on {address}"))?;
+        let socket = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { address: socket.local_addr()?, socket, tls })
     }
 
@@ -90,6 +91,13 @@ impl Listener {
             }
         }
     }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 async fn converse(

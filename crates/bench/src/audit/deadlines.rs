@@ -20,7 +20,12 @@ pub(super) fn check(case: Case, model: &Model, summary: &mut HeadSummary, findin
     let asked_height = asked_us.or(closing_us).map(|at_us| case.history.height_at(at_us));
     let span = head.ledger.settled_height().zip(asked_height);
     summary.exit_blocks = span.map(|(settled, asked)| settled.saturating_sub(asked));
+    summary.close_height = asked_height;
     let phase = &head.ledger.head.phase;
+    if let Phase::Settled { paid_pages, .. } = phase {
+        let pages = head.ledger.head.certificate.header.other_owners.page_count();
+        summary.unpaid_pages = Some(pages.saturating_sub(paid_pages.len() as u64));
+    }
     match (expect.ending, phase) {
         (Ending::Open, Phase::Open) | (Ending::Settled, Phase::Settled { .. }) => {}
         (Ending::Open, _) => findings.missed.push(format!("it should be open, and is {phase:?}")),

@@ -30,6 +30,10 @@ pub struct HeadSummary {
     pub deposit_blocks: Option<u64>,
     pub withdrawal_blocks: Option<u64>,
     pub exit_blocks: Option<u64>,
+    /// The ledger's tip at the first close request.
+    pub close_height: Option<u64>,
+    /// Of other owners, once the head has settled.
+    pub unpaid_pages: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -119,6 +123,7 @@ impl Findings {
         sum.member_cpu_us += more.member_cpu_us;
         sum.driver_cpu_us += more.driver_cpu_us;
         sum.peak_member_rss_mib = sum.peak_member_rss_mib.max(more.peak_member_rss_mib);
+        sum.slowest_block_ms = sum.slowest_block_ms.max(more.slowest_block_ms);
         sum.blocks.extend(more.blocks);
         sum.usage.extend(more.usage);
         sum.usage.sort_by_key(|usage| usage.at_s);

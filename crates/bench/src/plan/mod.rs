@@ -102,8 +102,8 @@ impl Plan {
     pub fn new(workload: &Workload, head: usize) -> anyhow::Result<Self> {
         let group = workload.group(head);
         let mut plan = Self::default();
-        let top_rate = workload.phases.iter().flat_map(|phase| phase.rate).fold(0.0, f64::max);
-        let rate_per_weight = top_rate * group.rate_scale / group.weights.iter().sum::<f64>();
+        let rate_per_weight =
+            workload.top_rate() * group.rate_scale / group.weights.iter().sum::<f64>();
         for (member, weight) in group.weights.iter().enumerate() {
             let lines = (weight * rate_per_weight / LINE_RATE_PER_S).ceil() as usize;
             plan.lines.extend(vec![member as u8; lines.clamp(1, MAX_LINES_PER_MEMBER)]);

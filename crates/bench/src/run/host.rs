@@ -223,7 +223,8 @@ impl Host<'_> {
             }
             let first_height = stage.tips.borrow().first().map_or(0, |&(_, height)| height);
             chain.blocks.retain(|block| has_ledger && block.height > first_height);
-            stage.record.lock().blocks = chain.blocks;
+            let mut record = stage.record.lock();
+            (record.blocks, record.slowest_block_ms) = (chain.blocks, chain.slowest_block_ms);
         }
         let crashes = stage.crashes();
         stage.record.lock().failures.extend(crashes);

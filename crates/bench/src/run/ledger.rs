@@ -69,13 +69,16 @@ pub async fn inflict(stage: &Stage, clock: Clock, fault: &Fault) -> Result<()> {
 pub struct Chain {
     pub blocks: Vec<BlockUse>,
     pub payouts: HashMap<HeadId, Vec<Payout>>,
+    /// Before the chain was read, as that can itself hold up a block.
+    pub slowest_block_ms: u64,
 }
 
 /// Lists the payouts of `heads` only.
 pub async fn read_chain(stage: &Stage, heads: &[HeadId]) -> Result<Chain> {
     let (mut chain, mut paid) = (Chain::default(), Vec::new());
-    let last_height = patiently(|| stage.ledger.info()).await?.height;
-    while chain.blocks.len() as u64 <= last_height {
+    let info = patiently(|| stage.ledger.info()).await?;
+    chain.slowest_block_ms = info.slowest_block_ms;
+    while chain.blocks.len() as u64 <= info.height {
         let from = chain.blocks.len() as u64;
         let blocks = patiently(|| stage.ledger.blocks(from)).await?;
         anyhow::ensure!(!blocks.is_empty(), "the ledger has lost block {from}");

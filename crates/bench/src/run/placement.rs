@@ -5,12 +5,15 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::workload::Workload;
+use crate::workload::{HeadGroup, Workload};
 
 pub const LEDGER_HOST: usize = 0;
 const DEFAULT_FIRST_PORT: u16 = 7400;
 /// A member with no entries takes about as much memory as this many entries do.
 const MEMBER_WEIGHT_ENTRIES: usize = 200_000;
+/// One transfer a second takes as large a share of a host's cores as this many entries take of
+/// its memory, at 4 GiB a core.
+const RATE_WEIGHT_ENTRIES: f64 = 1_000.0;
 
 /// The machines of a run that spans several. The first runs the ledger.
 #[derive(Debug, Clone)]
@@ -77,8 +80,12 @@ impl Placement {
             return Ok(Self { members, clients });
         }
         // The heaviest head goes to the lightest host. Of equal heads, earlier ones get a host first.
-        let groups = workload.groups().map(|g| g.members * (g.entries + MEMBER_WEIGHT_ENTRIES));
-        let mut heads: Vec<_> = groups.enumerate().collect();
+        let member_weight = |group: &HeadGroup| {
+            let for_traffic = workload.top_rate() * group.rate_scale * RATE_WEIGHT_ENTRIES;
+            group.entries + MEMBER_WEIGHT_ENTRIES + for_traffic as usize
+        };
+        let weights = workload.groups().map(|group| group.members * member_weight(group));
+        let mut heads: Vec<_> = weights.enumerate().collect();
         heads.sort_by_key(|&(_, weight)| Reverse(weight));
         let mut loads = vec![0; count];
         for (head, weight) in heads {
@@ -88,5 +95,28 @@ impl Placement {
             clients[head] = host;
         }
         Ok(Self { members, clients })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_head_gets_a_host_to_itself() {
+        let text = include_str!("../../../../workloads/mass-close.toml");
+        let cluster = Cluster {
+            hosts: (0..64).map(|index| format!("host{index}").parse().unwrap()).collect(),
+            this_host: 0,
+            spread: Spread::Heads,
+            share_first_host: false,
+            secret: String::new(),
+        };
+        let placement = Placement::new(&Workload::parse(text, 1.0).unwrap(), Some(&cluster));
+        let Placement { members, clients } = placement.unwrap();
+        let members_at = |host| members.iter().flatten().filter(|&&at| at == host).count();
+        assert_eq!(members_at(LEDGER_HOST), 0);
+        assert!(clients[..4].iter().all(|&host| members_at(host) == 16));
+        assert!((0..64).all(|host| members_at(host) <= 55));
     }
 }

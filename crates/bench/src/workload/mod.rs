@@ -190,6 +190,11 @@ impl Workload {
         })
     }
 
+    /// Before any head's `rate_scale`.
+    pub fn top_rate(&self) -> f64 {
+        self.phases.iter().flat_map(|phase| phase.rate).fold(0.0, f64::max)
+    }
+
     pub fn traffic_end_us(&self) -> u64 {
         self.phase_spans_us().last().map_or(0, |(_, span)| span.end)
     }
