@@ -131,6 +131,12 @@ mod tests {
     use super::*;
     use crate::payment::Ending;
 
+    impl Journal {
+        pub(crate) fn fail_commits(&mut self, folder: &Path) {
+            self.commits_file = File::open(folder.join(COMMITS_FILE)).unwrap();
+        }
+    }
+
     #[test]
     fn a_journal_that_is_missing_foreign_shared_or_cut_short_is_refused() {
         let folder = tempfile::tempdir().unwrap();

@@ -88,6 +88,15 @@ impl Rig {
 }
 
 #[test]
+fn nothing_is_sent_or_answered_unless_its_commit_succeeds() {
+    let (mut rig, ..) = Rig::paying();
+    rig.engine.journal.fail_commits(rig.folder.path());
+    let (id, (reply, mut replied)) = ("p".parse().unwrap(), oneshot::channel());
+    assert!(rig.engine.step([Event::Request { id, request: Request::Cancel, reply }]).is_err());
+    assert!(rig.sent.is_empty() && replied.try_recv().is_err());
+}
+
+#[test]
 fn only_a_proof_ends_a_payment_and_its_change_is_one() {
     let (mut rig, tag, transfer) = Rig::paying();
     let refused = |why| Answer::Refused(Refusal::Invalid(why));
