@@ -14,6 +14,10 @@ use crate::{MemberId, Plan, Process, layout};
 /// For each wait. Thousands of processes on a few cores start slowly.
 const PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The system shares cores by thread, so on a busy machine a crowd of members would starve the
+/// ledger, which stands in for machines of its own. With more than this many, they give way to it.
+const CROWD_MEMBERS: usize = 256;
+const CROWD_NICENESS: i32 = 19;
 
 /// Dropping it kills every process, and leaves the folder.
 pub struct Devnet {
@@ -46,6 +50,9 @@ impl Devnet {
         }
         let mut ledger = None;
         if plan.ledger_is_local() {
+            if members.len() > CROWD_MEMBERS {
+                members.values_mut().for_each(|member| member.set_niceness(CROWD_NICENESS));
+            }
             let folder = root.join("ledger");
             let arguments = layout::ledger(&folder, &plan)?;
             ledger = Some(Process::new(binary, arguments, folder.join("ledger.log")));

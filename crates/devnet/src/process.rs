@@ -37,13 +37,20 @@ pub struct Process {
     binary: PathBuf,
     arguments: Vec<OsString>,
     log: PathBuf,
+    /// Added to this process's own.
+    niceness: i32,
     child: Mutex<Option<Child>>,
 }
 
 impl Process {
     /// Not yet started. Its output is appended to `log`.
     pub fn new(binary: &Path, arguments: Vec<OsString>, log: PathBuf) -> Self {
-        Self { binary: binary.to_owned(), arguments, log, child: Mutex::new(None) }
+        Self { binary: binary.to_owned(), arguments, log, niceness: 0, child: Mutex::new(None) }
+    }
+
+    /// Makes it give way when the cores are all busy.
+    pub(crate) fn set_niceness(&mut self, niceness: i32) {
+        self.niceness = niceness;
     }
 
     /// Also starts it again after it has ended.
@@ -55,9 +62,13 @@ impl Process {
         command.args(&self.arguments).env(PARENT_VARIABLE, std::process::id().to_string());
         // Its own group, so that Ctrl-C reaches only the parent, which then stops it.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        let child = spawn(command);
-        *self.child() =
-            Some(child.with_context(|| format!("cannot run {}", self.binary.display()))?);
+        let child =
+            spawn(command).with_context(|| format!("cannot run {}", self.binary.display()))?;
+        if let Ok(own) = system::getpriority_process(None) {
+            // By group, to reach all its threads. If this fails, it only keeps its priority.
+            let _ = system::setpriority_pgrp(Some(Pid::from_child(&child)), own + self.niceness);
+        }
+        *self.child() = Some(child);
         Ok(())
     }
 
