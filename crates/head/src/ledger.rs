@@ -97,12 +97,6 @@ impl Follower {
         self.postponed_to = self.tip().saturating_add(blocks);
     }
 
-    /// Blocks until the present stall makes this member close.
-    pub fn closes_in_blocks(&self, stall_limit_blocks: u64) -> Option<u64> {
-        let (_, since) = self.stall_mark?;
-        Some((since + stall_limit_blocks).max(self.postponed_to).saturating_sub(self.tip()))
-    }
-
     fn tip(&self) -> u64 {
         self.view.as_ref().map_or(0, |view| view.tip.height)
     }
@@ -160,17 +154,24 @@ impl Member {
     }
 
     fn has_stalled_too_long(&mut self) -> bool {
-        let (now_us, limit) = (self.now.mono_us, self.manifest.terms.stall_limit_blocks);
-        let oldest_us = self.oldest_work_us();
+        let (now_us, oldest_us) = (self.now.mono_us, self.oldest_work_us());
         let ledger = &mut self.ledger;
         ledger.stall_mark = oldest_us.map(|oldest_us| {
             let standing = ledger.stall_mark.filter(|&(marked_us, _)| oldest_us <= marked_us);
             standing.unwrap_or((now_us, ledger.tip()))
         });
-        // A burst of blocks is not a stall, so about as much time must have passed too.
-        let block_ms = ledger.view.as_ref().map_or(0, |view| view.block_ms);
-        let waited_ms = oldest_us.map_or(0, |oldest_us| now_us.saturating_sub(oldest_us) / 1000);
-        ledger.closes_in_blocks(limit) == Some(0) && waited_ms >= limit.saturating_mul(block_ms) / 2
+        self.closes_in_blocks() == Some(0)
+    }
+
+    /// Until the present stall makes this member close.
+    pub(crate) fn closes_in_blocks(&self) -> Option<u64> {
+        let (ledger, limit) = (&self.ledger, self.manifest.terms.stall_limit_blocks);
+        let (_, since) = ledger.stall_mark?;
+        let by_height = (since + limit).max(ledger.postponed_to).saturating_sub(ledger.tip());
+        // A burst of blocks is not a stall, so half as many block times must have passed too.
+        let waited_ms = self.now.mono_us.saturating_sub(self.oldest_work_us()?) / 1000;
+        let waited_blocks = waited_ms / ledger.view.as_ref()?.block_ms.max(1);
+        Some(by_height.max((limit / 2).saturating_sub(waited_blocks)))
     }
 
     /// From here on this member signs and holds nothing. Returns the record's place in the log.

@@ -115,7 +115,7 @@ impl Member {
         let view = self.ledger.view.as_ref()?;
         let credited = self.votes.best.as_ref().map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
-        let closes_in_blocks = self.ledger.closes_in_blocks(self.manifest.terms.stall_limit_blocks);
+        let closes_in_blocks = self.closes_in_blocks();
         Some(LedgerStatus {
             height: view.tip.height,
             final_height: view.last_final.height,
