@@ -108,6 +108,7 @@ def summary(line: str, series: bool) -> str:
         "rss {peak_member_rss_mib:.0f} violations {broken}"
     )
     text = form.format(**report, **report["phases"][-1], broken=len(report["violations"]))
+    text += "".join(f"\n{violation[:150]}" for violation in report["violations"][:2])
     if series:
         text += "\np99 by second:"
         text += "".join(f" {second['p99_ms']:.0f}" for second in report["seconds"][RAMP_S:])

@@ -30,7 +30,7 @@ fn main() {
     println!("signing: {:.1}", micros_each(1, || claim(&key)));
     println!("in use here: {:?}", Verifier::fastest());
     let claims: Vec<_> = (0..2048).map(|_| claim(&SecretKey::generate())).collect();
-    for verifier in [Verifier::Commonware, Verifier::Zebra] {
+    for verifier in [Verifier::Commonware, Verifier::Zebra, Verifier::CachedZebra] {
         for size in BATCH_SIZES {
             let cost = micros_each(size, || verifier.all_true(&claims[..size]));
             println!("{verifier:?}, {size} at once: {cost:.1}");

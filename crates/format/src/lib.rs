@@ -7,6 +7,7 @@ mod answer;
 mod bytes32;
 mod certificate;
 mod claim;
+mod claim_batch;
 mod encoding;
 mod header;
 mod keys;

@@ -15,8 +15,6 @@ use crate::{Effect, Member, Message, Ticket};
 pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// All lanes together may hold this many times what one member's clients may have waiting.
 const BACKLOG_FACTOR: usize = 2;
-/// This many transfers are streamed at once, so that peers check them ahead of the seal.
-const STREAM_TRANSFERS: usize = 256;
 
 type Submission = (Ticket, Bytes);
 
@@ -126,7 +124,7 @@ impl Member {
             2
         };
         let overdue_us = self.intake.ready_since_us + ticks * self.pacer.tick_us();
-        if self.intake.ready.len() >= STREAM_TRANSFERS
+        if self.intake.ready.len() >= self.round_share(self.tuning.streams_per_round)
             || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

@@ -45,8 +45,12 @@ pub struct Tuning {
     /// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
     /// this, more rounds would only queue behind a slow disk or a busy processor.
     pub window_rounds: u64,
-    /// Up to this many transfers a round, a hop to a worker thread costs more than it frees.
-    pub light_round_transfers: usize,
+    /// Checking up to this many transfers costs less than a hop to a worker thread and back.
+    pub light_transfers: usize,
+    /// A round's signatures are checked in about this many batches, side by side.
+    pub checks_per_round: usize,
+    /// Transfers are streamed ahead of the seal once they are this fraction of a usual round.
+    pub streams_per_round: usize,
     /// Keeps signatures and holds back for the next seal, while seals are leaving anyway.
     pub votes_ride_seals: bool,
     /// This member's clients' transfers that may wait at once. More are refused.
@@ -74,7 +78,9 @@ impl Default for Tuning {
                 [trial("PACING").unwrap_or(0) as usize],
             votes_ride_seals: trial("VOTES_RIDE") == Some(1),
             window_rounds: trial("WINDOW").unwrap_or(4),
-            light_round_transfers: trial("LIGHT").unwrap_or(128) as usize,
+            light_transfers: trial("LIGHT").unwrap_or(12) as usize,
+            checks_per_round: trial("CHECKS").unwrap_or(2) as usize,
+            streams_per_round: trial("STREAMS").unwrap_or(8) as usize,
             max_open_transfers: 50_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,

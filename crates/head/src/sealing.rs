@@ -14,6 +14,8 @@ use crate::{Member, Message, Pacing};
 
 /// Fewer signatures than this are not worth a batch while more may come.
 const SMALLEST_EARLY_CHECK: usize = 24;
+/// With larger rounds, executing them is all that the member's own thread has time for.
+const HEAVY_ROUND_TRANSFERS: usize = 512;
 /// After this many transfers, the effects so far go out before execution carries on.
 const TRANSFERS_PER_POLL: usize = 512;
 
@@ -49,7 +51,14 @@ impl Sealing {
 impl Member {
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub(crate) fn is_light(&self, transfers: usize) -> bool {
-        transfers.max(self.sealing.round_transfers) <= self.tuning.light_round_transfers
+        transfers <= self.tuning.light_transfers
+            && self.sealing.round_transfers <= HEAVY_ROUND_TRANSFERS
+    }
+
+    /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
+    pub(crate) fn round_share(&self, shares: usize) -> usize {
+        let share = self.sealing.round_transfers.checked_div(shares).unwrap_or(CHECK_BATCH);
+        share.clamp(SMALLEST_EARLY_CHECK, CHECK_BATCH)
     }
 
     pub(crate) fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), &'static str> {
@@ -195,17 +204,18 @@ impl Member {
     /// Hands out peers' chunks for checking, in batches as large as the round can wait for.
     pub(crate) fn check_lanes(&mut self) {
         let waiting = self.lanes.unchecked_transfers;
-        let enough = (self.sealing.round_transfers / 4).clamp(SMALLEST_EARLY_CHECK, CHECK_BATCH);
+        let enough = self.round_share(self.tuning.checks_per_round);
         if waiting == 0 || (waiting < enough && self.lanes.seals(self.executed() + 1).is_none()) {
             return;
         }
         let is_light = self.is_light(waiting);
+        let batch = waiting / ((waiting + enough / 2) / enough).max(1);
         let (mut chunks, mut transfers) = (Vec::new(), 0);
         let mut unchecked = self.lanes.take_unchecked().into_iter().peekable();
         while let Some((id, chunk)) = unchecked.next() {
             transfers += chunk.count();
             chunks.push((id, chunk));
-            if transfers >= CHECK_BATCH || unchecked.peek().is_none() {
+            if transfers >= batch || unchecked.peek().is_none() {
                 self.run(Task::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
                 transfers = 0;
             }

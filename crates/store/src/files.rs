@@ -10,8 +10,10 @@ use crate::{Disk, DiskFile, frame::checksum};
 pub const FORMAT_VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
 const TRASH_PREFIX: &str = "trash-";
-/// Upkeep builds each of its files under this name, one at a time.
+/// Upkeep builds each index file under this name, one at a time.
 pub const SCRATCH: &str = "scratch";
+/// The next segment, until it is full of zeros.
+pub const SPARE: &str = "spare";
 /// The most that a background write leaves unsynced. The log's next sync may wait behind this much.
 pub const STEP_BYTES: usize = 256 << 10;
 /// The most that is freed at once.

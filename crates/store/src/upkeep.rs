@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, atomic::Ordering};
 
 use crate::archive::Catalog;
-use crate::files::{self, SCRATCH, STEP_BYTES, SegmentId};
+use crate::files::{self, SPARE, STEP_BYTES, SegmentId};
 use crate::frame::BLOCK_BYTES;
 use crate::history::Span;
 use crate::{Archive, DiskFile, is_damage};
@@ -31,10 +31,20 @@ pub(crate) struct Stock {
     /// The one that the log has taken last, in this run.
     active: Option<SegmentId>,
     spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
+    unfinished: Option<Unfinished>,
+    /// How much the active segment is meant to hold.
+    active_bytes: u64,
     next_sequence: u64,
     /// How much the log wrote to the segment before that.
     filled_bytes: u64,
     writes_are_large: bool,
+}
+
+/// The next spare, while it is being filled with zeros.
+struct Unfinished {
+    name: String,
+    file: Arc<dyn DiskFile>,
+    planned_bytes: u64,
 }
 
 impl Stock {
@@ -45,6 +55,8 @@ impl Stock {
             pinned,
             active: None,
             spare: None,
+            unfinished: None,
+            active_bytes: 0,
             next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
             filled_bytes: 0,
             writes_are_large: false,
@@ -70,6 +82,19 @@ impl Catalog {
 
     fn history_bytes(&self) -> u64 {
         self.history.spans.iter().map(|span| self.span_bytes(span)).sum()
+    }
+
+    /// How much of the next spare should be zeros in the end, and by now. It keeps pace with the
+    /// log, because filling it all at once holds up the log's syncs.
+    fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
+        let stock = &self.stock;
+        let no_fill = std::env::var_os("HEADWATER_TRIAL_NO_FILL").is_some();
+        let wanted_bytes = if stock.writes_are_large || no_fill { 0 } else { planned_bytes };
+        let active = self.history.spans.last().filter(|span| Some(span.id) == stock.active);
+        let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
+        // Ready when the active segment is four fifths full.
+        let paced_bytes = planned_bytes * logged_bytes / stock.active_bytes.max(1) * 5 / 4;
+        (wanted_bytes, paced_bytes.max(STEP_BYTES as u64).min(wanted_bytes))
     }
 
     /// Segments that nothing refers to.
@@ -127,7 +152,7 @@ impl Archive {
         let id = spare.as_ref().map_or_else(|| next_id(stock, secret), |(id, ..)| *id);
         let bytes = spare.as_ref().map_or(planned_bytes, |(.., bytes)| *bytes);
         stock.used.insert(id);
-        stock.active = Some(id);
+        (stock.active, stock.active_bytes) = (Some(id), bytes);
         stock.writes_are_large = filled_bytes / writes.max(1) >= LARGE_WRITE_BYTES;
         drop(catalog);
         if let Some(spare) = spare {
@@ -140,7 +165,10 @@ impl Archive {
 
     fn next_segment_bytes(&self, stock: &Stock) -> u64 {
         let config = &self.shared.config;
-        (4 * stock.filled_bytes)
+        // Three to five times the last. Members log the same rounds, and at equal sizes would all
+        // index their segments at the same moment.
+        let sixteenths = 48 + stock.active.map_or(16, |id| id.tag % 33);
+        (stock.filled_bytes * sixteenths / 16)
             .next_multiple_of(BLOCK_BYTES as u64)
             .clamp(config.smallest_segment_bytes(), config.largest_segment_bytes())
     }
@@ -148,32 +176,30 @@ impl Archive {
     /// Overwriting blocks that a file already has spares each sync a journal commit.
     fn prepare_spare(&self) -> io::Result<()> {
         let disk = &*self.shared.disk;
-        let mut catalog = self.catalog();
-        if catalog.stock.spare.is_some() {
+        if self.catalog().stock.spare.is_some() {
             return Ok(());
         }
-        let planned_bytes = self.next_segment_bytes(&catalog.stock);
-        let recycled = catalog.free_segments().pop();
-        recycled.inspect(|id| _ = catalog.stock.used.remove(id));
-        let fill = !catalog.stock.writes_are_large
-            && std::env::var_os("HEADWATER_TRIAL_NO_FILL").is_none();
-        drop(catalog);
-
-        let name = recycled.map_or(SCRATCH.into(), SegmentId::log_name);
-        let file = if recycled.is_some() { disk.open(&name)? } else { disk.create(&name)? };
-        let zeros = vec![0; STEP_BYTES];
-        for offset in (file.size()?..planned_bytes).step_by(STEP_BYTES).filter(|_| fill) {
-            let length = STEP_BYTES.min((planned_bytes - offset) as usize);
-            files::write_in_steps(&*file, offset, &zeros[..length]).inspect_err(|_| {
+        let unfinished = self.catalog().stock.unfinished.take();
+        let unfinished = unfinished.map_or_else(|| self.begin_spare(), Ok)?;
+        let Unfinished { name, file, planned_bytes } = &unfinished;
+        let (wanted_bytes, due_bytes) = self.catalog().fill_targets(*planned_bytes);
+        for offset in (file.size()?..due_bytes).step_by(STEP_BYTES) {
+            let zeros = vec![0; STEP_BYTES.min((wanted_bytes - offset) as usize)];
+            files::write_in_steps(&**file, offset, &zeros).inspect_err(|_| {
                 // Half a spare is no use, and the log may need the room.
-                let _ = disk.remove(&name);
+                let _ = disk.remove(name);
             })?;
         }
-        let bytes = file.size()?.clamp(planned_bytes, self.shared.config.largest_segment_bytes());
+        let size = file.size()?;
+        if size < wanted_bytes {
+            self.catalog().stock.unfinished = Some(unfinished);
+            return Ok(());
+        }
+        let bytes = size.clamp(*planned_bytes, self.shared.config.largest_segment_bytes());
 
         let secret = disk.secret();
         let id = next_id(&mut self.catalog().stock, secret);
-        disk.rename(&name, &id.log_name())?;
+        disk.rename(name, &id.log_name())?;
         disk.sync_directory()?;
         let stock = &mut self.catalog().stock;
         if stock.active.is_some_and(|active| active > id) {
@@ -181,9 +207,21 @@ impl Archive {
             stock.used.insert(id);
             self.ask_for_upkeep();
         } else {
-            stock.spare = Some((id, file, bytes));
+            stock.spare = Some((id, unfinished.file, bytes));
         }
         Ok(())
+    }
+
+    fn begin_spare(&self) -> io::Result<Unfinished> {
+        let disk = &*self.shared.disk;
+        let mut catalog = self.catalog();
+        let planned_bytes = self.next_segment_bytes(&catalog.stock);
+        let recycled = catalog.free_segments().pop();
+        recycled.inspect(|id| _ = catalog.stock.used.remove(id));
+        drop(catalog);
+        let name = recycled.map_or(SPARE.into(), SegmentId::log_name);
+        let file = if recycled.is_some() { disk.open(&name)? } else { disk.create(&name)? };
+        Ok(Unfinished { name, file, planned_bytes })
     }
 
     fn prune(&self, checkpoint: u64) {

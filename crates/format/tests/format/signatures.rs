@@ -12,7 +12,7 @@ use sha2::{Digest, Sha512};
 
 use crate::fixture::*;
 
-const VERIFIERS: [Verifier; 2] = [Verifier::Commonware, Verifier::Zebra];
+const VERIFIERS: [Verifier; 3] = [Verifier::Commonware, Verifier::Zebra, Verifier::CachedZebra];
 pub const DOMAINS: [Domain; 6] = [
     Domain::Transfer,
     Domain::Header,
