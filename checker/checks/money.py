@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from ..client.codec import address_of
+from ..client.codec import Json, address_of
 from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id
 from .chain import where
@@ -46,14 +46,22 @@ def payouts_are_exact(truth: Truth) -> Iterator[str]:
         yield f"the ledger's money does not add up, or is still locked: {supply}"
 
 
+def _counted_blocks(ledger: Json, after: int, up_to: int) -> int:
+    return len(set(range(after + 1, up_to + 1)) - set(ledger["congested"]))
+
+
 def exit_is_bounded(truth: Truth) -> Iterator[str]:
     if truth.ledger and (settled := truth.ledger["head"]["settled_height"]) is not None:
         dispute, window = truth.record["dispute"][0], truth.manifest["terms"]["window_blocks"]
         rollbacks = sum(event["done"] and event["t"] > dispute["t"] for event in truth.record["rollback"])
-        if settled - dispute["height"] > window + 2 + BLOCKS_PER_ROLLBACK * rollbacks:
+        if _counted_blocks(truth.ledger, dispute["height"], settled) > window + 2 + BLOCKS_PER_ROLLBACK * rollbacks:
             yield f"the exit began at height {dispute['height']} and paid at {settled}, with {rollbacks} rollbacks"
         closes = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "close"]
-        if closes and settled <= closes[0] + window and not truth.headers[truth.last]["last"]:
+        if (
+            closes
+            and _counted_blocks(truth.ledger, closes[0], settled - 1) < window
+            and not truth.headers[truth.last]["last"]
+        ):
             yield f"the head closed at height {closes[0]} and settled at {settled}, within its window"
 
 

@@ -16,11 +16,11 @@ def nothing_crashes(truth: Truth) -> Iterator[str]:
     for event in truth.record["panic"]:
         yield f"{event['process']} at {event['t']:.1f} s: {event['text']}"
     for event in truth.record["exited"]:
-        is_expected = (
-            event["status"] in (0, -9) if event["signalled"] else (event["process"], event["status"]) == ("exit", 0)
-        )
-        if not is_expected and (event["process"], event["status"], event["disk_full"]) != ("wallet", 1, True):
-            yield f"{event['process']} ended at {event['t']:.1f} s with status {event['status']}"
+        process, status = event["process"], event["status"]
+        was_stopped = event["signalled"] and status in (0, -9)
+        has_bad_journal = process == "wallet-copy" or (process == "wallet" and event["disk_full"])
+        if not (was_stopped or (has_bad_journal and status == 1) or (process == "exit" and status == 0)):
+            yield f"{process} ended at {event['t']:.1f} s with status {status}"
 
 
 def twin_fences_first(truth: Truth) -> Iterator[str]:

@@ -34,7 +34,7 @@ def wallet_reports_are_true(truth: Truth) -> Iterator[str]:
     made, finals, known = _made(truth), dict[str, Json](), dict[str, float]()
     for event in truth.record["wallet"]:
         payment, reply = event["id"], event["reply"]
-        said = f"the wallet said {reply} of {payment} at {event['t']:.3f} s"
+        said = f"the wallet said {reply} of {payment} at {event['t']:.3f} s ({event['action']})"
         if "error" in reply:
             if reply["error"]["code"] == "not_found" and known.get(payment, event["t0"]) < event["t0"]:
                 yield f"{said}, having reported on it before"

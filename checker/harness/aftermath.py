@@ -5,7 +5,7 @@ import contextlib
 
 from ..client.codec import Json, address_of, owner_of
 from ..client.transfers import sign
-from .cluster import Cluster, Node
+from .cluster import DISPUTE_FEE, Cluster, Node
 from .readers import Readers
 from .service import Stuck, until
 from .traders import Traders
@@ -66,10 +66,12 @@ async def record_deposits(cluster: Cluster) -> None:
 
 
 async def record_ledger(cluster: Cluster, traders: Traders) -> None:
-    ledger, operations, height = cluster.ledger, list[Json](), 1
+    ledger, operations, congested, height = cluster.ledger, list[Json](), list[int](), 1
     await ledger.insist("/v1/admin/config", {"block_ms": 600_000})
     while blocks := await ledger.insist(f"/v1/blocks?from={height}"):
         for block in blocks:
+            if int(block["crowded_out_fee"]) >= DISPUTE_FEE:
+                congested.append(block["height"])
             for transaction in block["transactions"]:
                 for name in transaction["transfer"]["body"]["operation"] or []:
                     operations.append({"height": block["height"], "name": name})
@@ -81,5 +83,6 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
         head=await ledger.insist(f"/v1/heads/{cluster.head}"),
         supply=await ledger.insist("/v1/supply"),
         operations=operations,
+        congested=congested,
         entries={address: await _entries(cluster, address) for address in addresses},
     )

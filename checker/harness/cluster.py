@@ -50,6 +50,7 @@ class Cluster:
         self.ledger, self.tower, self.wallet, self.exit = (
             Service(folder / name, http, recorder) for name in ("ledger", "tower", "wallet", "exit")
         )
+        self.wallet_copy = Service(folder / "wallet-copy", http, recorder)
         self.members = [Node(index, folder / f"member-{index}", http, recorder) for index in range(plan.members)]
         self.twin = Node(plan.members, folder / "twin", http, recorder)
         self.links = {
@@ -194,7 +195,7 @@ class Cluster:
         await until("every member was saving", saving)
 
     async def stop(self) -> None:
-        for service in [*self.members, self.twin, self.wallet, self.tower, self.exit, self.ledger]:
+        for service in [*self.members, self.twin, self.wallet, self.wallet_copy, self.tower, self.exit, self.ledger]:
             await service.stop()
             service.port.socket.close()
         for node in [*self.members, self.twin]:

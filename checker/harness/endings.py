@@ -147,7 +147,13 @@ class Ending:
         rollback_at = self.rng.choice([4, 20, WINDOW_BLOCKS + 4])
         # A watchtower cannot close, so nobody would replace an erased close.
         erased = "requeue" if self.cluster.plan.ending == "tower" else "drop"
+        flood_at, flood_fee = (
+            self.rng.choice([0, 12, WINDOW_BLOCKS]),
+            self.rng.choice([DISPUTE_FEE - 1, 2 * DISPUTE_FEE]),
+        )
         for step in range(4 * WINDOW_BLOCKS):
+            if step == flood_at:
+                await self.ledger.insist("/v1/admin/flood", {"fee": str(flood_fee), "blocks": 6})
             head, info = await self._head(), await self.ledger.insist("/v1/info")
             if head["settled_height"] is not None and head["settled_height"] <= info["final_height"]:
                 break

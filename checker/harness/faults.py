@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
 
 from .cluster import Cluster, Node
 from .readers import Readers
@@ -14,8 +15,19 @@ from .service import passes
 # These may overlap, on different members. The others come alone.
 MILD = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk", "full_disk", "tower_kill")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_while_running")
-ALONE = ("kill_all", "kill_all_and_wipe_one", "twin", "twin_from_copy")
+ALONE = ("kill_all", "twin", "twin_from_copy", "twin_while_paused", "storm", "troubled_recovery", "lose_all_but_one")
 ALL_FAULTS = [*MILD, *LOSSY, *ALONE]
+
+
+def flip_a_bit(path: Path, rng: random.Random) -> int | None:
+    """In the part of the file that is used, and often near its start. Gives the offset."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        if used := file.read().rstrip(b"\0"):
+            at = rng.randrange(rng.choice([len(used), min(len(used), 200)]))
+            file.seek(at)
+            file.write(bytes([used[at] ^ 1 << rng.randrange(8)]))
+            return at
+    return None
 
 
 class Faults:
@@ -116,15 +128,25 @@ class Faults:
                 await self._a_while()
             await self.cluster.tower.start()
 
-    async def old_disk(self, node: Node) -> None:
-        """Goes back to a backup, which is often older than all the peers' history."""
+    def _restore_backup(self, node: Node) -> None:
+        """The backup is often older than all the peers' history. The newer disk becomes the next one."""
         backup = node.folder / "backup"
+        self._loses_data(node)
+        node.data.rename(node.folder / "newer")
+        if backup.exists():
+            backup.rename(node.data)
+        (node.folder / "newer").rename(backup)
+
+    def _wipe(self, node: Node) -> None:
+        self._loses_data(node)
+        shutil.rmtree(node.data)
+
+    def _damage(self, node: Node) -> None:
+        self.rng.choice([self._wipe, self._restore_backup, self._rot])(node)
+
+    async def old_disk(self, node: Node) -> None:
         async with self._down(node):
-            self._loses_data(node)
-            node.data.rename(node.folder / "newer")
-            if backup.exists():
-                backup.rename(node.data)
-            (node.folder / "newer").rename(backup)
+            self._restore_backup(node)
 
     async def back_up(self, node: Node) -> None:
         await node.stop()
@@ -134,21 +156,13 @@ class Faults:
 
     async def empty_disk(self, node: Node) -> None:
         async with self._down(node):
-            self._loses_data(node)
-            shutil.rmtree(node.data)
+            self._wipe(node)
 
-    def _rot(self, node: Node, pattern: str) -> None:
+    def _rot(self, node: Node, pattern: str = "*-[0-9]*") -> None:
         self._loses_data(node)
         files = sorted(node.data.glob(pattern))
         for path in self.rng.sample(files, self.rng.randint(min(1, len(files)), len(files))):
-            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-                if used := len(file.read().rstrip(b"\0")):
-                    at = self.rng.choice([self.rng.randrange(used), self.rng.randrange(min(used, 200))])
-                    file.seek(at)
-                    flipped = (file.read(1) or b"\0")[0] ^ 1 << self.rng.randrange(8)
-                    file.seek(at)
-                    file.write(bytes([flipped]))
-                    self.recorder.write("rot", node=node.index, file=path.name, at=at)
+            self.recorder.write("rot", node=node.index, file=path.name, at=flip_a_bit(path, self.rng))
 
     async def rot_log(self, node: Node) -> None:
         async with self._down(node):
@@ -163,16 +177,16 @@ class Faults:
             self._rot(node, "index-*")
 
     async def rot_while_running(self, node: Node) -> None:
-        self._rot(node, "[lic]*-*")
+        self._rot(node)
         await self._a_while()
         await self.kill(node)
 
-    async def kill_all(self, first: Node, wiped: Node | None = None) -> None:
+    async def kill_all(self, first: Node, others_lose_data: bool = False) -> None:
         """One member then runs alone, and shows what it could enforce."""
         await asyncio.gather(*(member.stop() for member in self.cluster.members))
-        if wiped:
-            self._loses_data(wiped)
-            shutil.rmtree(wiped.data)
+        for member in self.cluster.members:
+            if others_lose_data and member is not first:
+                self._damage(member)
         await first.start()
         await first.insist("/v1/exit-kit")
         await self.readers.read(first, "exit_kit", "", "/v1/exit-kit")
@@ -180,10 +194,34 @@ class Faults:
             await asyncio.sleep(self.rng.uniform(0, 0.4))
             await member.start()
 
-    async def kill_all_and_wipe_one(self, node: Node) -> None:
-        await self.kill_all(self.rng.choice([member for member in self.cluster.members if member is not node]), node)
+    async def lose_all_but_one(self, node: Node) -> None:
+        await self.kill_all(node, others_lose_data=True)
 
-    async def twin(self, node: Node, from_copy: bool = False) -> None:
+    async def storm(self, _: Node) -> None:
+        """Kills, pauses and broken links at any member, too close together for a recovery to finish."""
+        for _step in range(self.rng.randint(10, 40)):
+            member, link = self.rng.choice(self.cluster.members), self.rng.choice(list(self.cluster.links.values()))
+            match self.rng.choice(["kill", "pause", "cut", "hold"]):
+                case "kill":
+                    await member.stop()
+                case "pause":
+                    member.signal(signal.SIGSTOP)
+                case "cut":
+                    link.cut()
+                case _:
+                    link.hold(self.rng.choice(["up", "down"]))
+            await asyncio.sleep(self.rng.expovariate(1 / 0.06))
+            await member.start()
+            member.signal(signal.SIGCONT)
+            link.heal()
+            await asyncio.sleep(self.rng.expovariate(1 / 0.1))
+
+    async def troubled_recovery(self, node: Node) -> None:
+        async with self._down(node):
+            self._damage(node)
+        await self.storm(node)
+
+    async def twin(self, node: Node, from_copy: bool = False, paused: bool = False) -> None:
         twin = self.cluster.twin
         shutil.rmtree(twin.data, ignore_errors=True)
         if from_copy:
@@ -193,7 +231,12 @@ class Faults:
             node.signal(signal.SIGCONT)
         self._loses_data(node)
         self.cluster.configure(twin, node)
+        if paused:
+            node.signal(signal.SIGSTOP)
         await twin.start()
+        if paused:
+            await self._a_while()
+            node.signal(signal.SIGCONT)
         status = await self.cluster.status(node)
         for _ in range(300):
             if status.get("condition") == "halted":
@@ -208,6 +251,10 @@ class Faults:
     async def twin_from_copy(self, node: Node) -> None:
         await self.twin(node, from_copy=True)
 
+    async def twin_while_paused(self, node: Node) -> None:
+        """The first process wakes to reads that it could answer from a state long gone."""
+        await self.twin(node, paused=True)
+
     async def _strike(self, name: str, node: Node) -> None:
         t0 = self.recorder.now()
         with (self.cluster.folder / "faults.txt").open("a") as log:
@@ -217,7 +264,7 @@ class Faults:
         self.recorder.write("fault", t0=t0, name=name, node=node.index)
 
     async def run(self, seconds: float) -> None:
-        """Deals the plan's faults from a shuffled deck, each at least once. Only one member at a time loses data."""
+        """Deals the plan's faults from a shuffled deck, each at least once. One member always keeps its data."""
         members, faults = self.cluster.members, self.cluster.plan.faults
         deck, dealt = list[str](), 0
         await self.back_up(self.rng.choice(members))

@@ -85,6 +85,14 @@ class Traders:
             *(self.fund(self.rng.choices(self.addresses, k=64)) for _ in range(COINS // 64))
         ):
             self.coins.extend(coins)
+        await asyncio.gather(*(self._scatter(self.coins.popleft()) for _ in range(40)))
+
+    async def _scatter(self, coin: Coin) -> None:
+        """Many small entries, so that a checkpoint has many pieces."""
+        dust = [output(1, self.new_key().address)] * 298
+        await self.finish(
+            [coin], self.build([coin], [*dust, output(coin.amount - len(dust), coin.address)], valid_until=None)
+        )
 
     async def keep_depositing(self) -> None:
         while self.active:

@@ -3,9 +3,11 @@
 import asyncio
 import itertools
 import random
+import shutil
 
 from ..client.codec import Json, address_of
-from .service import passes
+from .faults import flip_a_bit
+from .service import passes, until
 from .traders import Traders
 
 
@@ -19,19 +21,27 @@ class WalletCallers:
         self._finished: list[Json] = []
 
     async def set_up(self) -> None:
-        service, owner = self.service, self.cluster.members[0].keys["funds"].public
-        self.address = address_of(owner, (await self.cluster.keygen(service.folder / "desk.key")).public)
-        service.token = self.rng.randbytes(24).hex()
+        cluster, service = self.cluster, self.service
+        owner = cluster.members[0].keys["funds"].public
+        self.address = address_of(owner, (await cluster.keygen(service.folder / "desk.key")).public)
+        token = self.rng.randbytes(24).hex()
         (service.folder / "token").touch(0o600)
-        (service.folder / "token").write_text(service.token)
-        lines = ['journal = "journal"', 'manifest = "../manifest.json"', "[api]", f'listen = "{service.port.address}"']
-        lines += ['tokens = [{ file = "token", scope = "pay" }]']
-        lines += ["[accounts.desk]", 'key = "desk.key"', f'owner = "{owner}"']
-        for member in self.cluster.members:
-            lines += ["[[members]]", f'url = "{member.url}"', f'token_file = "{member.folder}/pay.token"']
-        (service.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
-        await self.cluster.cli(service.folder, "wallet", "init")
-        service.command = [self.cluster.binary, "wallet", "serve"]
+        (service.folder / "token").write_text(token)
+        # The copy's only member is a port of ours where nothing listens, so it can pay nobody.
+        for wallet, urls in ((service, [m.url for m in cluster.members]), (cluster.wallet_copy, [cluster.exit.url])):
+            lines = [
+                'journal = "journal"',
+                'manifest = "../manifest.json"',
+                "[api]",
+                f'listen = "{wallet.port.address}"',
+            ]
+            lines += ['tokens = [{ file = "../wallet/token", scope = "pay" }]']
+            lines += ["[accounts.desk]", 'key = "../wallet/desk.key"', f'owner = "{owner}"']
+            for url, member in zip(urls, cluster.members, strict=False):
+                lines += ["[[members]]", f'url = "{url}"', f'token_file = "{member.folder}/pay.token"']
+            (wallet.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
+            wallet.token, wallet.command = token, [cluster.binary, "wallet", "serve"]
+        await cluster.cli(service.folder, "wallet", "init")
         await service.start()
 
     async def _call(self, action: str, order: Json, wait_ms: int = 1500) -> Json:
@@ -93,8 +103,35 @@ class WalletCallers:
                 self.service.fill_disk()
                 await asyncio.sleep(0.5)
             await self.service.stop()
+            await self._try_a_damaged_journal()
             await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
             await self.service.start()
+
+    async def _try_a_damaged_journal(self) -> None:
+        """A wallet on a damaged copy of the journal may refuse to run, but may not forget an id."""
+        copy = self.cluster.wallet_copy
+        journal = copy.folder / "journal"
+        shutil.rmtree(journal, ignore_errors=True)
+        await asyncio.to_thread(shutil.copytree, self.service.folder / "journal", journal)
+        file = self.rng.choice(sorted(path for path in journal.rglob("*") if path.is_file()))
+        if removed := self.rng.random() < 0.5:
+            file.unlink()
+        else:
+            flip_a_bit(file, self.rng)
+        await copy.start()
+
+        async def runs_or_refused() -> bool:
+            return not copy.running or "error" not in await copy.get("/v1/status")
+
+        await until("the wallet on a damaged journal ran or refused to", runs_or_refused)
+        for order in self.rng.sample(self._finished, min(10, len(self._finished))):
+            t0, action = (
+                self.recorder.now(),
+                f"look with {file.relative_to(journal)} {'removed' if removed else 'damaged'}",
+            )
+            reply = await copy.get(f"/v1/payments/{order['id']}")
+            self.recorder.write("wallet", t0=t0, id=order["id"], action=action, reply=reply)
+        await copy.stop()
 
     async def take_last_look(self) -> None:
         await self.service.insist("/v1/status")

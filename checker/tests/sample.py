@@ -172,6 +172,7 @@ def sample() -> Record:
         "ledger",
         12,
         head={"certificate": final, "settled_height": 146},
+        congested=[],
         operations=[{"height": 101, "name": "close"}],
         supply={"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"},
         entries={

@@ -100,6 +100,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("payouts_are_exact", "money left in the head", {"ledger/0/supply/in_heads": "1"}),
     ("exit_is_bounded", "late", {"ledger/0/head/settled_height": 147}),
     ("exit_is_bounded", "within the window", {"ledger/0/head/settled_height": 145}),
+    ("exit_is_bounded", "a flood ate the window", {"ledger/0/congested": [120]}),
     ("deposits_end_once", "both", {f"ledger/0/entries/{DEPOSITOR}/refund": "300"}),
     ("deposits_end_once", "neither", {f"ledger/0/entries/{LATE_DEPOSITOR}": {}}),
     ("deposits_end_once", "final, then undone", {"deposit_progress/0/reply/stage": "credited"}),
