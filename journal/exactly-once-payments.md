@@ -51,9 +51,23 @@ refuses a store that has fewer.
 |---|---|---|---|---|
 | 512 | 3,143, 4,251, 4,975 | 11.6, 4.0, 1.3 | 0 | 79 to 99 |
 | 2,048 | 4,942, 4,911, 3,084 | 0.5, 0.6, 12.7 | 0 | 248, 624, 1,570 |
+| 2,048 | 4,966, 4,972, 4,980, 4,847, 4,923, 3,364 | 0.4, 0.3, 0.3, 0.9, 1.0, 10.1 | 0 | 690 rising to 2,960 |
 
 The wallet used about 0.13 ms of CPU for each payment. A connection carries one payment at a time, so a
 slow head needs more of them. With 3 members and 15,000 offered, it saved 9,479 and 6,674 a second (load over 100).
+
+## Memory
+
+The store alone is nearly flat, yet the service kept growing. Most of that was the allocator, which
+keeps freed memory for each thread. Over 720,000 payments on 2,048 connections:
+
+| Setting | MiB after the first and the last 120,000 | Saved a second, lowest and highest of six runs |
+|---|---|---|
+| 32 HTTP threads | 270, 424 | 4,904, 11,077 |
+| 4 HTTP threads (chosen) | 140, 193 | 5,001, 11,864 |
+| 32 threads, `MALLOC_ARENA_MAX=2` | 128, 179 | 5,253, 8,903 |
+
+It was still rising slowly, and no longer run has shown where it stops. The figures above this section are with 32 threads.
 
 ## A wrong guess
 

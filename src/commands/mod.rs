@@ -76,7 +76,10 @@ commands! {
 
 /// Runs a command's asynchronous work, and does not wait for the tasks that it leaves behind.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    block_on_runtime(tokio::runtime::Runtime::new()?, work)
+}
+
+fn block_on_runtime<T>(runtime: tokio::runtime::Runtime, work: impl Future<Output = T>) -> T {
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result

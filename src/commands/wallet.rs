@@ -5,8 +5,12 @@ use anyhow::Result;
 use headwater_format::Address;
 use headwater_wallet::{Journal, Service, Setup};
 use serde_json::json;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::output::Output;
+
+/// More gain nothing, and the allocator keeps freed memory for each.
+const HTTP_THREADS: usize = 4;
 
 /// Run a firm's wallet as a service, which pays each payment id exactly once.
 #[derive(clap::Args)]
@@ -38,8 +42,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             );
             Ok(())
         }
-        Action::Serve => super::block_on(async {
+        Action::Serve => super::block_on_runtime(runtime()?, async {
             out.start_logging();
+            // The journal's store narrates its upkeep.
+            log::set_max_level(log::LevelFilter::Warn);
             let shutdown = super::stop_signal()?;
             let service = Service::bind(setup).await?;
             out.result(
@@ -49,6 +55,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             service.run(shutdown).await
         }),
     }
+}
+
+fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(HTTP_THREADS).enable_all().build()?)
 }
 
 fn lines(accounts: &BTreeMap<String, Address>) -> String {
