@@ -207,8 +207,10 @@ impl Member {
         let number = certificate.number();
         let logged_at = self.append(Record::Certified(certificate.clone()));
         let votes = &mut self.votes;
+        let mut has_signed = false;
         while let Some(done) = votes.executed.pop_front_if(|it| it.header.number <= number) {
             if done.header.number == number {
+                has_signed = done.signature.is_some();
                 votes.approved = Some((certificate.clone(), done.approved));
             }
         }
@@ -224,7 +226,8 @@ impl Member {
         if votes.unsaved.len() > MAX_LISTED_CERTIFICATES {
             votes.unsaved.pop_front();
         }
-        if self.raise_best(&certificate) && self.ledger.closing.is_some() {
+        // An earlier process signed it, and peers that forgot that signature would wait for ever.
+        if self.raise_best(&certificate) && (self.ledger.closing.is_some() || !has_signed) {
             self.broadcast(Message::Certificates(vec![certificate]));
         }
     }

@@ -1,0 +1,101 @@
+# The simulator, and what it found
+
+## The problem
+
+The contract, the hold step and one-round recovery can be checked in small models. Checkpoints,
+pruning, client answers and fuel cannot, and the faults that matter are where those meet. So the
+real member, store, guard and ledger run together on virtual time, with nothing rewritten but the
+node's shell.
+
+## Choices
+
+- **Liars are real cores behind a rewriter.** A core of their own would be a second implementation,
+  and would rarely get a head far enough to do harm. Rewriting has one gap: a liar's core disagrees
+  with a victim that was sent another lane. So liars also sign any header that an honest member signs,
+  and have a certificate as soon as all honest members have.
+- **Real signatures.** A seed costs about 0.1 core-seconds with them, so a fake scheme was not worth
+  a switch in the product.
+- **Each seed uses only some kinds of fault**, and they fall inside bursts of requests. A fault on an
+  idle head tests little.
+- **Rules are watched as well as outcomes.** A hold sent ahead of the disk loses money only if a
+  power loss and a stale close follow. Watching the rule catches it in the first seed.
+
+## A rule of the design was wrong
+
+The design said that a member that lost data is honest again once it has recovered from an honest
+peer or its own watchtower. Seed 6131 forked a head within that rule:
+
+1. Of two members, one lies. It sends lane X, and signs the resulting header r. The honest member
+   signs it too, and loses its disk before its watchtower has certificate r.
+2. The member recovers r-1 from its watchtower. The liar now sends lane Y, and the member signs a
+   second header r.
+3. Snapshots on the second branch are saved, and the liar holds a rival certificate. If the hidden
+   branch is the longer, it wins a close.
+
+Seeds 2894 and 3654 showed the first half with an honest peer present. That peer refuses the second
+version, so the head stalls, and is safe only while that peer keeps its own disk.
+
+A repair was considered and not built: run 64 empty rounds after each start before holding, so that
+the new branch outnumbers any hidden one. It would slow every restart, and it fails if the liar
+first syncs a hidden header with other withdrawals, after which the ledger refuses the saved branch.
+
+So the assumption is narrower. Such a member counts as a liar until the head has saved past every
+round that was open at the loss. Its watchtower makes it safe to leave, not to carry on among liars.
+`a_wiped_member_that_signs_on_among_liars_can_be_made_to_fork_the_head` keeps the counter-example.
+
+## Bugs
+
+Seeds are as they were when they failed; later commits draw other runs from them.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 39, 45 and 37 more | A full history refused all transfers. Only transfers make a checkpoint due, so it stayed full. | Refuse only once a checkpoint is pending, or at twice the limit. |
+| 33553 | At twice the limit, the member refused the empty round that would have certified the checkpoint. | Allow a bounded number of rounds while it has a checkpoint to propose. |
+| 820, 3738 | After `Settle`, a member that could not obtain the final snapshot left `pending` transfers unanswered for good. | After 10 s it answers from the history it has, `unknown` if need be. |
+| 15619 | A flipped bit cut the log off from its checkpoint after the state had loaded. The member ran on from memory, and lost a signed round at its next start. | A start checks again after its last read. A running member fetches the rounds again when none is open. |
+| 14073 (likely also 7458, 8336, 11959, 22421) | Repair restarted the log at a checkpoint that was not yet certified. Peers trust only the certified one, so a wiped peer could never return. | Repair goes back to the certified checkpoint. |
+| 1497 | A member that reloaded its state announced a saved snapshot twice, against P3. | The announced number never falls. |
+| 46086 | One old disk was enough to stop a head for good. The member had executed past the certified checkpoint, so it would not download it, and asked only for rounds that its peer had cut. | It asks for the rounds after the checkpoint, whose headers vouch for its own. |
+| 89304 | A member signed round r and lost its disk. Some peers completed the certificate, and the others forgot the signature with the old link. The member fetched the certificate, so never signed r again, and those others waited for good. | A member passes on a new best certificate that it did not sign itself. |
+
+None of these lost a saved transfer or paid a wrong amount.
+
+The other failures were the simulator's own: copied disks that stayed full, handshakes with dead
+processes, progress demanded of a head whose twin processes had sealed two versions of a round, and
+the like. `crates/sim/tests/failed-seeds.txt` lists them.
+
+## Known and left
+
+- A member that replays past a checkpoint without writing it cannot rebuild a wiped peer until the
+  next one is certified (seed 29951). It matters only if every other member loses its disk meanwhile.
+  The simulator counts such a member as not yet recovered.
+- A history too small for the rounds between two checkpoints stops the head until the operator
+  enlarges it. The simulator does that for it.
+- A transfer that went from `pending` to `refused` is offered again if the member crashes before it
+  has logged that. This was seen by reading, and the simulator does not flag it: a wallet must
+  already treat a refused transfer as one that may yet be saved.
+
+## The mass close
+
+400 heads of 8 members, 300 transactions a block, a window W of 44, and a few entries a head. Blocks
+from the first request until every head has settled, on commit a78774a. One run of each: 650 s and
+1.3 GB for all six.
+
+| Case | Blocks |
+|---|---|
+| All end cooperatively | 2 |
+| All close, half with stale snapshots | W + 3 |
+| The same, with one honest member left in each head | W + 3 |
+| That, under a flood just below the dispute fee | W + 3 |
+| That, with 10-block rollbacks over the contests and the payouts | W + 8 |
+| That, under a flood above the dispute fee for 2W | 3W + 3 |
+
+Blocks that a fork replaces are not counted twice.
+
+## Sweeps
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| e5ddc72 | 0 to 23,999 | 17 |
+| a78774a | 0 to 19,999 | 1 |
+| 4a13100 | 20,000 to 49,999 | 8 |
