@@ -8,20 +8,37 @@ use headwater_format::{CheckpointRef, Hash};
 use headwater_store::{Record, checkpoint_digest};
 
 use crate::job::Task;
-use crate::{Fetch, FetchedRound, Found, Member, Message};
+use crate::{Fetch, FetchedRound, Found, LinkId, Member, Message};
 
 const REPLY_TIMEOUT_US: u64 = 3_000_000;
+/// Each time-out doubles the next, this many times at most. With a fixed one, a slow disk or link
+/// would have every reply thrown away.
+const MAX_DOUBLINGS: u32 = 5;
 const RETRY_US: u64 = 20_000;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
     source: usize,
-    asked: Option<(Fetch, u64)>,
+    asked: Option<Asked>,
+    doublings: u32,
     is_verifying: bool,
     /// Sources in a row that had nothing, stayed silent or lied.
     failures: usize,
     retry_at_us: u64,
     pub download: Option<Download>,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    fetch: Fetch,
+    link: LinkId,
+    deadline_us: u64,
+}
+
+impl CatchUp {
+    pub fn awaits_reply_on(&self, link: LinkId) -> bool {
+        self.asked.is_some_and(|asked| asked.link == link)
+    }
 }
 
 pub(crate) struct Download {
@@ -41,11 +58,17 @@ impl Member {
         let executed = self.executed();
         if self.state.is_none() || target <= executed || self.log_failed {
             (self.catch_up.asked, self.catch_up.download) = (None, None);
+            if target <= executed {
+                self.catch_up.doublings = 0;
+            }
             return;
         }
-        if let Some((_, asked_us)) = self.catch_up.asked {
-            if !self.is_due(asked_us + REPLY_TIMEOUT_US) && self.has_source() {
-                return;
+        if let Some(Asked { link, deadline_us, .. }) = self.catch_up.asked {
+            if self.peer_on(link).is_some() {
+                if !self.is_due(deadline_us) {
+                    return;
+                }
+                self.catch_up.doublings = MAX_DOUBLINGS.min(self.catch_up.doublings + 1);
             }
             self.try_next_source();
         }
@@ -54,9 +77,7 @@ impl Member {
         if is_busy || self.durable < self.appended || !self.is_due(self.catch_up.retry_at_us) {
             return;
         }
-        if !self.find_source() {
-            return;
-        }
+        let Some(link) = self.find_source() else { return };
         // The log is preferred to a checkpoint, as it keeps this member's history unbroken.
         let has_tried_all = self.catch_up.failures >= self.peers.len() - 1;
         let is_blank = executed == 0 && self.catch_up.failures == 0;
@@ -66,7 +87,7 @@ impl Member {
             self.catch_up.download = should_download.then_some(download);
             self.catch_up.failures = 0;
         }
-        let asked = match &self.catch_up.download {
+        let fetch = match &self.catch_up.download {
             // Peers may have cut all up to the checkpoint. Later headers vouch for those rounds too.
             None if checkpoint.number <= executed => {
                 Fetch::Rounds { from: self.votes.certified.max(checkpoint.number) + 1 }
@@ -77,21 +98,19 @@ impl Member {
                 Fetch::Pieces { checkpoint: it.checkpoint.number, from: it.pieces_stored as u32 }
             }
         };
-        self.catch_up.asked = Some((asked, self.now.mono_us));
-        self.is_due(self.now.mono_us + REPLY_TIMEOUT_US);
-        self.send(self.catch_up.source, Message::Fetch(asked));
+        let deadline_us = self.now.mono_us + (REPLY_TIMEOUT_US << self.catch_up.doublings);
+        self.catch_up.asked = Some(Asked { fetch, link, deadline_us });
+        self.is_due(deadline_us);
+        self.send(self.catch_up.source, Message::Fetch(fetch));
     }
 
-    fn has_source(&self) -> bool {
-        self.peers[self.catch_up.source].link.is_some()
-    }
-
-    fn find_source(&mut self) -> bool {
+    fn find_source(&mut self) -> Option<LinkId> {
         let (start, members) = (self.catch_up.source, self.peers.len());
         let mut candidates = (start..start + members).map(|member| member % members);
-        let linked = candidates.find(|&peer| self.peers[peer].link.is_some());
-        self.catch_up.source = linked.unwrap_or(start);
-        linked.is_some()
+        let (peer, link) =
+            candidates.find_map(|peer| Some((peer, self.peers[peer].link.as_ref()?.id)))?;
+        self.catch_up.source = peer;
+        Some(link)
     }
 
     pub(crate) fn try_next_source(&mut self) {
@@ -108,7 +127,8 @@ impl Member {
     }
 
     pub(crate) fn on_fetched(&mut self, peer: usize, asked: Fetch, found: Found) {
-        if peer != self.catch_up.source || self.catch_up.asked.take_if(|it| it.0 == asked).is_none()
+        if peer != self.catch_up.source
+            || self.catch_up.asked.take_if(|it| it.fetch == asked).is_none()
         {
             return;
         }

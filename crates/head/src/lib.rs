@@ -25,6 +25,8 @@ mod sealing;
 mod sources;
 mod status;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod voting;
 
 pub use interface::*;

@@ -152,7 +152,9 @@ impl Member {
             };
             // Aligned, so that an idle member wakes once for all of its peers.
             let due_us = (link.pinged_us + gap_us).next_multiple_of(gap_us / 2);
-            let is_silent = link.silent_pings >= SILENT_PINGS;
+            // Pongs queue behind a large reply, which has a time-out of its own.
+            let is_silent =
+                link.silent_pings >= SILENT_PINGS && !self.catch_up.awaits_reply_on(link.id);
             if !self.is_due(due_us) {
                 continue;
             }

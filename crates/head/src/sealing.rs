@@ -118,7 +118,8 @@ impl Member {
     }
 
     pub(crate) fn seal(&mut self) {
-        self.lanes.drop_rounds_through(self.executed());
+        // Certified rounds are fetched whole. Keeping parts of them would let a liar fill memory.
+        self.lanes.drop_rounds_through(self.executed().max(self.votes.best_number()));
         while let Some(round) = self.round_to_seal() {
             self.pack_ready();
             self.sealing.sealed_us = self.now.mono_us;

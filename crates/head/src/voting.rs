@@ -145,7 +145,9 @@ impl Votes {
     }
 
     pub fn add_signature(&mut self, number: u64, peer: usize, signature: Signature) {
-        if !self.is_certified(number) {
+        // Far behind, a liar could otherwise fill memory with one for every round since.
+        let is_recent = number.saturating_add(2 * MAX_OPEN_ROUNDS) > self.best_number();
+        if is_recent && !self.is_certified(number) {
             self.signatures.entry(number).or_default()[peer] = Some(signature);
         }
     }

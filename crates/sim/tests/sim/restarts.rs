@@ -211,3 +211,17 @@ fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -
     assert!(peaks.iter().all(|peak| peak.0 <= bytes * 5 / 4 && peak.1 <= 2 * rounds), "{peaks:?}");
     world.exit(0)
 }
+
+#[test]
+fn a_wiped_member_catches_up_from_sources_that_take_many_seconds_to_reply() -> Verdict {
+    let mut world = World::funded(Setup { members: 8, ..Setup::default() }, 1)?;
+    while checkpoint(&world) == 0 {
+        world.trade(1)?;
+    }
+    let usual_us = std::mem::replace(&mut world.setup.sync_us, 16_000_000);
+    world.wipe(0)?;
+    world.run_us(400_000_000)?;
+    assert_ne!(world.status_of(0)?.condition, Condition::Recovering);
+    world.setup.sync_us = usual_us;
+    world.require_progress(0)
+}
