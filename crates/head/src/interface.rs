@@ -77,9 +77,9 @@ impl Default for Tuning {
             pacing: [Pacing::CommonTick, Pacing::OnSight, Pacing::Sequencer]
                 [trial("PACING").unwrap_or(0) as usize],
             votes_ride_seals: trial("VOTES_RIDE") == Some(1),
-            window_rounds: trial("WINDOW").unwrap_or(4),
+            window_rounds: trial("WINDOW").unwrap_or(2),
             light_transfers: trial("LIGHT").unwrap_or(12) as usize,
-            checks_per_round: trial("CHECKS").unwrap_or(2) as usize,
+            checks_per_round: trial("CHECKS").unwrap_or(4) as usize,
             streams_per_round: trial("STREAMS").unwrap_or(8) as usize,
             max_open_transfers: 50_000,
             pending_after_ms: 500,
