@@ -30,9 +30,13 @@ fn busy_plan() -> Plan {
 
 #[test]
 fn every_example_parses_and_plans() {
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap()
-    {
-        let text = std::fs::read_to_string(file.unwrap().path()).unwrap();
+    let mut paths = vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|file| file.unwrap().path()));
+            continue;
+        }
+        let text = std::fs::read_to_string(path).unwrap();
         Workload::parse(&text, 1.0).unwrap();
         let small = Workload::parse(&text, 0.001).unwrap();
         assert!(Plan::new(&small, 0).unwrap().is_whole(small.group(0).members));
