@@ -43,7 +43,9 @@ reads and writes, in batches of 500, and was then killed (load 80 to 550):
 **Chosen: fjall.** It writes a third as much or less, and wins on rate. It costs memory, and its recovery
 takes some damage in the middle of its log for a torn tail and cuts it off unannounced (seen in its
 source). Forgetting ids means paying twice, so the wallet counts its commits in a second file, and
-refuses a store that has fewer.
+refuses a store that has fewer. At first that count had a table of its own, which was not enough: with the
+file `current` deleted from the table of ended payments, the store started that table afresh, and the wallet
+forgot 100 paid ids. Now every table holds the count, and a row that only `wallet init` writes.
 
 ## With 16 members on the same machine
 

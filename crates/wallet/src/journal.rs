@@ -17,8 +17,9 @@ const VERSION: u8 = 1;
 const TABLES_FOLDER: &str = "tables";
 /// Locked while a wallet runs. It holds the number of commits, written after each is durable.
 const COMMITS_FILE: &str = "commits";
-const IDENTITY_KEY: &[u8] = b"identity";
-const COMMITS_KEY: &[u8] = b"commits";
+/// Each table has these two rows. No payment id starts with `#`.
+const IDENTITY_KEY: &[u8] = b"#identity";
+const COMMITS_KEY: &[u8] = b"#commits";
 
 pub struct Journal {
     tables: Tables,
@@ -38,8 +39,8 @@ impl Journal {
             .and_then(|()| fs::read_dir(folder))
             .with_context(|| format!("cannot use {name}"))?;
         ensure!(files.next().is_none(), "{name} is not empty, and is left as it is");
-        let identity = (Table::Facts, IDENTITY_KEY, Some(encode(&(VERSION, head))));
-        Tables::open(&folder.join(TABLES_FOLDER))?.write([identity])?;
+        let identity = Table::ALL.map(|it| (it, IDENTITY_KEY, Some(encode(&(VERSION, head)))));
+        Tables::open(&folder.join(TABLES_FOLDER))?.write(identity)?;
         write_new(&folder.join(COMMITS_FILE), encode(&0u64), Readers::OwnerOnly)
     }
 
@@ -63,16 +64,23 @@ impl Journal {
         let damaged =
             || format!("the journal in {name} is damaged; docs/wallet.md says what to do");
         let tables = Tables::open(&folder.join(TABLES_FOLDER)).with_context(damaged)?;
-        let identity = tables.get(Table::Facts, IDENTITY_KEY)?.with_context(damaged)?;
-        ensure!(identity.first() == Some(&VERSION), "{name} is from a newer headwater: upgrade");
-        ensure!(
-            identity == encode(&(VERSION, head)),
-            "the journal in {name} is for another head: give each head its own"
-        );
-        // The store takes some damage in the middle of its log for a torn tail, and says nothing.
-        let commits = tables.get(Table::Facts, COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
-        let made: u64 = decode(&fs::read(&commits_path)?).with_context(damaged)?;
-        ensure!(commits >= made, "{}: it has {commits} of its {made} commits", damaged());
+        let mut commits: u64 = decode(&fs::read(&commits_path)?).with_context(damaged)?;
+        // Without a word, the store starts a table afresh if it lacks a file, and takes some damage
+        // in the middle of its log for a torn tail.
+        for table in Table::ALL {
+            let identity = tables.get(table, IDENTITY_KEY)?.with_context(damaged)?;
+            ensure!(
+                identity.first() == Some(&VERSION),
+                "{name} is from a newer headwater: upgrade"
+            );
+            ensure!(
+                identity == encode(&(VERSION, head)),
+                "the journal in {name} is for another head: give each head its own"
+            );
+            let kept = tables.get(table, COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
+            ensure!(kept >= commits, "{}: it has {kept} of its {commits} commits", damaged());
+            commits = kept;
+        }
         Ok(Self { tables, commits, commits_file, opened: HashMap::new(), ended: HashMap::new() })
     }
 
@@ -80,6 +88,9 @@ impl Journal {
     pub(crate) fn open_payments(&self) -> Result<Vec<(PaymentId, OpenRecord)>> {
         let mut payments = Vec::new();
         for (id, record) in self.tables.all(Table::Open)? {
+            if id.starts_with(b"#") {
+                continue;
+            }
             let id = str::from_utf8(&id)?.parse().map_err(anyhow::Error::msg)?;
             payments.push((id, decode::<OpenRecord>(&record)?));
         }
@@ -118,8 +129,8 @@ impl Journal {
                 (Table::Ended, id.as_bytes(), Some(encode(record))),
             ]
         });
-        let count = (Table::Facts, COMMITS_KEY, Some(encode(&self.commits)));
-        self.tables.write(opened.chain(ended).chain([count]))?;
+        let counts = Table::ALL.map(|it| (it, COMMITS_KEY, Some(encode(&self.commits))));
+        self.tables.write(opened.chain(ended).chain(counts))?;
         self.opened.clear();
         self.ended.clear();
         Ok(self.commits_file.write_all_at(&encode(&self.commits), 0)?)
@@ -134,6 +145,34 @@ mod tests {
     impl Journal {
         pub(crate) fn fail_commits(&mut self, folder: &Path) {
             self.commits_file = File::open(folder.join(COMMITS_FILE)).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_table_that_lacks_a_file_is_refused_or_has_lost_nothing() {
+        let (id, head) = ("a".parse().unwrap(), HeadId([1; 32]));
+        let record = EndedRecord { order: None, ending: Ending::Cancelled };
+        // With filler, the store has dropped the log that could rebuild the table.
+        for (table, filler_mib) in [(1, 0), (2, 0), (1, 200), (2, 200)] {
+            let folder = tempfile::tempdir().unwrap();
+            Journal::create(folder.path(), head).unwrap();
+            let mut journal = Journal::open(folder.path(), head).unwrap();
+            journal.put_ended(&id, record.clone());
+            journal.commit().unwrap();
+            let mut filler = vec![0; 1 << 20];
+            rand::fill(&mut filler[..]);
+            for _ in 0..filler_mib {
+                journal.tables.write([(Table::Ended, &b"b"[..], Some(filler.clone()))]).unwrap();
+            }
+            drop(journal);
+            fs::remove_file(folder.path().join(format!("tables/keyspaces/{table}/current")))
+                .unwrap();
+            for start in 0..3 {
+                match Journal::open(folder.path(), head) {
+                    Ok(journal) => assert_eq!(journal.ended(&id).unwrap().as_ref(), Some(&record)),
+                    Err(error) => assert!(error.to_string().contains("damaged"), "{error}"),
+                }
+            }
         }
     }
 

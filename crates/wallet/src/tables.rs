@@ -15,7 +15,10 @@ const LOG_BYTES: u64 = 64 << 20;
 pub enum Table {
     Open,
     Ended,
-    Facts,
+}
+
+impl Table {
+    pub const ALL: [Self; 2] = [Self::Open, Self::Ended];
 }
 
 /// A key with no value is removed.
@@ -23,7 +26,7 @@ pub type Change<'a> = (Table, &'a [u8], Option<Vec<u8>>);
 
 pub struct Tables {
     database: Database,
-    keyspaces: [Keyspace; 3],
+    keyspaces: [Keyspace; 2],
 }
 
 impl Tables {
@@ -40,9 +43,8 @@ impl Tables {
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
-        let [open, ended, facts] =
-            ["open", "ended", "facts"].map(|it| database.keyspace(it, options));
-        Ok(Self { keyspaces: [open?, ended?, facts?], database })
+        let [open, ended] = ["open", "ended"].map(|it| database.keyspace(it, options));
+        Ok(Self { keyspaces: [open?, ended?], database })
     }
 
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>> {
