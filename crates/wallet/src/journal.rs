@@ -167,7 +167,7 @@ mod tests {
             drop(journal);
             fs::remove_file(folder.path().join(format!("tables/keyspaces/{table}/current")))
                 .unwrap();
-            for start in 0..3 {
+            for _start in 0..3 {
                 match Journal::open(folder.path(), head) {
                     Ok(journal) => assert_eq!(journal.ended(&id).unwrap().as_ref(), Some(&record)),
                     Err(error) => assert!(error.to_string().contains("damaged"), "{error}"),
