@@ -45,6 +45,8 @@ pub struct Tuning {
     /// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
     /// this, more rounds would only queue behind a slow disk or a busy processor.
     pub window_rounds: u64,
+    /// The tick stretches until saving a round takes at most this many. With 0 it is fixed.
+    pub ticks_per_save: u64,
     /// Checking up to this many transfers costs less than a hop to a worker thread and back.
     pub light_transfers: usize,
     /// A round's signatures are checked in about this many batches, side by side.
@@ -78,6 +80,7 @@ impl Default for Tuning {
                 [trial("PACING").unwrap_or(0) as usize],
             votes_ride_seals: trial("VOTES_RIDE") == Some(1),
             window_rounds: trial("WINDOW").unwrap_or(2),
+            ticks_per_save: trial("STRETCH").unwrap_or(0),
             light_transfers: trial("LIGHT").unwrap_or(12) as usize,
             checks_per_round: trial("CHECKS").unwrap_or(4) as usize,
             streams_per_round: trial("STREAMS").unwrap_or(8) as usize,
