@@ -249,7 +249,7 @@ impl Member {
         if by <= self.incarnation {
             return;
         }
-        self.halt(format!("member {peer} has a newer process with this member's head key"));
+        self.halt(format!("member {peer} reports a newer process with this member's head key"));
         self.recovery.is_fenced = true;
         self.other_members().for_each(|peer| self.disconnect(peer, "this process is fenced off"));
     }

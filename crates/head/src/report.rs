@@ -71,6 +71,7 @@ impl Member {
             Tower::Has { stored, sent } => stored < sent && self.is_stalled(),
         };
         let obstacles = [
+            (self.ledger.view.is_none(), "it is waiting for the main ledger's first answer"),
             (!self.ledger.is_leased(self.now.mono_us), "the main ledger is not answering"),
             (!self.ledger.has_reserve, "the fuel key lacks a final reserve for disputes"),
             (is_tower_behind, "the watchtower is not answering"),
