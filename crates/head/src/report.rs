@@ -74,7 +74,7 @@ impl Member {
             (self.ledger.view.is_none(), "it is waiting for the main ledger's first answer"),
             (!self.ledger.is_leased(self.now.mono_us), "the main ledger is not answering"),
             (!self.ledger.has_reserve, "the fuel key lacks a final reserve for disputes"),
-            (is_tower_behind, "the watchtower is not answering"),
+            (is_tower_behind, "the watchtower is not answering, or is not ready"),
             (self.is_out_of_history(), "history is full, and no checkpoint allows a cut"),
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));

@@ -25,7 +25,8 @@ impl TowerClient {
         Ok(Self { http, url: url.trim_end_matches('/').into(), token: token.trim().into() })
     }
 
-    /// Returns once this certificate, or a higher one, is on the watchtower's disk.
+    /// Returns once this certificate, or a higher one, is on the disk of a watchtower that could
+    /// enforce it.
     pub async fn store(&self, certificate: &Certificate) -> Result<()> {
         let reply = self.call(Method::PUT, encode(certificate)).await?;
         ensure!(reply.is_none(), "{} is not a watchtower", self.url);

@@ -89,6 +89,7 @@ impl Exit {
         mut at_tip: impl FnMut(&Forecast),
     ) -> Result<Forecast> {
         let guard = Guard::new(self.manifest.clone(), self.fuel.clone(), Some(self.closer.clone()));
+        let mut tip = None;
         let until_final = |view: &HeadView, _: &Guard| {
             let Some(forecast) =
                 best.borrow().as_deref().and_then(|best| self.forecast_at(view, best))
@@ -98,7 +99,9 @@ impl Exit {
             if view.final_certificate().is_some() {
                 return ControlFlow::Break(Ok(forecast));
             }
-            at_tip(&forecast);
+            if tip.replace(view.tip) != Some(view.tip) {
+                at_tip(&forecast);
+            }
             ControlFlow::Continue(())
         };
         keep_guard(&self.follower, guard, best.clone(), true, until_final).await?

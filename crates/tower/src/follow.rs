@@ -40,10 +40,19 @@ impl Follower {
     /// Waits for another tip, for as long as the ledger is out of reach. Fails only if it turns out
     /// to be another ledger.
     pub async fn view_past(&self, tip: Option<BlockRef>) -> Result<HeadView> {
+        loop {
+            let view = self.next_view(tip).await?;
+            if Some(view.tip) != tip {
+                return Ok(view);
+            }
+        }
+    }
+
+    /// Like [`Self::view_past`], but also returns when the ledger says that its tip is the same.
+    async fn next_view(&self, tip: Option<BlockRef>) -> Result<HeadView> {
         let mut is_reported = false;
         loop {
             match self.ledger.view(&self.query, tip).await {
-                Ok(view) if Some(view.tip) == tip => {}
                 Ok(view) => return self.checked(view),
                 Err(error) => {
                     if !std::mem::replace(&mut is_reported, true) {
@@ -74,7 +83,7 @@ impl Follower {
     }
 }
 
-/// Runs `guard` at every tip and for every better certificate, until `at_tip` breaks.
+/// Runs `guard` at every answer from the ledger and for every better certificate, until `at_tip` breaks.
 pub async fn keep_guard<T>(
     follower: &Follower,
     mut guard: Guard,
@@ -87,7 +96,7 @@ pub async fn keep_guard<T>(
         if let ControlFlow::Break(outcome) = at_tip(&view, &guard) {
             return Ok(outcome);
         }
-        let mut next_view = pin!(follower.view_past(Some(view.tip)));
+        let mut next_view = pin!(follower.next_view(Some(view.tip)));
         view = loop {
             let certificate = best.borrow_and_update().clone();
             let offers =

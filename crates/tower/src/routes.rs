@@ -43,6 +43,9 @@ async fn store(State(tower): Tower, body: Bytes) -> Result<StatusCode, (StatusCo
         Ok(Err(NotStored::Unwanted(why))) => {
             Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))
         }
+        Ok(Err(unready @ NotStored::Unready(_))) => {
+            Err((StatusCode::SERVICE_UNAVAILABLE, unready.to_string()))
+        }
         Ok(Err(disk)) => {
             tracing::error!("{disk}");
             Err((StatusCode::SERVICE_UNAVAILABLE, disk.to_string()))

@@ -21,8 +21,8 @@ use crate::{Best, Follower, describe, keep_guard, routes};
 const MAX_CONNECTIONS: u16 = 256;
 /// The kit is a convenience for people, and stays off the path of a hold.
 const KIT_INTERVAL: Duration = Duration::from_secs(1);
-/// A watchtower that has seen no new tip for this many block times is not ready.
-const MAX_LAG_BLOCKS: u64 = 3;
+/// A watchtower that has not heard from the ledger for this many block times is not ready.
+const MAX_LAG_BLOCKS: u64 = 5;
 
 pub struct TowerConfig {
     pub manifest: Manifest,
@@ -52,6 +52,8 @@ pub(crate) enum NotStored {
     Unwanted(#[from] Unwanted),
     #[error("the watchtower cannot write to its disk: {0}")]
     Disk(#[from] std::io::Error),
+    #[error("the watchtower could not win a dispute, as {0}")]
+    Unready(String),
 }
 
 /// The last tip that the watchtower saw.
@@ -72,7 +74,8 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Blocks until `offered`, or a higher certificate, is on disk.
+    /// Blocks until `offered`, or a higher certificate, is on disk. Success lets the member hold,
+    /// so it also means that this watchtower could enforce it.
     pub fn store(&self, offered: Certificate) -> Result<(), NotStored> {
         let mut vault = self.vault.lock().unwrap_or_else(PoisonError::into_inner);
         let kept = self.best.borrow().clone();
@@ -80,7 +83,7 @@ impl Shared {
             vault.store(&offered)?;
             self.best.send_replace(Some(Arc::new(offered)));
         }
-        Ok(())
+        self.status().obstacle.map_or(Ok(()), |why| Err(NotStored::Unready(why)))
     }
 
     pub fn kit(&self) -> Option<ExitKit> {
@@ -93,7 +96,7 @@ impl Shared {
         let obstacle = match &*sighting {
             Some(seen) if seen.lacks_fuel => Some(self.fuel_warning()),
             Some(seen) if Instant::now() < seen.stale_at => None,
-            _ => Some("it has seen no recent block of the main ledger".into()),
+            _ => Some("it has no recent word from the main ledger".into()),
         };
         TowerStatus {
             head: self.manifest.head_id(),

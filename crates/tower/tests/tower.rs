@@ -90,9 +90,13 @@ impl Stage {
     }
 
     async fn start_tower(&self, tls: Option<TlsFiles>) -> RunningTower {
+        self.start_tower_with(self.fuel("tower").await, tls).await
+    }
+
+    async fn start_tower_with(&self, fuel_key: SecretKey, tls: Option<TlsFiles>) -> RunningTower {
         let config = TowerConfig {
             manifest: self.head.manifest.clone(),
-            fuel_key: self.fuel("tower").await,
+            fuel_key,
             ledger: self.ledger.clone(),
             data: self.folder.path().join("tower"),
             listen: ([127, 0, 0, 1], 0).into(),
@@ -120,6 +124,11 @@ struct RunningTower {
 }
 
 impl RunningTower {
+    /// As a member does, tries until it is acknowledged.
+    async fn supply(&self, certificate: &Certificate) {
+        until(async || self.client.store(certificate).await.is_ok()).await;
+    }
+
     async fn stop(self) {
         drop((self.client, self.stop));
         self.task.await.unwrap().unwrap();
@@ -150,7 +159,7 @@ async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
     let mut forged = stage.newest.clone();
     forged.header.number += 1;
     assert!(tower.client.store(&forged).await.unwrap_err().to_string().contains("signature"));
-    tower.client.store(&stage.newest).await.unwrap();
+    tower.supply(&stage.newest).await;
     tower.client.store(&stage.stale).await.unwrap();
     drop(stranger);
     tower.stop().await;
@@ -161,11 +170,32 @@ async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
 }
 
 #[tokio::test]
+async fn a_watchtower_that_could_not_win_a_dispute_keeps_a_certificate_without_vouching() {
+    let mut stage = Stage::new().await;
+    let tower = stage.start_tower_with(testkit::key("late", 0), None).await;
+    let refusal = async |tower: &RunningTower, certificate| {
+        tower.client.store(certificate).await.unwrap_err().to_string()
+    };
+    until(async || refusal(&tower, &stage.newest).await.contains("reserve")).await;
+    assert_eq!(tower.client.best().await.unwrap().as_ref(), Some(&stage.newest));
+    stage.fuel("late").await;
+    stage.admin.mine(11).await.unwrap();
+    tower.supply(&stage.newest).await;
+    tower.stop().await;
+
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    stage.ledger = LedgerClient::new(&url, None).unwrap();
+    let tower = stage.start_tower(None).await;
+    assert!(refusal(&tower, &stage.newest).await.contains("main ledger"));
+}
+
+#[tokio::test]
 async fn a_watchtower_contests_as_soon_as_a_certificate_arrives_and_again_after_a_rollback() {
     let stage = Stage::new().await;
     let tower = stage.start_tower(None).await;
     stage.post(stage.head.close(0, Some(stage.stale.clone()))).await;
-    tower.client.store(&stage.newest).await.unwrap();
+    tower.supply(&stage.newest).await;
     stage.mine_offer(1).await;
     stage.admin.roll_back(Rollback::new(1, Erased::Drop)).await.unwrap();
     stage.mine_offer(WINDOW).await;
