@@ -13,8 +13,9 @@ a paused member, a timeout and a killed command. No rival design was built.
 | The wallet puts 16 random bytes in the last output's reference, if that is empty. | Nothing | Two equal payments built from the same entries have one id. Both would be told `saved`, and one be paid. Coin selection leaves change when it can, so the payee rarely sees those bytes. |
 | A named payment's journal keeps its snapshot number. | Asking the member again | Members prune history, and then can only say `unknown`. |
 
-**Still open.** Two payments of an address's whole balance, to one payee with one non-empty reference,
-built in the same block, are one transfer.
+**No place for the bytes.** Two payments with no change, one payee and one non-empty reference, built in
+the same block, were still one transfer. Such a payment now first moves its money to a new entry, which
+costs a round. A second output would show the payee two payments, and a random interval has too few values.
 
 **A wrong guess.** The first test expected every read to fail while a member is paused. Reads went on,
 and rightly: with one seal missing nobody signs, so the last saved snapshot is still current. A read

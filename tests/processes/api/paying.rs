@@ -111,6 +111,26 @@ async fn the_wallet_merges_entries_that_one_transfer_cannot_hold() {
 }
 
 #[tokio::test]
+async fn two_like_payments_of_a_whole_balance_are_never_both_reported_saved() {
+    let net = Net::funded(spec(2)).await;
+    let (client, deadline) =
+        (net.client(member(0)).unwrap(), Instant::now() + Duration::from_secs(120));
+    let wallet = Wallet::new(client.clone(), funds_key(&net, 0).clone(), net.address(member(0)));
+    let all = Output { reference: b"rent".into(), ..Output::new(DEPOSIT, net.address(member(1))) };
+    let (wallet, mut payments, mut saved) = (wallet.unwrap(), Vec::new(), 0);
+    for _ in 0..2 {
+        payments.push(wallet.prepare(vec![all.clone()], deadline).await.unwrap());
+    }
+    assert_ne!(payments[0].body.inputs, payments[1].body.inputs);
+    for payment in payments {
+        assert_eq!(payment.body.outputs, std::slice::from_ref(&all));
+        let answer = client.deliver(&encode(&payment), deadline).await.unwrap();
+        saved += usize::from(matches!(answer, Answer::Saved { .. }));
+    }
+    assert_eq!(saved, 1);
+}
+
+#[tokio::test]
 async fn a_deposit_that_no_member_takes_outlasts_a_rollback_and_is_refunded() {
     let net = Net::funded(spec(2)).await;
     let Shell { folder, payer, ledger, node } = Shell::at(&net, 0);

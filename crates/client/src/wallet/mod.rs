@@ -9,7 +9,8 @@ mod deliver;
 use headwater_api::{MAX_LIMIT, PageQuery, Status, Unspent, explain};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{
-    Address, Answer, Body, Invalid, Output, SecretKey, Transfer, Venue, check_shape, encode,
+    Address, Answer, Body, EntryId, Invalid, Output, SecretKey, Transfer, Venue, check_shape,
+    encode,
 };
 use tokio::time::Instant;
 
@@ -28,7 +29,7 @@ pub enum WalletError {
     WrongKey(Box<Address>),
     #[error("{address} has {has}, and needs {needs}: deposit more, or pay less")]
     TooLittle { address: Box<Address>, has: u128, needs: u128 },
-    #[error("the address has too many small entries, and merging them failed: {}", explain(*.0))]
+    #[error("the entries for the payment had to be merged first, and that failed: {}", explain(*.0))]
     Merge(Answer),
     #[error("no head would take that transfer: {0}")]
     Invalid(#[from] Invalid),
@@ -52,8 +53,8 @@ impl Wallet {
     }
 
     /// Signs a transfer with these outputs, and does not send it. Keep it on disk before calling
-    /// [`Client::deliver`]. If one transfer cannot hold enough entries, this first merges some,
-    /// until `deadline`.
+    /// [`Client::deliver`]. If one transfer cannot hold enough entries, or it [`lacks_nonce`],
+    /// this first merges them, until `deadline`.
     pub async fn prepare(
         &self,
         outputs: Vec<Output>,
@@ -63,17 +64,31 @@ impl Wallet {
         loop {
             let coins = self.gather(needs).await?;
             let status = self.client.status().await?.member;
-            if coins.len() <= MAX_INPUTS {
+            if coins.len() > MAX_INPUTS {
+                for group in coins.chunks(MAX_INPUTS) {
+                    self.merge(group, &status, deadline).await?;
+                }
+            } else if lacks_nonce(&coins, &outputs) {
+                let own = self.merge(&coins, &status, deadline).await?;
+                return self.sign(&[own], outputs, &status);
+            } else {
                 return self.sign(&coins, outputs, &status);
             }
-            // A merge pays only this address, so losing track of one costs nothing.
-            for group in coins.chunks(MAX_INPUTS) {
-                let merge = encode(&self.sign(group, Vec::new(), &status)?);
-                match self.client.deliver(&merge, deadline).await? {
-                    Answer::Saved { .. } => {}
-                    other => return Err(WalletError::Merge(other)),
-                }
-            }
+        }
+    }
+
+    /// A merge pays only this address, so losing track of one costs nothing.
+    async fn merge(
+        &self,
+        coins: &[Unspent],
+        status: &Status,
+        deadline: Instant,
+    ) -> Result<Unspent, WalletError> {
+        let merge = self.sign(coins, Vec::new(), status)?;
+        let (id, amount) = (EntryId::of_output(merge.id(), 0), merge.body.outputs[0].amount);
+        match self.client.deliver(&encode(&merge), deadline).await? {
+            Answer::Saved { .. } => Ok(Unspent { id, amount }),
+            other => Err(WalletError::Merge(other)),
         }
     }
 
@@ -113,6 +128,13 @@ impl Wallet {
         check_shape(&transfer, Venue::Head)?;
         Ok(transfer)
     }
+}
+
+/// Whether this payment has no place for random bytes, so that a like one would share its id.
+/// It must then spend an entry made for it alone, by a merge.
+pub fn lacks_nonce(coins: &[Unspent], outputs: &[Output]) -> bool {
+    total(coins) == outputs.iter().map(|output| u128::from(output.amount)).sum()
+        && outputs.last().is_some_and(|last| !last.reference.is_empty())
 }
 
 /// Spends `coins` on `outputs`, with the rest to `change`, valid from now for [`VALID_BLOCKS`].

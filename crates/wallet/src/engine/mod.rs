@@ -14,7 +14,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use headwater_client::api::{ApiError, Condition, Status};
-use headwater_format::{Address, Answer, HeadId};
+use headwater_format::{Address, Answer, EntryId, HeadId};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -102,6 +102,8 @@ struct Account {
     /// Payments with no transfer, oldest first.
     queue: VecDeque<PaymentId>,
     listed_at: Option<Instant>,
+    /// What the newest merge makes.
+    merged: Option<EntryId>,
 }
 
 /// A payment with no outcome yet.
@@ -142,6 +144,7 @@ impl Engine {
             purse: Purse::default(),
             queue: VecDeque::new(),
             listed_at: None,
+            merged: None,
         };
         let payments = journal.open_payments()?;
         let mut engine = Self {

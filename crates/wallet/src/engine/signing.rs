@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use headwater_client::api::{Condition, Status, Unspent};
-use headwater_client::wallet::payment_body;
-use headwater_format::{Invalid, Output, Rejection, Transfer, Venue, check_shape};
+use headwater_client::wallet::{lacks_nonce, payment_body};
+use headwater_format::{EntryId, Invalid, Output, Rejection, Transfer, Venue, check_shape};
 
 use super::{Account, Engine, Listing};
 use crate::payment::Ending;
@@ -44,6 +44,13 @@ impl Engine {
         let open = &self.open[&id];
         let (output, amount) = (&open.record.order.output, open.record.order.output.amount);
         if let Some(coins) = account.purse.select(amount) {
+            // Another holder of the key could sign the very same transfer, and both be told `saved`.
+            if lacks_nonce(&coins, std::slice::from_ref(output))
+                && Some(coins[0].id) != account.merged
+                && status.condition != Condition::Settled
+            {
+                return self.merge(index, &coins, status);
+            }
             let pieces = account.purse.pieces(&coins, amount);
             let pieces = pieces.map(|piece| Output::new(piece, account.signer.address));
             let signed =
@@ -88,6 +95,7 @@ impl Engine {
             return false;
         };
         self.accounts[index].purse.take(coins);
+        self.accounts[index].merged = Some(EntryId::of_output(transfer.id(), 0));
         self.launch(index, &transfer, None);
         self.counts.merges += 1;
         true

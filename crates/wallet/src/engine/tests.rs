@@ -158,3 +158,24 @@ fn a_cancellation_that_wins_returns_the_money_whichever_answer_comes_first() {
         assert_eq!((purse.worth(), purse.free_entries(), rig.engine.flights.len()), (100, 1, 0));
     }
 }
+
+#[test]
+fn another_wallet_with_the_key_signs_another_transfer_for_a_like_payment_of_everything() {
+    let [first, second] = [(); 2].map(|()| {
+        let folder = tempfile::tempdir().unwrap();
+        Journal::create(folder.path(), HEAD).unwrap();
+        let mut rig = Rig::start(folder);
+        rig.list(&[COIN]);
+        let payee = Address::owner_only(SecretKey::from_seed([4; 32]).public());
+        let output = Output { reference: b"rent".into(), ..Output::new(COIN.amount, payee) };
+        rig.request(Request::Pay(Order { from: own().1, output: output.clone() }));
+        loop {
+            let (tag, transfer) = rig.sole_transfer();
+            if rig.answer(tag, SAVED) == Stage::Saved {
+                assert_eq!(transfer.body.outputs, [output]);
+                return transfer.id();
+            }
+        }
+    });
+    assert_ne!(first, second);
+}
