@@ -99,3 +99,22 @@ Blocks that a fork replaces are not counted twice.
 | e5ddc72 | 0 to 23,999 | 17 |
 | a78774a | 0 to 19,999 | 1 |
 | 4a13100 | 20,000 to 49,999 | 8 |
+| ee47c5f | 0 to 99,999 | 2: seed 89304 above, and 9438, whose first deposit did not fit its head |
+
+The last took 19 minutes on 10 threads of a busy machine. Its rarest paths, by the seeds that reached them:
+
+| Seeds | Path |
+|---|---|
+| 1 | A member had to be let through to the ledger late in the window |
+| 19 | Lost data left two versions of a round |
+| 27 | Damage was found while running, and repaired |
+| 101 | A receipt was backed by the settlement |
+| 116, 143, 200 | A false checkpoint index, checkpoint piece or round was refused |
+| 302 | A certificate outranked the member's own log |
+| 588, 963, 1,684 | A rollback erased an `Open`, a `Settle`, a `Contest` |
+| 1,626 | Liars contested in the last block |
+
+So an honest contest at the very end of the window is hardly tried here. The ledger's own tests cover it.
+
+All 22 mutants are caught, 16 of them within the first 100 seeds. The slowest are a window that runs
+through a flood (seed 2556) and a read with no word from a peer (2080).

@@ -112,7 +112,8 @@ impl Setup {
             terms: Terms {
                 stall_limit_blocks,
                 checkpoint_transfers: dice.one_of(&[1, 60, 150, 400]),
-                max_entries: dice.one_of(&[20, 1000, 1000, 1000]),
+                // The first deposit must fit.
+                max_entries: dice.one_of(&[20, 1000, 1000, 1000]).max(members as u64 + 6),
                 ..usual.terms
             },
             ledger: LedgerConfig {

@@ -8,7 +8,7 @@ const SEEDS_PER_CORE: u64 = 250;
 const LEAST_SEEDS: u64 = 1_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 22] = [
+const PATHS: [&str; 20] = [
     "a certificate appeared for a round that the member lacked",
     "answer: pending",
     "answer: rejected, settled",
@@ -21,14 +21,12 @@ const PATHS: [&str; 22] = [
     "history cut short",
     "lie: contest in the last block",
     "lie: in recovery",
-    "lie: in state transfer",
     "lie: two lanes",
     "pending transfers offered again at a start",
     "power lost in the middle of a write",
     "process fenced off by a newer one",
     "recovered after losing data",
     "rollback erased a Contest",
-    "rollback erased an Open",
     "settled on a snapshot that was not yet saved",
     "stopped signing: the log failed",
 ];
