@@ -118,12 +118,14 @@ class WalletCallers:
             file.unlink()
         else:
             flip_a_bit(file, self.rng)
-        await copy.start()
 
         async def runs_or_refused() -> bool:
             return not copy.running or "error" not in await copy.get("/v1/status")
 
-        await until("the wallet on a damaged journal ran or refused to", runs_or_refused)
+        # A service manager would try again, and the first try may have changed the journal.
+        for _ in range(2):
+            await copy.start()
+            await until("the wallet on a damaged journal ran or refused to", runs_or_refused)
         for order in self.rng.sample(self._finished, min(10, len(self._finished))):
             t0, action = (
                 self.recorder.now(),
