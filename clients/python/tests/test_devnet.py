@@ -88,6 +88,15 @@ def test_a_cancellation_beats_its_payment(clients, wallet, payee):
     assert (lost.code, lost.spent_by) == ("input_spent", cancellation.id)
 
 
+def test_two_like_payments_with_no_change_are_never_both_saved(clients, wallet, payee):
+    emptied = Wallet(clients[0], SecretKey.generate())
+    funding = wallet.prepare(Output(amount=5, address=emptied.address))
+    assert isinstance(clients[0].deliver(funding), Saved)
+    rent = Output(amount=5, address=payee, reference=b"rent")
+    payments = [emptied.prepare(rent) for _ in range(2)]
+    assert sum(isinstance(clients[0].deliver(payment), Saved) for payment in payments) == 1
+
+
 def test_a_stall_is_undecided_and_then_pays_once(members, clients, wallet, payee):
     transfer = wallet.prepare(Output(amount=9, address=payee))
     os.kill(members[2]["pid"], signal.SIGSTOP)

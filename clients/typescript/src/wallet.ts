@@ -41,20 +41,20 @@ export class Wallet {
 
   /**
    * Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
-   * If one transfer cannot hold enough of the address's entries, this first merges some.
+   * This may first merge some of the address's entries, with transfers to itself.
    */
   async prepare(...payouts: Payout[]): Promise<Transfer> {
     const outputs = payouts.map(outputOf);
     checkOutputs(outputs);
     for (;;) {
       const coins = await this.#gather(totalOf(outputs));
-      if (coins.length <= MAX_INPUTS) return this.#spend(coins, outputs);
-      // A merge pays only this address, so losing track of one costs nothing.
-      const merged = await this.#client.deliver(await this.#spend(coins.slice(0, MAX_INPUTS), []));
-      if (merged.outcome !== "saved") {
-        throw new HeadwaterError("merging small entries failed; nothing was paid", {
-          cause: merged,
-        });
+      if (coins.length > MAX_INPUTS) {
+        await this.#merge(coins.slice(0, MAX_INPUTS));
+      } else if (outputs.at(-1)?.reference.length && totalOf(coins) === totalOf(outputs)) {
+        // With no place for random bytes, only an entry made for it keeps this payment apart.
+        return this.#sign([await this.#merge(coins)], outputs);
+      } else {
+        return this.#spend(coins, outputs);
       }
     }
   }
@@ -62,6 +62,16 @@ export class Wallet {
   /** Returns a prepared payment's inputs to this address. At most one of the two is saved. */
   cancellation({ body }: Transfer): Promise<Transfer> {
     return this.#sign(body.inputs, [this.#back(totalOf(body.outputs))]);
+  }
+
+  /** A merge pays only this address, so losing track of one costs nothing. */
+  async #merge(coins: Unspent[]): Promise<string> {
+    const merge = await this.#spend(coins, []);
+    const merged = await this.#client.deliver(merge);
+    if (merged.outcome !== "saved") {
+      throw new HeadwaterError("merging entries failed; nothing was paid", { cause: merged });
+    }
+    return merge.outputId(0);
   }
 
   async #gather(needs: bigint): Promise<Unspent[]> {

@@ -57,6 +57,15 @@ test("a cancellation beats its payment", async () => {
   assert.deepEqual([outcome, code, spent_by], ["rejected", "input_spent", cancellation.id]);
 });
 
+test("two like payments with no change are never both saved", async () => {
+  const emptied = new hw.Wallet(clients[0], hw.SecretKey.generate());
+  await save(await wallet.prepare({ amount: 5n, address: emptied.address }));
+  const rent = { amount: 5n, address: newAddress(), reference: new TextEncoder().encode("rent") };
+  const [first, second] = [await emptied.prepare(rent), await emptied.prepare(rent)];
+  await save(second);
+  assert.equal((await clients[0].deliver(first)).outcome, "rejected");
+});
+
 test("a stall is undecided, and then pays once", async () => {
   const address = newAddress();
   const transfer = await wallet.prepare({ amount: 9n, address });

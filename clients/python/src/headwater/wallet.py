@@ -36,22 +36,30 @@ class Wallet:
     def prepare(self, *outputs: Output) -> Transfer:
         """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
 
-        If one transfer cannot hold enough of the address's entries, this first merges some.
+        This may first merge some of the address's entries, with transfers to itself.
         """
         require(bool(outputs), "OutputCount", "give at least one output")
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
         while len(coins := self._gather(needs)) > MAX_INPUTS:
-            # A merge pays only this address, so losing track of one costs nothing.
-            merged = self._client.deliver(self._spend(coins[:MAX_INPUTS], ()))
-            if not isinstance(merged, Saved):
-                raise HeadwaterError(f"merging small entries failed; nothing was paid: {merged}")
+            self._merge(coins[:MAX_INPUTS])
+        if outputs[-1].reference and sum(coin.amount for coin in coins) == needs:
+            # With no place for random bytes, only an entry made for it keeps this payment apart.
+            return self._sign([self._merge(coins)], outputs)
         return self._spend(coins, outputs)
 
     def cancellation(self, transfer: Transfer) -> Transfer:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
         amount = sum(output.amount for output in transfer.body.outputs)
         return self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+
+    def _merge(self, coins: Sequence[Unspent]) -> str:
+        # A merge pays only this address, so losing track of one costs nothing.
+        merge = self._spend(coins, ())
+        merged = self._client.deliver(merge)
+        if not isinstance(merged, Saved):
+            raise HeadwaterError(f"merging entries failed; nothing was paid: {merged}")
+        return merge.output_id(0)
 
     def _gather(self, needs: int) -> list[Unspent]:
         coins, has = [], 0
