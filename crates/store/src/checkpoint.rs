@@ -17,6 +17,9 @@ const MAX_PIECE_BYTES: usize = 16 << 20;
 const FOOTER_BYTES: u64 = 16;
 const COMPLETE: &str = "checkpoint-";
 const PARTIAL: &str = "partial-";
+/// An outdated checkpoint, for the next to overwrite. Freeing that much and allocating it again
+/// holds up the log's syncs.
+const REUSABLE: &str = "spare-checkpoint";
 
 pub fn piece_hash(piece: &[u8]) -> Hash {
     Hash(blake3::hash(piece).into())
@@ -155,7 +158,7 @@ impl Archive {
         let mut partials = self.shared.checkpoints.partial.lock();
         partials.remove(&number);
         let file = match disk.open(&name) {
-            Err(error) if is_damage(&error) => disk.create(&name)?,
+            Err(error) if is_damage(&error) => reuse_or_create(disk, &name)?,
             other => other?,
         };
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
@@ -254,11 +257,29 @@ impl Archive {
         // A member that is catching up may be writing one that is already out of date.
         let in_hand = self.shared.checkpoints.partial.lock().keys().next_back().copied();
         let names = self.shared.disk.list()?;
+        let is_outdated =
+            |&number: &u64| number < certified && ![fallback, in_hand].contains(&Some(number));
+        if let Some(number) = numbers(COMPLETE, &names).find(is_outdated)
+            && !names.iter().any(|name| name == REUSABLE)
+        {
+            let _changing = self.shared.checkpoints.partial.lock();
+            self.shared.checkpoints.complete.lock().remove(&number);
+            files::ignore_missing(self.shared.disk.rename(&file_name(COMPLETE, number), REUSABLE))?;
+        }
         numbers(COMPLETE, &names)
             .chain(numbers(PARTIAL, &names))
-            .filter(|&number| number < certified && ![fallback, in_hand].contains(&Some(number)))
+            .filter(is_outdated)
             .try_for_each(|number| self.trash_checkpoint(number))
     }
+}
+
+fn reuse_or_create(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    if disk.rename(REUSABLE, name).is_err() {
+        return disk.create(name);
+    }
+    // Or a crash could leave the overwritten file under the name that it had when complete.
+    disk.sync_directory()?;
+    disk.open(name)
 }
 
 fn not_begun(number: u64) -> io::Error {

@@ -108,3 +108,26 @@ fn upkeep_keeps_the_certified_checkpoint_the_newer_and_one_usable_older() {
     disk.crash();
     assert_eq!(numbers(&open_fake(&disk, TINY).1), [16]);
 }
+
+#[test]
+fn the_next_checkpoint_overwrites_an_outdated_one_of_any_size() {
+    for (outdated_bytes, seed) in [1, 100_000].into_iter().zip(1..) {
+        let disk = FakeDisk::new(seed);
+        let (mut log, archive, _) = open_fake(&disk, TINY);
+        (1..=20).for_each(|number| log.append(&certified_round(number)).unwrap());
+        archive.begin_checkpoint(4, &[]).unwrap();
+        archive.put_piece(4, &vec![9; outdated_bytes]).unwrap();
+        archive.finish_checkpoint(4).unwrap();
+        [8, 12].into_iter().for_each(|number| _ = write_checkpoint(&archive, number).unwrap());
+        let has_spare = || disk.list().unwrap().contains(&"spare-checkpoint".into());
+
+        archive.upkeep(12).unwrap();
+        assert!(has_spare());
+        write_checkpoint(&archive, 16).unwrap();
+        assert!(!has_spare());
+        disk.crash();
+        let (_, archive, summary) = open_fake(&disk, TINY);
+        assert_eq!((numbers(&archive), summary.repairs), (vec![8, 12, 16], vec![]));
+        assert_eq!(read_checkpoint(&archive, 16).unwrap(), pieces(16));
+    }
+}
