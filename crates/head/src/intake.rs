@@ -116,14 +116,7 @@ impl Member {
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
-        let ticks = if self.tuning.pacing == crate::Pacing::Sequencer
-            && !self.pacer.is_steady(self.now.mono_us)
-        {
-            0
-        } else {
-            2
-        };
-        let overdue_us = self.intake.ready_since_us + ticks * self.pacer.tick_us();
+        let overdue_us = self.intake.ready_since_us + 2 * self.pacer.tick_us();
         if self.intake.ready.len() >= self.round_share(self.tuning.streams_per_round)
             || (self.intake.has_ready() && self.is_due(overdue_us))
         {

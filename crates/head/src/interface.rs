@@ -41,7 +41,6 @@ pub struct Incarnation {
 pub struct Tuning {
     /// The time between rounds under load.
     pub tick_us: u64,
-    pub pacing: Pacing,
     /// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
     /// this, more rounds would only queue behind a slow disk or a busy processor.
     pub window_rounds: u64,
@@ -53,8 +52,6 @@ pub struct Tuning {
     pub checks_per_round: usize,
     /// Transfers are streamed ahead of the seal once they are this fraction of a usual round.
     pub streams_per_round: usize,
-    /// Keeps signatures and holds back for the next seal, while seals are leaving anyway.
-    pub votes_ride_seals: bool,
     /// This member's clients' transfers that may wait at once. More are refused.
     pub max_open_transfers: usize,
     /// How long the head must have stood still before waiting transfers are answered `pending`.
@@ -63,22 +60,10 @@ pub struct Tuning {
     pub read_timeout_ms: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Pacing {
-    CommonTick,
-    OnSight,
-    /// Member 0 starts every round. The others stream at once, and seal when it does.
-    Sequencer,
-}
-
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             tick_us: trial("TICK_US").unwrap_or(2_000),
-            pacing: [Pacing::CommonTick, Pacing::OnSight, Pacing::Sequencer]
-                [trial("PACING").unwrap_or(0) as usize],
-            votes_ride_seals: trial("VOTES_RIDE") == Some(1),
             window_rounds: trial("WINDOW").unwrap_or(2),
             ticks_per_save: trial("STRETCH").unwrap_or(0),
             light_transfers: trial("LIGHT").unwrap_or(12) as usize,

@@ -91,16 +91,9 @@ impl Pacer {
     }
 
     /// When to start `round`, which no peer has been seen to seal. None for not yet.
-    pub fn due_us(
-        &self,
-        round: u64,
-        saved: u64,
-        has_work: bool,
-        now_us: u64,
-        predicts: bool,
-    ) -> Option<u64> {
+    pub fn due_us(&self, round: u64, saved: u64, has_work: bool, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
-        let is_steady = predicts && self.is_steady(now_us);
+        let is_steady = now_us < self.steady_until_us;
         let window = self.window_rounds + self.save_delay_us() / tick_us;
         if round > saved + window || !(has_work || is_steady) {
             return None;
@@ -114,10 +107,6 @@ impl Pacer {
             Some((arrived_us + ticks * tick_us).saturating_sub(one_way_us))
         });
         predicted.chain([own_us]).min()
-    }
-
-    pub fn is_steady(&self, now_us: u64) -> bool {
-        now_us < self.steady_until_us
     }
 
     /// Longer than configured if the window could not otherwise span the network's delay, or if

@@ -10,7 +10,7 @@ use headwater_store::Record;
 
 use crate::job::{CHECK_BATCH, Task};
 use crate::lanes::FullRound;
-use crate::{Member, Message, Pacing};
+use crate::{Member, Message};
 
 /// Fewer signatures than this are not worth a batch while more may come.
 const SMALLEST_EARLY_CHECK: usize = 24;
@@ -23,7 +23,6 @@ pub(crate) struct Sealing {
     /// This member has sealed every round up to here.
     pub sealed: u64,
     pub wants_end: bool,
-    pub sealed_us: u64,
     /// The final height in each member's newest seal.
     pub heard_heights: [u64; MAX_MEMBERS],
     /// What the last seal said, to tell when there is something new to say.
@@ -38,7 +37,6 @@ impl Sealing {
         let said_proposals = Proposals::default();
         Self {
             sealed: 0,
-            sealed_us: 0,
             wants_end,
             heard_heights: [0; MAX_MEMBERS],
             said_height: 0,
@@ -122,7 +120,6 @@ impl Member {
         self.lanes.drop_rounds_through(self.executed().max(self.votes.best_number()));
         while let Some(round) = self.round_to_seal() {
             self.pack_ready();
-            self.sealing.sealed_us = self.now.mono_us;
             let seal = Seal {
                 round,
                 chunks: self.lanes.next_part_hashes(self.me),
@@ -156,29 +153,16 @@ impl Member {
         if round <= self.lanes.highest_round() {
             return Some(round);
         }
-        let has_work = match self.tuning.pacing {
-            Pacing::Sequencer if self.me == 0 => {
-                self.has_news()
-                    || self.pacer.is_steady(self.now.mono_us)
-                    || self.other_members().any(|it| self.lanes.tail(it).next().is_some())
-            }
-            Pacing::Sequencer => self.has_proposal(),
-            _ => self.has_news(),
-        };
-        let predicts = self.tuning.pacing == Pacing::CommonTick;
-        let due_us =
-            self.pacer.due_us(round, self.votes.saved, has_work, self.now.mono_us, predicts);
+        let due_us = self.pacer.due_us(round, self.votes.saved, self.has_news(), self.now.mono_us);
         self.is_due(due_us?).then_some(round)
     }
 
     /// Whether this member has something that none of its seals has carried yet.
     fn has_news(&self) -> bool {
-        self.intake.has_ready() || self.lanes.tail(self.me).next().is_some() || self.has_proposal()
-    }
-
-    fn has_proposal(&self) -> bool {
         let said = &self.sealing.said_proposals;
-        self.ledger.has_event_above(self.sealing.said_height)
+        self.intake.has_ready()
+            || self.lanes.tail(self.me).next().is_some()
+            || self.ledger.has_event_above(self.sealing.said_height)
             || (self.sealing.wants_end && !said.end)
             || self.checkpoint_to_propose().is_some_and(|it| said.checkpoint != Some(it))
             || (self.ledger.approvable != said.deposits
@@ -191,15 +175,6 @@ impl Member {
             checkpoint: self.checkpoint_to_propose(),
             end: self.sealing.wants_end,
         }
-    }
-
-    /// Whether a signature or hold should wait for a seal that is about to leave.
-    pub(crate) fn awaits_seal(&mut self) -> bool {
-        let (now_us, sealed_us) = (self.now.mono_us, self.sealing.sealed_us);
-        self.tuning.votes_ride_seals
-            && self.pacer.is_steady(now_us)
-            && sealed_us != now_us
-            && !self.is_due(sealed_us + self.pacer.tick_us() * 5 / 4)
     }
 
     /// Hands out peers' chunks for checking, in batches as large as the round can wait for.

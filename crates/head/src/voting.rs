@@ -163,7 +163,7 @@ impl Votes {
 
 impl Member {
     pub(crate) fn sign(&mut self) {
-        if !self.may_vote() || !self.ledger.has_reserve || self.awaits_seal() {
+        if !self.may_vote() || !self.ledger.has_reserve {
             return;
         }
         let mut signed = Vec::new();
@@ -242,7 +242,7 @@ impl Member {
 
     pub(crate) fn hold(&mut self) {
         let stored = self.feed_tower();
-        if !self.may_vote() || !self.ledger.is_leased(self.now.mono_us) || self.awaits_seal() {
+        if !self.may_vote() || !self.ledger.is_leased(self.now.mono_us) {
             return;
         }
         let number = self.newest_durable(stored).unwrap_or(self.votes.saved.min(stored));

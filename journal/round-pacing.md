@@ -1,0 +1,56 @@
+# When to seal, and when to send votes
+
+## The problem
+
+A round costs each member three broadcasts, two syncs and several signature batches, however few
+transfers it holds. Rounds that are too frequent use up the processors; rounds that are too rare add
+their spacing to every wait. Between distant sites a second question matters more: whether a member must
+*see* a peer's seal before making its own, which adds a fourth one-way delay to the three that the
+protocol needs.
+
+## Options
+
+All were built side by side in `9f5f32e`, and the losers removed afterwards.
+
+1. **Common tick.** Each member predicts when the earliest member will next seal, and seals then.
+2. **On sight.** A member with transfers seals when its own tick is due; the rest follow when they see it.
+3. **Sequencer.** Only member 0 starts rounds. This is not a full sequencer: the others still send seals,
+   because headers take their ledger height and proposals from all of them. A real one would save those
+   messages, but not the delay.
+4. **Votes ride seals.** With 1, signatures and holds wait for the next seal, so that a round needs one
+   message to each peer instead of three.
+
+We first meant to estimate each peer's clock offset for the common tick. It turned out not to be needed:
+a seal's arrival time less half the best round trip already says when its sender ticked, on the
+receiver's own clock. Wall clocks that differ by 50 ms, or jump, therefore cannot affect pacing. Using
+the *best* round trip keeps members from hurrying each other along, as the estimate is never too long.
+
+## Numbers
+
+16 members on one machine, p50 / p99 in ms. One run of 5 or 6 s a cell, so differences under about a
+fifth are noise. Zen 4 is a 32-core machine with a light soak test beside the run. Zen 3 is a 32-core
+machine without AVX-512, measured before the other tuning.
+
+| | Common tick | On sight | Sequencer | Votes ride seals |
+|---|---|---|---|---|
+| One site, 20,000/s, Zen 4 | 11.4 / 21.4 | 10.1 / 25.6 | 11.6 / 21.8 | 13.7 / 28.0 |
+| One site, 20,000/s, Zen 3 | 36 / 62 | 39 / 62 | 41 / 75 | 39 / 65 (41 / 63 without, at its tick) |
+| Three sites, 20,000/s, Zen 4 | 105 / 141 | 109 / 133 | 126 / 148 | 106 / 139 |
+| Three sites, 2,000/s, Zen 3 | 109 / 132 | 126 / 148 | 130 / 152 | not run |
+
+## What we got wrong
+
+- We expected riding to cut the CPU by a third. It gave 50.2 µs a transfer against 51.6. The processor
+  time that it freed went into more rounds (1,769 against 1,281, with a window of four rounds against two), and
+  each vote then waited about 0.8 ms for its seal.
+- We expected the tick to set the pace. On one machine the window of unsaved rounds does: a save takes
+  several ticks, so members seal when a round is saved. That is why the three ways tie at one site.
+- The slowest member used to check a full set of votes *before* its own message left, because one poll
+  did both. Everyone waits for exactly that member. Checks now run after the flush (`276f445`).
+
+## Decision
+
+The common tick, with votes sent at once. It ties at one site, and has the lowest median between sites in
+both rows. Its lead is clear only at the lower rate: at 20,000/s on sight came close, and had the better p99.
+Our guess is that all 16 members then have transfers at every tick, and so seal unprompted anyway.
+The sequencer costs a delay between sites and wins nowhere.
