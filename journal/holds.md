@@ -18,7 +18,7 @@ dies. Nobody honest has that certificate, the head closes on the one before, and
 - They cost us more. With 16 members at 20,000/s on one machine, the two stages after the certificate took 1.3 and
   1.4 ms at the median, of a median wait of 11.4. For a lone transfer they took 0.8 and 0.6 ms of 4.6. Between
   sites they add one one-way delay: 30 of 105 ms.
-- Option 1 is kept as the simulator's mutant `save-without-holds`, which it catches ([simulator.md](simulator.md)).
+- Option 1 is kept as the simulator's mutant `save-without-holds`, which it catches (`crates/sim/mutants/caught.txt`).
 
 ## Decision
 
