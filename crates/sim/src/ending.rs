@@ -206,7 +206,15 @@ impl World {
     fn make_room(&mut self, head: usize) -> Verdict<bool> {
         let is_overfull =
             |node: &usize| self.nodes[*node].disk.used_bytes() > 2 * self.setup.store.history_bytes;
-        if !self.heads[head].seats.iter().any(is_overfull) {
+        let overfull: Vec<_> = self.heads[head].seats.iter().copied().filter(is_overfull).collect();
+        // Restarting everyone cures many a fault, so a member must say that this is its trouble.
+        let mut is_needed = false;
+        for node in overfull {
+            is_needed |= self.nodes[node].lies
+                || (self.status(node)?.and_then(|status| status.obstacle))
+                    .is_some_and(|obstacle| obstacle.contains("history is full"));
+        }
+        if !is_needed {
             return Ok(false);
         }
         self.paths.reach("history had to be enlarged");

@@ -276,11 +276,15 @@ fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
         (Request::OwnerTotal { owner }, ReadValue::OwnerTotal(total)) => {
             snapshot.owner_total(*owner) == *total
         }
-        (Request::Entries { address, .. }, ReadValue::Entries { entries, next }) => {
+        (Request::Entries { address, limit, .. }, ReadValue::Entries { entries, next }) => {
             let held: BTreeSet<_> = snapshot.at(*address).collect();
             let listed: BTreeSet<_> = entries.iter().copied().collect();
             listed.len() == entries.len()
-                && if next.is_some() { listed.is_subset(&held) } else { listed == held }
+                && if next.is_some() {
+                    listed.len() == *limit && listed.is_subset(&held)
+                } else {
+                    listed == held
+                }
         }
         (Request::Page { owner }, ReadValue::Page(Some(page))) => {
             let total = snapshot.owner_total(*owner);
