@@ -15,6 +15,8 @@ use crate::{Effect, Member, Message, Ticket};
 pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// All lanes together may hold this many times what one member's clients may have waiting.
 const BACKLOG_FACTOR: usize = 2;
+/// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
+const STREAMS_PER_ROUND: usize = 8;
 
 type Submission = (Ticket, Bytes);
 
@@ -117,7 +119,7 @@ impl Member {
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.intake.ready_since_us + 2 * self.pacer.tick_us();
-        if self.intake.ready.len() >= self.round_share(self.tuning.streams_per_round)
+        if self.intake.ready.len() >= self.round_share(STREAMS_PER_ROUND)
             || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

@@ -41,17 +41,6 @@ pub struct Incarnation {
 pub struct Tuning {
     /// The time between rounds under load.
     pub tick_us: u64,
-    /// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
-    /// this, more rounds would only queue behind a slow disk or a busy processor.
-    pub window_rounds: u64,
-    /// The tick stretches until saving a round takes at most this many. With 0 it is fixed.
-    pub ticks_per_save: u64,
-    /// Checking up to this many transfers costs less than a hop to a worker thread and back.
-    pub light_transfers: usize,
-    /// A round's signatures are checked in about this many batches, side by side.
-    pub checks_per_round: usize,
-    /// Transfers are streamed ahead of the seal once they are this fraction of a usual round.
-    pub streams_per_round: usize,
     /// This member's clients' transfers that may wait at once. More are refused.
     pub max_open_transfers: usize,
     /// How long the head must have stood still before waiting transfers are answered `pending`.
@@ -63,22 +52,12 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            tick_us: trial("TICK_US").unwrap_or(2_000),
-            window_rounds: trial("WINDOW").unwrap_or(2),
-            ticks_per_save: trial("STRETCH").unwrap_or(0),
-            light_transfers: trial("LIGHT").unwrap_or(12) as usize,
-            checks_per_round: trial("CHECKS").unwrap_or(4) as usize,
-            streams_per_round: trial("STREAMS").unwrap_or(8) as usize,
+            tick_us: 2_000,
             max_open_transfers: 50_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
         }
     }
-}
-
-/// Lets one build run each variant under the workload driver, while they are being compared.
-fn trial(name: &str) -> Option<u64> {
-    std::env::var(format!("HEADWATER_TRIAL_{name}")).ok()?.parse().ok()
 }
 
 /// Rises in the order in which connections were accepted or made.

@@ -86,7 +86,7 @@ impl Member {
             peers: (0..members).map(|_| Peer::default()).collect(),
             intake: Intake::default(),
             lanes: Lanes::new(members),
-            pacer: Pacer::new(members, &tuning),
+            pacer: Pacer::new(members, tuning.tick_us),
             sealing: Sealing::new(summary.ending),
             votes: Votes::new(&summary, has_tower),
             outcomes: Outcomes::default(),

@@ -4,18 +4,15 @@
 //! half the link's best round trip, says when its sender ticked. Every member then seals when the
 //! earliest of them does, which saves the one-way delay of waiting to see that seal.
 
-use std::collections::VecDeque;
-
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
-use crate::Tuning;
-
+/// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
+/// this, more rounds would only queue behind a slow disk or a busy processor.
+const SHORT_WINDOW_ROUNDS: u64 = 2;
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
 /// A peer cannot slow the tick without limit by answering pings late.
 const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
-/// Nor by saving late.
-const LONGEST_STRETCHED_TICK_US: u64 = 12_000;
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
@@ -26,12 +23,6 @@ struct PeerPace {
 
 pub(crate) struct Pacer {
     base_tick_us: u64,
-    window_rounds: u64,
-    ticks_per_save: u64,
-    /// This member's unsaved seals: each one's round and time.
-    unsaved: VecDeque<(u64, u64)>,
-    /// About the median time from a seal to its save, beyond the network's delay.
-    work_us: u64,
     peers: Vec<PeerPace>,
     sealed_us: Option<u64>,
     /// The newest round seen with transfers, and when.
@@ -40,13 +31,9 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(members: usize, tuning: &Tuning) -> Self {
+    pub fn new(members: usize, tick_us: u64) -> Self {
         Self {
-            base_tick_us: tuning.tick_us.clamp(1, 1_000_000),
-            window_rounds: tuning.window_rounds.clamp(1, MAX_OPEN_ROUNDS),
-            ticks_per_save: tuning.ticks_per_save,
-            unsaved: VecDeque::new(),
-            work_us: 0,
+            base_tick_us: tick_us.clamp(1, 1_000_000),
             peers: vec![PeerPace::default(); members],
             sealed_us: None,
             newest_traffic: (0, 0),
@@ -72,21 +59,8 @@ impl Pacer {
 
     pub fn on_own_seal(&mut self, round: u64, has_transfers: bool, now_us: u64) {
         self.sealed_us = Some(now_us);
-        self.unsaved.push_back((round, now_us));
         if has_transfers {
             self.on_traffic(round, now_us);
-        }
-    }
-
-    /// Moves the estimate by a small step whatever the sample, so that one stall barely counts.
-    pub fn on_saved(&mut self, saved: u64, now_us: u64) {
-        while let Some((_, sealed_us)) = self.unsaved.pop_front_if(|(round, _)| *round <= saved) {
-            let sample_us = now_us.saturating_sub(sealed_us + self.save_delay_us());
-            let step_us = self.work_us.max(self.base_tick_us) / 16;
-            let longest_us = LONGEST_STRETCHED_TICK_US.saturating_mul(self.ticks_per_save);
-            let (lowest_us, highest_us) =
-                (self.work_us.saturating_sub(step_us), self.work_us + step_us);
-            self.work_us = sample_us.clamp(lowest_us, highest_us).min(longest_us);
         }
     }
 
@@ -94,7 +68,7 @@ impl Pacer {
     pub fn due_us(&self, round: u64, saved: u64, has_work: bool, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
         let is_steady = now_us < self.steady_until_us;
-        let window = self.window_rounds + self.save_delay_us() / tick_us;
+        let window = SHORT_WINDOW_ROUNDS + self.save_delay_us() / tick_us;
         if round > saved + window || !(has_work || is_steady) {
             return None;
         }
@@ -109,11 +83,9 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
-    /// Longer than configured if the window could not otherwise span the network's delay, or if
-    /// rounds are slow: more of them would then only queue for the processor and the disk.
+    /// Longer than configured only if the window could not otherwise span the network's delay.
     pub fn tick_us(&self) -> u64 {
-        let stretched_us = self.work_us.checked_div(self.ticks_per_save).unwrap_or(0);
-        self.base_tick_us.max(stretched_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
+        self.base_tick_us.max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }
 
     /// Seals, signatures and holds each cross the slowest link once.

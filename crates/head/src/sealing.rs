@@ -14,6 +14,10 @@ use crate::{Member, Message};
 
 /// Fewer signatures than this are not worth a batch while more may come.
 const SMALLEST_EARLY_CHECK: usize = 24;
+/// A round's signatures are checked in about this many batches, side by side.
+const CHECKS_PER_ROUND: usize = 4;
+/// A longer check on the member's own thread would hold up the votes of other rounds.
+const LIGHT_TRANSFERS: usize = 12;
 /// With larger rounds, executing them is all that the member's own thread has time for.
 const HEAVY_ROUND_TRANSFERS: usize = 512;
 /// After this many transfers, the effects so far go out before execution carries on.
@@ -49,14 +53,12 @@ impl Sealing {
 impl Member {
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub(crate) fn is_light(&self, transfers: usize) -> bool {
-        transfers <= self.tuning.light_transfers
-            && self.sealing.round_transfers <= HEAVY_ROUND_TRANSFERS
+        transfers <= LIGHT_TRANSFERS && self.sealing.round_transfers <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
     pub(crate) fn round_share(&self, shares: usize) -> usize {
-        let share = self.sealing.round_transfers.checked_div(shares).unwrap_or(CHECK_BATCH);
-        share.clamp(SMALLEST_EARLY_CHECK, CHECK_BATCH)
+        (self.sealing.round_transfers / shares).clamp(SMALLEST_EARLY_CHECK, CHECK_BATCH)
     }
 
     pub(crate) fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), &'static str> {
@@ -180,7 +182,7 @@ impl Member {
     /// Hands out peers' chunks for checking, in batches as large as the round can wait for.
     pub(crate) fn check_lanes(&mut self) {
         let waiting = self.lanes.unchecked_transfers;
-        let enough = self.round_share(self.tuning.checks_per_round);
+        let enough = self.round_share(CHECKS_PER_ROUND);
         if waiting == 0 || (waiting < enough && self.lanes.seals(self.executed() + 1).is_none()) {
             return;
         }

@@ -305,7 +305,6 @@ impl Member {
             self.reads.announced = Some(saved);
             self.effects.push(Effect::Saved(saved));
         }
-        self.pacer.on_saved(saved, self.now.mono_us);
         // The window has moved, which may let the next round start.
         self.seal();
     }
