@@ -12,8 +12,8 @@ use crate::load::anchor;
 
 /// A piece is written this often, or once this many transfers have run, whichever comes first.
 /// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
-const PIECE_GAP_US: u64 = 20_000;
-const TRANSFERS_PER_PIECE: usize = 400;
+const PIECE_GAP_US: u64 = 10_000;
+const TRANSFERS_PER_PIECE: usize = 200;
 const MAX_PIECES_PER_JOB: usize = 8;
 const UPKEEP_GAP_US: u64 = 50_000;
 

@@ -1,13 +1,18 @@
 //! Rebuilds a member's state from its newest usable checkpoint and its log.
 
-use std::io;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
-use headwater_format::{Certificate, CheckpointRef, DepositId, Entry, Manifest, Round};
-use headwater_state::State;
+use headwater_format::{
+    Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
+};
+use headwater_state::{State, recall_checks};
 use headwater_store::Archive;
 
 use crate::voting::MAX_LISTED_CERTIFICATES;
+
+const READ_AHEAD_ROUNDS: usize = 4;
 
 pub(crate) struct Loaded {
     pub state: State,
@@ -62,25 +67,23 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     let base = state.header().number;
     let logged_certified = archive.certified().unwrap_or(0).max(base);
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
-    for number in (base + 1..archive.rounds().end).take_while(|&number| number <= through) {
-        let round = match replay(archive, &mut state, number) {
-            Ok(round) => round,
-            Err(error) => {
-                // A log with a hole could not be replayed at the next start either, so all that
-                // follows the checkpoint is fetched again.
-                drop(state);
-                let mut loaded = load_through(archive, manifest, hash_seed, base);
-                troubles.push(format!("rounds above {base} will be fetched from peers: {error}"));
-                loaded.troubles.extend(troubles);
-                let history_from = loaded.state.header().number + 1;
-                return Loaded { needs_rebase: true, history_from, ..loaded };
-            }
-        };
-        if number == logged_certified {
+    let numbers = base + 1..archive.rounds().end.min(through.saturating_add(1));
+    let replayed = replay(archive, &mut state, numbers, |state, round| {
+        if round.header.number == logged_certified {
             approved = state.approved();
-        } else if number > logged_certified {
+        } else if round.header.number > logged_certified {
             uncertified.push((round, state.unpaid(), state.approved()));
         }
+    });
+    if let Err(error) = replayed {
+        // A log with a hole could not be replayed at the next start either, so all that follows
+        // the checkpoint is fetched again.
+        drop(state);
+        let mut loaded = load_through(archive, manifest, hash_seed, base);
+        troubles.push(format!("rounds above {base} will be fetched from peers: {error}"));
+        loaded.troubles.extend(troubles);
+        let history_from = loaded.state.header().number + 1;
+        return Loaded { needs_rebase: true, history_from, ..loaded };
     }
     let (number, logged) = (state.header().number, archive.rounds());
     let certified = logged_certified.min(number);
@@ -102,13 +105,38 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     }
 }
 
-fn replay(archive: &Archive, state: &mut State, number: u64) -> io::Result<Arc<Round>> {
-    let missing = || io::Error::other(format!("round {number} is not in the log"));
-    let round = archive.round(number)?.ok_or_else(missing)?;
-    if state.replay(round.inputs.clone()).header != round.header {
-        return Err(io::Error::other(format!("round {number} of the log does not replay")));
-    }
-    Ok(round)
+/// The whole head waits for this, so a second thread reads and decodes while the first executes.
+fn replay(
+    archive: &Archive,
+    state: &mut State,
+    numbers: Range<u64>,
+    mut after_each: impl FnMut(&State, Arc<Round>),
+) -> io::Result<()> {
+    let read = |number| {
+        let missing = || io::Error::other(format!("round {number} is not in the log"));
+        let round = archive.round(number)?.ok_or_else(missing)?;
+        io::Result::Ok((recall_checks(&round.inputs), round))
+    };
+    thread::scope(|scope| {
+        let (sender, rounds) = mpsc::sync_channel(READ_AHEAD_ROUNDS);
+        let reader = scope.spawn(move || {
+            for number in numbers {
+                if sender.send(read(number)?).is_err() {
+                    break;
+                }
+            }
+            Ok(())
+        });
+        for (checked, round) in rounds {
+            let RoundInputs { number, parts, events, .. } = round.inputs.clone();
+            let checked: Vec<_> = checked.iter().collect();
+            if state.execute(parts, events, &checked).header != round.header {
+                return Err(io::Error::other(format!("round {number} of the log does not replay")));
+            }
+            after_each(state, round);
+        }
+        reader.join().expect("reading a round does not panic")
+    })
 }
 
 fn newest_checkpoint(
