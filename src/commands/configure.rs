@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "URL", env = "HEADWATER_LEDGER_URL")]
     ledger: String,
     /// Trusted for an https ledger instead of the system's authorities.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
     ledger_ca_file: Option<PathBuf>,
     /// Where the client API listens.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]

@@ -28,7 +28,7 @@ enum Step {
         #[arg(long, env = "HEADWATER_LEDGER_URL")]
         ledger: String,
         /// Trusted for an https ledger instead of the system's authorities.
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
         ledger_ca_file: Option<PathBuf>,
         #[arg(long, value_name = "FILE", default_value = "manifest.json")]
         out: PathBuf,

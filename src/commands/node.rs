@@ -11,14 +11,14 @@ pub struct Args {
     /// The node's TOML file. `headwater configure` writes one.
     #[arg(default_value = "node.toml")]
     config: PathBuf,
-    /// Only check the file, the manifest and the keys.
+    /// Only check the file, and the manifest, keys, tokens and certificates that it names.
     #[arg(long)]
     check: bool,
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     if args.check {
-        let Setup { manifest, member, .. } = Setup::load(&args.config)?;
+        let Setup { manifest, member, .. } = headwater_node::check(&args.config)?;
         let head = manifest.head_id();
         let text = format!("{} is good: member {member} of head {head}", args.config.display());
         out.result(&json!({ "head": head, "member": member }), text);

@@ -84,7 +84,7 @@ fn ledger_rows(status: &Status, ledger: &LedgerStatus) -> Vec<Row> {
     let LedgerStatus { height, final_height, fuel, deposits_waiting, deposits_uncredited, .. } =
         ledger;
     let lag = duration(ledger.lag_ms);
-    let reserve = if ledger.has_dispute_reserve { "enough" } else { "TOO LITTLE" };
+    let reserve = if ledger.has_dispute_reserve { "enough" } else { "NO FINAL RESERVE" };
     let in_transit = format!(
         "{deposits_waiting} in deposits not yet taken, {deposits_uncredited} deposits taken and \
          not yet final, {} in withdrawals",

@@ -86,6 +86,8 @@ fn unsigned_changed_and_repeated_cards_are_refused() {
     card["keys"]["head"] = run(&second, "keygen other.key")["public_key"].take();
     fs::write(second.join("card.json"), card.to_string()).unwrap();
     assert_fails(&first, &combine(CARDS), "was changed after it was signed");
+    fs::write(second.join("card.json"), card.to_string().replace("}", ",}")).unwrap();
+    assert_fails(&first, &combine(CARDS), "card.json is not valid JSON: trailing comma");
 }
 
 #[test]
@@ -109,10 +111,14 @@ fn a_mistake_in_the_configuration_names_its_field() {
         ("\n1 = \"", "\n1 = \"http://", "`peers.1`"),
         ("ledger = \"http://", "ledger = \"ftp://", "`ledger`"),
         ("scope = \"pay\"", "scope = \"all\"", "`api.tokens[1].scope`"),
+        ("\"pay.token\"", "\"missing.token\"", "missing.token"),
         ("[api]\nlisten = \"127.0.0.1", "[api]\nlisten = \"0.0.0.0", "without TLS"),
     ] {
         assert!(good.contains(right), "{right}");
         fs::write(folder.join("node.toml"), good.replacen(right, wrong, 1)).unwrap();
         assert_fails(&folder, "node", complaint);
+        if complaint != "`data`" {
+            assert_fails(&folder, "node --check", complaint);
+        }
     }
 }

@@ -43,7 +43,12 @@ pub fn read_secret(path: &Path) -> Result<String> {
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     let mut json = serde_json::Deserializer::from_str(&text);
-    let value = serde_path_to_error::deserialize(&mut json).map_err(|error| at(path, error))?;
+    let value = serde_path_to_error::deserialize(&mut json).map_err(|error| {
+        match error.inner().is_data() {
+            true => at(path, error),
+            false => anyhow!("{} is not valid JSON: {}", path.display(), error.inner()),
+        }
+    })?;
     json.end().with_context(|| path.display().to_string())?;
     Ok(value)
 }

@@ -33,14 +33,14 @@ pub struct Listener {
 }
 
 impl Listener {
+    /// Fails as `bind` would, short of taking the port.
+    pub fn check(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<()> {
+        acceptor(address, tls).map(drop)
+    }
+
     /// Refuses any address but loopback without TLS.
     pub async fn bind(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<Self> {
-        ensure!(
-            tls.is_some() || address.ip().is_loopback(),
-            "refusing to listen on {address} without TLS: \
-             set tls.certificate and tls.key, or listen on 127.0.0.1"
-        );
-        let tls = tls.map(TlsFiles::acceptor).transpose()?;
+        let tls = acceptor(address, tls)?;
         let socket = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { address: socket.local_addr()?, socket, tls })
     }
@@ -91,6 +91,15 @@ impl Listener {
             }
         }
     }
+}
+
+fn acceptor(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<Option<TlsAcceptor>> {
+    ensure!(
+        tls.is_some() || address.ip().is_loopback(),
+        "refusing to listen on {address} without TLS: \
+         set tls.certificate and tls.key, or listen on 127.0.0.1"
+    );
+    tls.map(TlsFiles::acceptor).transpose()
 }
 
 fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {

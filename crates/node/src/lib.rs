@@ -16,4 +16,4 @@ mod tower;
 
 pub use config::*;
 pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC};
-pub use node::run;
+pub use node::{check, run};

@@ -9,6 +9,7 @@ use headwater_files::fingerprint;
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_ledger_net::LedgerClient;
 use headwater_server::{Backend, Server};
+use headwater_tower::TowerClient;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -19,7 +20,7 @@ use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::link::{Addresses, Identity, Mesh};
 use crate::threads::{Pools, Threads};
-use crate::{Setup, clock, ledger, storage, tower};
+use crate::{Config, Setup, clock, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -37,15 +38,27 @@ where
     threads.run(async move { serve(path, setup, pools, stop()?).await })
 }
 
+/// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
+/// so it is safe beside a running node.
+pub fn check(path: &Path) -> Result<Setup> {
+    let setup = Setup::load(path)?;
+    clients(&setup.config)?;
+    Server::check(&setup.config.api).context("`api`")?;
+    Ok(setup)
+}
+
+fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerClient>)> {
+    let ledger = LedgerClient::new(&config.ledger, config.ledger_ca_file.as_deref());
+    Ok((ledger.context("`ledger`")?, config.tower.as_ref().map(tower::client).transpose()?))
+}
+
 async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses } = setup;
     let (new_addresses, addresses) = watch::channel(addresses);
     tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses));
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
-    let ledger = LedgerClient::new(&config.ledger, config.ledger_ca_file.as_deref());
-    let ledger = ledger.context("`ledger`")?;
-    let tower = config.tower.as_ref().map(tower::client).transpose()?;
+    let (ledger, tower) = clients(&config)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     let listener = TcpListener::bind(config.listen).await;
     let listener = listener.with_context(|| format!("`listen`: cannot use {}", config.listen))?;

@@ -30,6 +30,12 @@ pub struct Server {
 }
 
 impl Server {
+    /// Fails as `bind` would, short of taking the port.
+    pub fn check(config: &ServerConfig) -> anyhow::Result<()> {
+        Access::load(&config.tokens)?;
+        Listener::check(config.listen, config.tls.as_ref())
+    }
+
     pub async fn bind(config: &ServerConfig) -> anyhow::Result<Self> {
         let access = Access::load(&config.tokens)?;
         let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
