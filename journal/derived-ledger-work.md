@@ -4,7 +4,7 @@
 
 A member must get transactions onto a ledger that rolls back, drops what it erased, and has room for 300
 transactions a block among 400 heads. A list of "transactions that I have sent" goes wrong at every
-rollback and restart: several of Hydra's field faults are of that kind. So the guard is a function from
+rollback and restart: several faults reported against Hydra are of that kind. So the guard is a function from
 (ledger view, best certificate) to the transactions that should exist. That left four questions: who
 sends, what to bid, how many pages to keep in flight, and which fuel to use.
 

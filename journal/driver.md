@@ -2,7 +2,7 @@
 
 ## The problem
 
-The main job's limit is a p99 of 10 ms from the planned send time, and the highest rate is 500,000 transfers/s. Any
+The limit in `workloads/busy-head.toml` is a p99 of 10 ms from the planned send time, and the highest rate is 500,000 transfers/s. Any
 lateness of the driver counts as wait, and on one machine any CPU it takes is taken from the members.
 
 ## What was measured

@@ -7,11 +7,11 @@ syncs about 1,000 times a second, and at peak logs hundreds of megabytes a secon
 recent transfer by its id or by an entry that it spent, but only for failures and look-ups, which are rare.
 3,000 members must fit on one machine, and the simulator must run the same code on a fake disk.
 
-A library was the default choice. Our own code had to win clearly on the main job.
+A library was the default choice. Our own code had to win clearly under that load.
 
 ## What was built
 
-Commit `609220b` (its subject, `--help`, is a slip) has all four behind `cargo bench -p headwater-store --bench log -- --engine NAME`.
+Commit `609220b` has all four behind `cargo bench -p headwater-store --bench log -- --engine NAME`.
 
 | Engine | What it is |
 |---|---|

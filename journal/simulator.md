@@ -20,10 +20,10 @@ node's shell.
 - **Rules are watched as well as outcomes.** A hold sent ahead of the disk loses money only if a
   power loss and a stale close follow. Watching the rule catches it in the first seed.
 
-## A rule of the design was wrong
+## An assumption was wrong
 
-The design said that a member that lost data is honest again once it has recovered from an honest
-peer or its own watchtower. Seed 6131 forked a head within that rule:
+We first assumed that a member that lost data is honest again once it has recovered from an honest
+peer or its own watchtower. Seed 6131 forked a head within that assumption:
 
 1. Of two members, one lies. It sends lane X, and signs the resulting header r. The honest member
    signs it too, and loses its disk before its watchtower has certificate r.
