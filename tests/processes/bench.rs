@@ -145,6 +145,23 @@ fn rule_5_catches_a_pending_transfer_with_no_outcome() {
 }
 
 #[test]
+fn rule_5_takes_unknown_only_for_an_unknown_input_at_a_pruned_member() {
+    let end_in_unknown = |kind, pruned: usize| {
+        move |head: &mut HeadHistory| {
+            let step = head.plan.steps_of(kind).next().unwrap() as u32;
+            let heard = |verdict| Heard { at_us: NEVER, step, member: 0, verdict };
+            head.heard.extend([Verdict::Pending, Verdict::Unknown].map(heard));
+            head.pruned = vec![pruned];
+        }
+    };
+    assert_breaks(5, "gave no outcome", end_in_unknown(Kind::UnknownInput, 1));
+    assert_breaks(5, "gave no outcome", end_in_unknown(Kind::Overspend, 0));
+    let mut history = RUN.1.clone();
+    end_in_unknown(Kind::UnknownInput, 0)(&mut history.heads[0]);
+    assert_eq!(audit(&history).unwrap().violations, Vec::<String>::new());
+}
+
+#[test]
 fn rule_6_catches_money_that_moved_or_went_missing() {
     assert_breaks(6, "is held", |head| head.ledger.head.balance += 1);
     assert_breaks(6, "member 2 was paid", |head| {

@@ -89,6 +89,8 @@ pub struct HeadHistory {
     pub probes: Vec<Probe>,
     /// Certificates that members showed, the last of each survivor among them.
     pub sightings: Vec<Sighting>,
+    /// The members that, at the end, refused to show snapshot 1 because it was pruned.
+    pub pruned: Vec<usize>,
     /// The other owners of the last snapshot, as a member lists them.
     pub pages: Vec<Page>,
     pub ledger: OnLedger,

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use headwater_client::Client;
 use headwater_client::api::{
-    Condition, Follow, MAX_LIMIT, SavedRound, ServerFrame, SnapshotsQuery,
+    Condition, ErrorCode, Follow, MAX_LIMIT, SavedRound, ServerFrame, SnapshotsQuery,
 };
 use headwater_format::{Certificate, Page};
 use parking_lot::Mutex;
@@ -189,6 +189,19 @@ impl Observer {
                 self.sight(member, &kit.certificate);
             }
         }
+    }
+
+    /// The members whose history no longer starts with the head.
+    pub async fn pruned(&self, clock: Clock) -> Vec<usize> {
+        let mut pruned = Vec::new();
+        for member in self.present(clock.now_us()) {
+            let query = SnapshotsQuery { after: Some(0), limit: Some(1), wait_ms: None };
+            let reply = timeout(CALL_PATIENCE, self.clients[member].history(query)).await;
+            if matches!(reply, Ok(Err(error)) if error.code() == Some(ErrorCode::Pruned)) {
+                pruned.push(member);
+            }
+        }
+        pruned
     }
 
     /// Every page of other owners that a member will give. Also fetches the snapshots up to theirs.
