@@ -14,8 +14,9 @@ use crate::{Member, Ticket};
 /// Transfers whose answer is being looked for in history. Past this, a refusal is given unlooked.
 const MAX_JUDGING: usize = 16_384;
 const CASES_PER_JOB: usize = 512;
-/// Outdated `pending` records are dropped from the log once they hold this many transfers.
-const STALE_PROMISES: usize = 4_096;
+/// Outdated `pending` records are dropped from the log once they weigh this much. A restart offers
+/// them again with the live ones, and together they must fit a lane's tail.
+const MAX_STALE_WEIGHT: usize = crate::intake::MAX_OPEN_WEIGHT / 2;
 
 /// The transfers of one chunk.
 struct Open {
@@ -55,8 +56,8 @@ pub(crate) struct Outcomes {
     judging: usize,
     /// What look-ups answer `pending` for, with the number of open copies.
     promised: BTreeMap<TransferId, (usize, Bytes)>,
-    /// Transfers in the log's `pending` records that have had their outcome.
-    stale_promises: usize,
+    /// Of the transfers in the log's `pending` records that have had their outcome.
+    stale_weight: usize,
 }
 
 impl Outcomes {
@@ -112,7 +113,7 @@ impl Outcomes {
 
     fn retire_promise(&mut self, open: &Open) {
         if open.promise != Promise::None {
-            self.stale_promises += open.chunk.count();
+            self.stale_weight += weight(open.chunk.byte_len(), open.chunk.count());
         }
         for (_, id) in open.waiting.iter().filter(|_| open.promise == Promise::Given) {
             if let Some((copies, _)) = self.promised.get_mut(id) {
@@ -230,9 +231,9 @@ impl Member {
     fn drop_stale_promises(&mut self) {
         let outcomes = &mut self.outcomes;
         let is_all_stale = outcomes.open.front().is_none_or(|open| open.promise == Promise::None);
-        let limit = if is_all_stale { 0 } else { STALE_PROMISES.max(outcomes.promised.len()) };
-        if outcomes.stale_promises > limit {
-            outcomes.stale_promises = 0;
+        let limit = if is_all_stale { 0 } else { MAX_STALE_WEIGHT };
+        if outcomes.stale_weight > limit {
+            outcomes.stale_weight = 0;
             let live = outcomes.open.iter().take_while(|open| open.promise != Promise::None);
             let chunks = live.map(|open| open.chunk.clone()).collect();
             self.append(Record::Pending { replaces: true, chunks });
