@@ -1,0 +1,86 @@
+# What broke with 3,000 real processes
+
+## The problem
+
+The guard and the ledger's core had passed the mass exit in one thread, with scripted heads. That shows the rules, but
+no sockets, scheduler or disk. So each case became a workload, in `workloads/mass-exit/`, and ran with 3,000 nodes and
+one ledger process on one 32-core machine that other builds and tests kept busy. `docs/mass-exit.md` has the results.
+
+No run broke an audit rule. What failed was around the rules.
+
+## The ledger's listen queue
+
+The first runs passed, but members logged 550 connections to the ledger that timed out, and the machine's count of
+listen overflows rose from 7,497 to 50,265. The listener had the library's default queue of 128. Every member wakes at
+the same block, and an offer needs a second connection beside the long poll. A dropped connection is tried again only
+after a second, which was half a block.
+
+The queue is now 8,192, or the kernel's `somaxconn` if that is less (4,096 here). Six later runs were searched, and
+logged no such timeout.
+
+## A collapse that fed itself
+
+The first funding run stopped at block 41, and the driver had seen no later block after 110 seconds. It began while a benchmark at a
+raised priority took the cores, and it did not end when that did. The run was killed.
+
+1. The system shares cores by thread. Among 3,000 runnable members the ledger got 3% to 7% of a core, and it needs 15%
+   to 20%.
+2. Long polls timed out, and members reconnected. The ledger reached 19,928 open files, of 20,000.
+3. All members have one address here, so they ran out of source ports toward the ledger. A failing `connect` searches
+   the whole range: `__inet_hash_connect` took 10.7% of the machine, and the next symbol 1%.
+4. That kept the cores busy, and peers' handshakes began to time out too.
+
+The first guess was that offers caused it, as a member may have 8 in flight and 3,000 times 9 is over 20,000. But with
+no new block there are no new offers, and the run with the most offers, that of the pages, was never seen above 9,300
+files. That limit stayed.
+
+Steps 1 and 3 come from putting everything on one machine, so the cure is in the devnet: more than 256 members beside a
+ledger now run at the lowest priority. The same workload then passed, at load averages up to 3,783 and with a second
+3,000-member run beside it. No block was over 206 ms late, and the ledger had about 5,000 files open. The benchmark at
+raised priority was not repeated, so the two runs differ in that too.
+
+The price is latency. In `busy-neighbour.toml` the busy head's p50 was 25 to 167 ms by phase at the lowest priority, and
+8 to 43 ms with the ledger on a second loopback host, where members keep theirs. Those are single runs of different
+builds under different loads. To measure waits beside a crowd, use two hosts.
+
+A ledger on a machine of its own can still be starved, or run out of files. Members then retry with jitter, each about
+once in 8 seconds at this block time, and no window runs while no block is made.
+
+## Pages of a head that closed in mid-round
+
+In the run of `pages.toml`, 3,190 of 3,200 pages went into 11 blocks that were all at least 96% full, and 2 into
+the next. After four empty blocks came the last 8, all of one head.
+
+That head had been closed while it was crediting a deposit. Its members had executed a round that was never certified,
+so their state was one round past the settled header, and pages come from the state. A member goes back only once the
+`Settle` is final, 10 blocks later. The scripted heads had never been in mid-round. Busy heads usually will be: when a stalled
+machine left `lone-survivors.toml` with transfers open at the close, 269 of its 400 pages came late in this way.
+
+| Option | Why not |
+|---|---|
+| Go back as soon as the `Settle` is seen | A rollback can reopen the window, and a hidden certificate for the dropped round can then win. Lying peers could meanwhile have had that round replaced in the log, and its pages would be lost. |
+| Load a second state, for the pages alone | It doubles every member's memory, in every head at once. |
+| Send no page before its `Settle` is final | Blocks would be full from the first page to the last, but only because every page waited. |
+
+None was built. Such a head's pages start 11 blocks late, and members are paid no later. The cure without these costs
+is an owners tree that can undo its uncertified rounds.
+
+## Two tests that tested too little
+
+- The first dear flood began one block's time after the close requests, and passed in 184 blocks. The blocks showed
+  that only one stale close had got in before it, so 199 heads had nothing at stake. The workload now pauses the honest
+  members until the flood has begun, and 193 stale closes stood through it.
+- In `mass-close.toml` at a thousandth of its size, most heads save nothing in the 30 seconds by which the close is
+  stale, and there were only 67 contests. The other workloads give every head a transfer each 4 seconds, a deposit and
+  a withdrawal.
+
+## The driver's placement
+
+`--spread heads` weighed a head by its entries alone, so a host with a head of 20,000 transfers/s would also have got
+about 30 other members. It now weighs the rate too, and with 64 hosts each such head has one to itself.
+
+## Idle memory
+
+An idle member of 16 had 20.05 MiB resident at worst, of which 3.5 MiB was its own and the rest code that all members
+share. Link-time optimisation with one code unit gave 18.8 MiB, for a build of 11 CPU-minutes. A later build without it
+measured 19.5, so the margin to 20 is within the noise.
