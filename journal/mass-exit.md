@@ -83,4 +83,4 @@ about 30 other members. It now weighs the rate too, and with 64 hosts each such 
 
 An idle member of 16 had 20.05 MiB resident at worst, of which 3.5 MiB was its own and the rest code that all members
 share. Link-time optimisation with one code unit gave 18.8 MiB, for a build of 11 CPU-minutes. A later build without it
-measured 19.5, so the margin to 20 is within the noise.
+measured 19.5, so the margin to 20 was within the noise. Release builds now use it.
