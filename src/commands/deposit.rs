@@ -1,4 +1,4 @@
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use headwater_client::api::{DepositStage, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Journal};
@@ -6,7 +6,7 @@ use headwater_format::{
     Address, Body, Deposit, DepositId, Entry, Manifest, Operation, SecretKey, Transfer, Venue,
     check_shape,
 };
-use headwater_ledger_net::{DepositState, Info, LedgerClient, LedgerError};
+use headwater_ledger_net::{DepositState, Info, LedgerClient, LedgerError, Offered};
 use serde_json::json;
 use tokio::time::{Duration, sleep, timeout_at};
 
@@ -132,12 +132,19 @@ impl Purse {
         let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
         let transfer = self.sign(Operation::Deposit(deposit), info).await?;
         journal.record(&transfer)?;
-        // Any other error leaves open whether the ledger has it.
-        if let Err(refusal @ LedgerError::Refused(_)) = self.ledger.offer(&transfer).await {
-            journal.discard()?;
-            return Err(refusal.into());
-        }
-        Ok((transfer, journal))
+        let refusal = match self.ledger.offer(&transfer).await {
+            Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
+            // With no change there is no place for random bytes, so a like deposit has the same id.
+            Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
+                if transfer.body.outputs.is_empty() =>
+            {
+                anyhow!("a like deposit, {}, already spends all this money", transfer.id())
+            }
+            // Any other error leaves open whether the ledger has it.
+            _ => return Ok((transfer, journal)),
+        };
+        journal.discard()?;
+        Err(refusal)
     }
 
     async fn sign(&self, operation: Operation, info: &Info) -> Result<Transfer> {

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use headwater_client::{api::Condition, wallet::Wallet};
 use headwater_format::{
-    Address, Answer, Body, EntryId, Output, Rejection, SecretKey, ViewQuery, encode,
+    Address, Answer, Body, Entry, EntryId, Output, Rejection, SecretKey, ViewQuery, encode,
 };
 use headwater_ledger_net::{Erased, Rollback};
 use tokio::time::Instant;
@@ -128,6 +128,27 @@ async fn two_like_payments_of_a_whole_balance_are_never_both_reported_saved() {
         saved += usize::from(matches!(answer, Answer::Saved { .. }));
     }
     assert_eq!(saved, 1);
+}
+
+#[tokio::test]
+async fn the_second_of_two_like_deposits_of_a_whole_balance_is_refused() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, node, ledger, .. } = Shell::at(&net, 0);
+    let key = run(&folder, "keygen whole.key");
+    let address = Address::owner_only(text(&key["public_key"]).parse().unwrap());
+    let admin = net.ledger_admin().unwrap();
+    admin.faucet(&[Entry { amount: 5010, address }]).await.unwrap();
+    // Both are signed on one block.
+    let block_ms = net.ledger_client().info().await.unwrap().config.block_ms;
+    admin.set_block_ms(600_000).await.unwrap();
+    admin.mine(1).await.unwrap();
+    let deposit = |id| format!("deposit 5000 --fee 10 --id {id} --key whole.key {node} {ledger}");
+    assert_fails(&folder, &format!("{} --timeout 0", deposit("a")), "still under way");
+    assert_fails(&folder, &format!("{} --timeout 0", deposit("b")), "a like deposit");
+
+    admin.set_block_ms(block_ms).await.unwrap();
+    assert_eq!(run(&folder, &deposit("a"))["stage"], "credited");
+    assert_fails(&folder, &deposit("b"), "has 0");
 }
 
 #[tokio::test]
