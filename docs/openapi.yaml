@@ -773,8 +773,8 @@ components:
     LedgerStatus:
       type: object
       required:
-        [height, final_height, block_ms, lag_ms, fuel, has_dispute_reserve, deposits_waiting,
-         deposits_uncredited, window_blocks_left, closes_in_blocks]
+        [height, final_height, block_ms, lag_ms, fuel, has_dispute_reserve, needs_fuel,
+         deposits_waiting, deposits_uncredited, window_blocks_left, closes_in_blocks]
       properties:
         height: { $ref: "#/components/schemas/Count" }
         final_height: { $ref: "#/components/schemas/Count" }
@@ -782,6 +782,9 @@ components:
         lag_ms: { $ref: "#/components/schemas/Count" }
         fuel: { $ref: "#/components/schemas/Amount" }
         has_dispute_reserve: { type: boolean }
+        needs_fuel:
+          description: The reserve waits for a payment to the fuel key, and not just for blocks.
+          type: boolean
         deposits_waiting: { $ref: "#/components/schemas/Amount" }
         deposits_uncredited: { $ref: "#/components/schemas/Count" }
         window_blocks_left: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }

@@ -132,7 +132,7 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   const [markup, largest] = ["<img src=x><b>disk</b>", "18446744073709551615"];
   Object.assign(status, { condition: "halted", halted: markup, exit_amount: largest, members: 16 });
   Object.assign(status, { unreachable: [3], waiting_for: [3, 7], withdrawals_in_transit: largest });
-  Object.assign(status.ledger, { has_dispute_reserve: false, lag_ms: 600_000 });
+  Object.assign(status.ledger, { has_dispute_reserve: false, needs_fuel: true, lag_ms: 600_000 });
   status.disk = { free_bytes: 2 ** 30, total_bytes: 2 ** 40 };
   const page = await open(context, me.status_page, PHONE);
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
@@ -143,6 +143,8 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   await sees(page, "#ledger", "Too old");
   await sees(page, "#disk", "Low");
   await looksWhole(page, "halted");
+  status.ledger.needs_fuel = false;
+  await sees(page, "#fuel", "once it is final");
   Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });
   await sees(page, "#ledger", "No answer");
 });

@@ -319,6 +319,7 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
         changed[field] = value;
         let reply =
             checker.send(Method::POST, "/v1/payments", &firm.token, changed.to_string()).await;
+        assert!(expected == conflict || reply.1.contains(&format!("`{field}`")), "{reply:?}");
         checker.assert_error(reply, expected);
     }
     let reply = checker.send(Method::POST, "/v1/withdrawals", &firm.token, order.to_string()).await;

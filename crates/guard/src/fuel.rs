@@ -117,6 +117,13 @@ impl Purse {
         self.has_reserve
     }
 
+    /// Whether neither waiting nor upkeep is sure to bring the reserve.
+    pub fn needs_more(&self, terms: &Terms) -> bool {
+        let refill = self.shortfall.next_multiple_of(reserve_entry_amount(terms));
+        let can_refill = cover(self.working.iter().copied(), refill + terms.dispute_fee).is_some();
+        !self.has_reserve && self.shortfall > 0 && !can_refill
+    }
+
     pub fn all(&self) -> impl Iterator<Item = FuelEntry> + '_ {
         self.reserve.iter().chain(&self.working).copied()
     }

@@ -165,6 +165,11 @@ impl Guard {
         Purse::new(view, &self.manifest.terms).has_reserve()
     }
 
+    /// Whether the reserve waits for the operator's money, and not just for blocks.
+    pub fn needs_fuel(&self, view: &HeadView) -> bool {
+        Purse::new(view, &self.manifest.terms).needs_more(&self.manifest.terms)
+    }
+
     /// The deposits to propose, given the entries now in the head. Members that see the same tip
     /// choose the same ones.
     pub fn approvable(&self, view: &HeadView, entry_count: u64) -> Vec<DepositId> {

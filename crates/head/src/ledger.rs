@@ -18,7 +18,7 @@ const CLOSE_GRACE_US: u64 = 200_000;
 const SETTLE_PATIENCE_US: u64 = 10_000_000;
 
 pub(crate) struct Follower {
-    guard: Guard,
+    pub guard: Guard,
     pub is_guard_due: bool,
     pub view: Option<HeadView>,
     pub view_sent_us: u64,

@@ -124,6 +124,7 @@ impl Member {
             lag_ms: self.now.mono_us.saturating_sub(self.ledger.view_sent_us) / 1000,
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.ledger.has_reserve,
+            needs_fuel: self.ledger.guard.needs_fuel(view),
             deposits_waiting: view.deposits.iter().map(|(_, deposit)| deposit.value()).sum(),
             deposits_uncredited: absorbed.saturating_sub(credited),
             window_blocks_left: match view.phase() {

@@ -61,8 +61,18 @@ impl<S: Send + Sync> FromRequest<S> for Body {
 impl Body {
     /// Ignores the content type, so that a plain `curl -d` works. No body reads as `{}`.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_slice(if self.0.is_empty() { b"{}" } else { &self.0 })
-            .map_err(|why| Problem::bad_request(format!("in the JSON body: {why}")))
+        let bytes: &[u8] = if self.0.is_empty() { b"{}" } else { &self.0 };
+        serde_json::from_slice(bytes).map_err(|why| {
+            // Tracking the path costs time, so only a bad body is read that way.
+            let mut json = serde_json::Deserializer::from_slice(bytes);
+            let place = match serde_path_to_error::deserialize::<_, T>(&mut json) {
+                Err(at) if why.is_data() && at.path().iter().len() > 0 => {
+                    format!(", at `{}`", at.path())
+                }
+                _ => String::new(),
+            };
+            Problem::bad_request(format!("in the JSON body{place}: {why}"))
+        })
     }
 }
 

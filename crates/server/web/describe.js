@@ -147,9 +147,10 @@ function lag({ lag_ms, block_ms, height, final_height }) {
   return { value: duration(lag_ms), note };
 }
 
-function fuel({ fuel, has_dispute_reserve }, isSettled) {
+function fuel({ fuel, has_dispute_reserve, needs_fuel }, isSettled) {
   if (isSettled) return { value: whole(fuel), note: "Left on the fuel key" };
   if (has_dispute_reserve) return { value: whole(fuel), note: "Enough for a dispute" };
+  if (!needs_fuel) return { value: whole(fuel), note: "Enough, once it is final", tone: "warn" };
   return { value: whole(fuel), note: "Too little for a dispute: pay the fuel key", tone: "bad" };
 }
 

@@ -1,5 +1,6 @@
 //! Spending from a key file, at most once for each payment.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -112,7 +113,7 @@ impl PayerArgs {
                 Some(snapshot) => Ok(Answer::Saved { snapshot }),
                 None => client.deliver(&format::encode(&transfer), deadline).await,
             };
-            let answer = answer.with_context(|| still_open(&transfer))?;
+            let answer = answer.map_err(|cause| still_open(&transfer, cause))?;
             let payment =
                 Payment { answer: TransferAnswer::new(Some(id), answer), resumed, transfer };
             match answer {
@@ -140,13 +141,14 @@ fn give_up(payment: &Payment, journal: Journal, out: Output) -> anyhow::Error {
     if payment.answer.is_final {
         journal.discard().err().unwrap_or(why).context("nothing was paid")
     } else {
-        why.context(still_open(&payment.transfer))
+        still_open(&payment.transfer, why)
     }
 }
 
-fn still_open(transfer: &Transfer) -> String {
-    format!(
-        "transfer {} may still be saved, so do not pay another way; \
+/// Even a refused token proves nothing: an earlier try may have got through.
+fn still_open(transfer: &Transfer, cause: impl Display) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{cause}. Transfer {} may still be saved, so do not pay another way; \
          run the same command again, which cannot pay twice",
         transfer.id()
     )

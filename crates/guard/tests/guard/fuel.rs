@@ -42,6 +42,21 @@ fn fuel_of_any_shape_comes_to_rest_with_a_reserve_that_is_never_lost() {
 }
 
 #[test]
+fn fuel_is_asked_for_only_when_waiting_will_not_do() {
+    let fee = testkit::terms().dispute_fee;
+    for (amount, needs_fuel) in [(fee, true), (13 * fee, false), (1000 * fee, false)] {
+        let mut world = World::unopened(&[2], &[amount]);
+        assert!(!has_reserve(&world));
+        for _ in 0..20 {
+            let head = &world.heads[0];
+            assert_eq!(head.members[0].guard.needs_fuel(&head.view(&world.ledger, 0)), needs_fuel);
+            world.step();
+        }
+        assert_eq!(has_reserve(&world), !needs_fuel);
+    }
+}
+
+#[test]
 fn routine_work_runs_dry_before_it_touches_the_reserve() {
     let mut world = World::funded(&[2]);
     let terms = testkit::terms();
