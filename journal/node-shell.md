@@ -62,3 +62,17 @@ saved 30,000 transfers a second, with both builds running at the same time so th
 With huge pages, its default, an idle member took 30 MiB against 18. Earlier runs at 60,000 a second, and with 16
 members, swung too widely with the machine's load to rank the two. At most 2% of CPU is not worth a fifth more
 memory, so the node uses the system's allocator. Members with 8 cores were not measured, and may differ.
+
+## The allocator, again
+
+The comparison above ran under steady load, where allocators barely differ. Faults showed what it missed. The same
+binary ran `workloads/short-faults.toml` once with each allocator, on a quiet machine:
+
+| | Peak memory | Memory 10 s after the last fault | p50 | p99 in the last calm seconds |
+|---|---|---|---|---|
+| glibc | 976 MiB | 837 MiB | 13.3 ms | 14 to 19 ms |
+| jemalloc | 514 MiB | 321 MiB | 9.4 ms | 11 to 14 ms |
+
+A backlog is allocated on many threads, and glibc keeps each thread's high-water mark. With 4 members on a crowded
+machine, glibc peaked at 695 MiB, mimalloc at 463 and jemalloc at 459. We took jemalloc, since mimalloc had used a fifth
+more memory in steady running. It costs an idle member about 1.5 MiB.

@@ -21,6 +21,10 @@ struct Cli {
     command: Command,
 }
 
+/// The system's allocator keeps what a backlog once took, which doubles a member's memory.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 fn main() -> ExitCode {
     headwater_devnet::die_with_parent();
     let cli = Cli::parse();
