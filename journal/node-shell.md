@@ -61,7 +61,7 @@ saved 30,000 transfers a second, with both builds running at the same time so th
 
 With huge pages, its default, an idle member took 30 MiB against 18. Earlier runs at 60,000 a second, and with 16
 members, swung too widely with the machine's load to rank the two. At most 2% of CPU is not worth a fifth more
-memory, so the node uses the system's allocator. Members with 8 cores were not measured, and may differ.
+memory, so we kept the system's allocator at first.
 
 ## The allocator, again
 

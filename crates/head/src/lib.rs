@@ -1,4 +1,5 @@
-//! A member of a head, with no sockets, clocks or threads: events in, effects out.
+//! A member of a head, with no sockets or clocks: events in, effects out. Disk reads and long
+//! computations go out as [`Job`]s.
 //!
 //! [`Member::handle`] only records what happened. [`Member::poll`] then derives what to do from
 //! the member's state, so the order of events within a batch never matters.
