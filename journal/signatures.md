@@ -8,6 +8,8 @@ their processor and however they batch, so only libraries that follow ZIP-215 wi
 x86-64. `ed25519-zebra` checks on other x86-64 processors. The choice is made at run time (`Verifier::fastest`). Commonware's
 crate is young, so its version is pinned, and the tests run both libraries on the ZIP-215 edge cases and on damaged batches.
 
+Batches on the Zebra path now use a cache of keys: see [one-machine-latency.md](one-machine-latency.md).
+
 ## By batch size
 
 Microseconds for each signature, best of 25 interleaved runs on one core of a shared AMD EPYC (Zen 4). Commonware's portable

@@ -1,0 +1,72 @@
+# Sixteen members on one machine
+
+## The problem
+
+The target for `busy-head.toml` on one 32-core machine is a p99 of 12 ms. **It is missed.** On Zen 3 the
+[baseline](baseline.md) gave 85 ms, and the changes below give 45. Short runs on Zen 4 gave about 21.
+
+Pairs below are p50 / p99 in ms, from runs of 5 or 6 s with 200,000 to 400,000 entries. They are single runs on
+Zen 3, which has no AVX-512, unless marked. `scripts/trial.py` made them. The variants are environment settings in
+`543f9b9`, and `0dd2ae0` removed them.
+
+**The host's noise was larger than most effects.** It withheld 0 to 9 cores, and the wait followed that closely:
+one setting gave 28.5 / 46.8, 40.1 / 70.8 and 24.1 / 46.1 with 1.7, 3.9 and 0.1 cores withheld.
+
+## Where the time goes
+
+From one stage at the slowest member to the next, medians in ms:
+
+| | All sealed | Checked and run | Synced, signed | Certified | Synced, held | Saved | Wait |
+|---|---|---|---|---|---|---|---|
+| Zen 3, before | 3.3 | 7.6 | 2.8 | 5.4 | 3.1 | 6.3 | 38 / 62 |
+| Zen 3, after, with `cores = 3` | 1.4 | 4.2 | 2.2 | 2.2 | 2.2 | 2.6 | 21 / 33 |
+| Zen 4, after, members pinned | 0.7 | 2.2 | 1.2 | 1.3 | 1.3 | 1.4 | 11.4 / 21.4 |
+| Zen 4, after, data in memory | 0.6 | 2.0 | 0.4 | 1.2 | 0.4 | 1.3 | 8.0 / 12.5 |
+| Zen 4, a lone transfer | 0.5 | 0.5 | 1.1 | 0.7 | 0.8 | 0.6 | 4.6 / 7.9 |
+
+The Zen 4 runs had a 2.5-core soak test beside them, and their stage logs cost a little too.
+
+- **Zen 3 runs out of processors.** About 20 cores are busy, over half of that in curve arithmetic, and all members
+  check the same round at the same moment. With data in memory the wait was still 23 / 40.
+- **Zen 4 is held by the shared disk.** It takes 33,000 writes and 540 MB a second. On the Zen 3 machine, a
+  24 KiB write and sync took 0.22 ms alone, and 1.0 ms (p99 2.3) with 16 writers.
+
+## What was kept
+
+| Change | Evidence |
+|---|---|
+| Checks of over 12 transfers leave the member's thread | All checks on it: 60 / 163. None: 26 / 46. Every vote had queued behind some other round's batch. |
+| Two unsaved rounds, not four | 28 / 75 against 42 / 76; on Zen 4, a window of three gave 11.7 / 28.5 against 11.4 / 21.4. The first pair is confounded by the host (2.2 against 3.6 cores withheld). One round tied on Zen 4 (11.8 / 20.9), but overlaps nothing. |
+| A round is checked in about four batches | The check stage took 5.8 ms with two, and 4.1 with eight. Four is a guess between, as each batch has a fixed cost. |
+| Decompressed keys are cached, without AVX-512 | 17.0 µs a signature against 23.7 to 24.0 in batches of 16, and 15.6 against 22.5 to 22.9 in batches of 64 (three runs, every key cached). It costs up to about 15 MiB, and 50 lines of our own around `curve25519-dalek`. |
+| Link-time optimisation | An idle member takes 16.0 to 17.0 MiB against 18.6 to 19.5. A release build takes about 5 minutes against under 2. |
+
+CPU for each transfer did not fall: what the cache saves goes into more rounds and smaller batches.
+
+Four more were kept on reasoning, with no gain shown beyond the noise:
+
+- Transfers are streamed once an eighth of a usual round is ready.
+- The spare segment is zeroed in step with the log, not in one burst.
+- Segment sizes differ between members, so that they do not all write an index at once.
+- A checkpoint overwrites an outdated one. Over 80 s the p99 was 76 against 106, but the host withheld 1.4 cores
+  against 2.8, and neither run's series showed a clear spike at checkpoints.
+
+## What failed
+
+| Guess | Result |
+|---|---|
+| Overflow checks slow the curve libraries | Turning them off gained under 5%, within the noise. |
+| A tick that stretches with the time to save | 36 / 61, 41 / 73, 33 / 56 against 34 / 63, 43 / 75, 30 / 50. No better on Zen 4. |
+| Each member on cores of its own | No gain under load. A lone transfer went from 9.7 to 6.6 ms on Zen 3, and from 4.6 to 5.1 on Zen 4. |
+| No zeroing of segments | A third fewer bytes. On Zen 3 the p99 was 40 to 46 against 56 to 73, but always on a calmer host; on Zen 4, 22.3 against 21.4. These file systems have no journal, which is what zeroing is for, so it stays. |
+
+## Memory
+
+With glibc's allocator and 2 million entries, a member took 252 MiB when idle, and levelled near 370 within a minute
+at 20,000/s. Offered 80,000/s for 20 s, the head saved 39,800/s and the largest member reached 429 MiB.
+
+## What would lift the limit
+
+None of this was measured. A disk for each member, or fewer syncs a round, should bring Zen 4 near its figure with data
+in memory. `O_DIRECT` took 0.78 ms (p99 1.4) in the 16-writer test, but needs indexes built from memory. Checking
+each vote as it arrives would shorten two stages. Without AVX-512, sixteen members need more than 32 cores.
