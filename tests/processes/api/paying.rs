@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{Shell, first_entry, funds_key};
 use crate::support::{
-    DEPOSIT, Net, assert_fails, background, member, run, spec, text, wait_for_log,
+    DEPOSIT, Net, assert_fails, background, member, run, spec, text, try_run, wait_for_log,
 };
 
 #[tokio::test]
@@ -95,6 +95,19 @@ async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
         }
     });
     assert_eq!(paid().await, 90);
+}
+
+#[tokio::test]
+async fn paying_with_a_read_token_names_the_scope_first() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, payer, .. } = Shell::at(&net, 0);
+    let config = std::fs::read_to_string(folder.join("node.toml")).unwrap();
+    net.member(member(0)).kill();
+    std::fs::write(folder.join("node.toml"), config.replace("\"admin\"", "\"read\"")).unwrap();
+    net.member(member(0)).start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    let error = try_run(&folder, &format!("pay {} 1 {payer}", net.address(member(1)))).unwrap_err();
+    assert!(error.starts_with("this needs a token with the pay scope"), "{error}");
 }
 
 #[tokio::test]
