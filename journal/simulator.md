@@ -118,3 +118,11 @@ So an honest contest at the very end of the window is hardly tried here. The led
 
 All 22 mutants are caught, 16 of them within the first 100 seeds. The slowest are a window that runs
 through a flood (seed 2556) and a read with no word from a peer (2080).
+
+## A history that filled before a checkpoint was due
+
+Seed 3155 stopped two heads with no fault at all. Their histories passed twice the limit before enough work had run for a
+checkpoint to fall due, so members started no more rounds, and nothing could ever free the space. We had first taken this
+for a setting that the operator must enlarge. But the gap between checkpoints grows with the number of entries, so the default
+would have done the same to a large enough head. A member now stops only while a checkpoint is due. The price is that history
+can pass its limit by up to one gap between checkpoints.

@@ -76,8 +76,11 @@ impl Member {
     /// Only transfers make the next checkpoint fall due. Refusing them before it has would leave a
     /// full history full for good.
     pub(crate) fn is_out_of_history(&self) -> bool {
-        let awaits_cut = self.state.as_ref().is_some_and(|it| it.pending_checkpoint().is_some());
-        self.checkpoints.overfull_at.is_some() || (self.checkpoints.is_history_full && awaits_cut)
+        self.checkpoints.is_history_full && self.awaits_cut()
+    }
+
+    fn awaits_cut(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.pending_checkpoint().is_some())
     }
 
     /// An overfull history takes only the few rounds that certify the checkpoint which will cut it.
@@ -172,14 +175,16 @@ impl Member {
     }
 
     pub(crate) fn on_upkeep(&mut self, result: io::Result<Upkeep>) {
-        let executed = self.executed();
+        let (executed, awaits_cut) = (self.executed(), self.awaits_cut());
         let checkpoints = &mut self.checkpoints;
         checkpoints.is_upkeep_running = false;
         match result {
             Ok(Upkeep { usage, history_from, has_more, is_adrift }) => {
                 checkpoints.history_from = history_from;
                 checkpoints.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
-                let is_overfull = !has_more && usage.bytes / 2 > usage.limit_bytes;
+                // Until a checkpoint is due, stopping would free nothing, and the manifest's rule
+                // for checkpoints bounds the growth.
+                let is_overfull = awaits_cut && !has_more && usage.bytes / 2 > usage.limit_bytes;
                 checkpoints.overfull_at =
                     is_overfull.then(|| checkpoints.overfull_at.unwrap_or(executed));
                 if has_more {
