@@ -66,6 +66,12 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     // A checkpoint is only ever written for a certified round.
     let base = state.header().number;
     let logged_certified = archive.certified().unwrap_or(0).max(base);
+    // A fetched checkpoint may outrank this member's own version of its round. Carrying on from
+    // that log would show transfers as saved that never were.
+    let is_rival = archive.certified() < Some(base)
+        && archive.rounds().contains(&base)
+        && archive.header(base).ok().flatten().as_ref() != Some(state.header());
+    let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..archive.rounds().end.min(through.saturating_add(1));
     let replayed = replay(archive, &mut state, numbers, |state, round| {
@@ -91,7 +97,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     let certificates: Vec<_> =
         recent.filter_map(|number| archive.certificate(number).ok().flatten()).collect();
     let newest = certificates.last().map(|certificate| certificate.number());
-    let needs_rebase = !(logged.start..=logged.end).contains(&(number + 1));
+    let needs_rebase = is_rival || !(logged.start..=logged.end).contains(&(number + 1));
     Loaded {
         state,
         certified,
