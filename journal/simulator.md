@@ -126,3 +126,12 @@ checkpoint to fall due, so members started no more rounds, and nothing could eve
 for a setting that the operator must enlarge. But the gap between checkpoints grows with the number of entries, so the default
 would have done the same to a large enough head. A member now stops only while a checkpoint is due. The price is that history
 can pass its limit by up to one gap between checkpoints.
+
+## The second sweep of 100,000
+
+On `eef13f1`, eight seeds failed. Six were the full history above. Seed 51465 was the first to give a wrong answer: a member
+that fetched a checkpoint kept its own rival version of that round in its log, and served a receipt from it (`e96d740`).
+Seed 96179 left a head open for longer than P5 allows, in a run with a second process on one key.
+
+The independent checker then caught what the simulator does not look at. For 50 ms after fetching a checkpoint, status still
+claimed the history that the member had just dropped, because an upkeep job had looked before the rebase reached the disk.

@@ -180,7 +180,8 @@ impl Member {
         checkpoints.is_upkeep_running = false;
         match result {
             Ok(Upkeep { usage, history_from, has_more, is_adrift }) => {
-                checkpoints.history_from = history_from;
+                // This upkeep may have looked before a rebase reached the disk.
+                checkpoints.history_from = history_from.max(checkpoints.history_from);
                 checkpoints.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
                 // Until a checkpoint is due, stopping would free nothing, and the manifest's rule
                 // for checkpoints bounds the growth.
