@@ -131,7 +131,7 @@ can pass its limit by up to one gap between checkpoints.
 
 On `eef13f1`, eight seeds failed. Six were the full history above. Seed 51465 was the first to give a wrong answer: a member
 that fetched a checkpoint kept its own rival version of that round in its log, and served a receipt from it (`e96d740`).
-Seed 96179 left a head open for longer than P5 allows, in a run with a second process on one key.
+In seed 96179 both members asked to end and neither sealed. By elimination that is the full history too: no other gate applied.
 
 The independent checker then caught what the simulator does not look at. For 50 ms after fetching a checkpoint, status still
 claimed the history that the member had just dropped, because an upkeep job had looked before the rebase reached the disk.

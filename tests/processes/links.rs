@@ -23,15 +23,17 @@ async fn bad_input_on_the_peer_port_is_named_and_harms_nothing() {
         ([opening(LINK_VERSION), vec![0xff; 100_000]].concat(), "corrupt message"),
     ] {
         // Refusals are logged only now and then, so keep asking.
-        let pester = async {
-            loop {
-                let mut socket = TcpStream::connect(&address).await.unwrap();
-                let _ = socket.write_all(&input).await;
-                let _ = socket.read_to_end(&mut Vec::new()).await;
-                net.send(0, 1, 1).await;
+        let mut logged = std::pin::pin!(wait_for_log(net.member(member(0)), complaint));
+        loop {
+            let mut socket = TcpStream::connect(&address).await.unwrap();
+            let _ = socket.write_all(&input).await;
+            let _ = socket.read_to_end(&mut Vec::new()).await;
+            // Never abandoned halfway, as it would then race the next payment for its entry.
+            net.send(0, 1, 1).await;
+            if futures_util::poll!(&mut logged).is_ready() {
+                break;
             }
-        };
-        tokio::select! { _ = pester => {}, _ = wait_for_log(net.member(member(0)), complaint) => {} }
+        }
     }
     net.send(1, 0, 1).await;
 }

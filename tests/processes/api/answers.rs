@@ -35,7 +35,8 @@ async fn each_of_the_five_answers_means_what_it_says() {
         assert_eq!(wait_for(None, outcome).await.unwrap(), expected);
     }
 
-    net.member(member(2)).pause();
+    come_to_rest(&here).await;
+    freeze(&net, 2).await;
     let (mut sender, mut receiver) = here.stream().await.unwrap();
     sender.submit(&[(1, encode(&good))]).await.unwrap();
     assert_eq!(receiver.next().await.unwrap(), ServerFrame::Answers(vec![(1, Answer::Pending)]));
@@ -43,7 +44,7 @@ async fn each_of_the_five_answers_means_what_it_says() {
     net.wait_for_status(member(0), |status| status.condition == Condition::Stalled).await;
     // No member can sign without the paused one's seal, so the last saved snapshot is still current.
     assert_eq!(here.balance(&payee).await.unwrap().amount, DEPOSIT);
-    net.member(member(1)).pause();
+    freeze(&net, 1).await;
     let Err(Error::Api(error)) = here.balance(&payee).await else { panic!("a read with no peer") };
     assert_eq!(error.code, ErrorCode::Stalled);
     assert!(error.waiting_for.unwrap().contains(&2));
@@ -130,4 +131,31 @@ async fn the_feed_resumes_at_any_member_and_wakes_a_waiting_reader() {
     let (page, snapshot) = tokio::join!(client.payments(&payee, &query), net.send(0, 1, 9));
     let news = page.unwrap().payments;
     assert_eq!((news.len(), news[0].amount, news[0].snapshot), (1, 9, snapshot));
+}
+
+/// Members seal a few empty rounds after traffic. One of those, left open, would stall reads.
+async fn come_to_rest(client: &headwater_client::Client) {
+    let is_at_rest = || async {
+        let before = client.barrier().await?;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        ensure!(client.barrier().await? == before, "rounds are still running");
+        Ok(())
+    };
+    wait_for(None, is_at_rest).await.unwrap();
+}
+
+/// A signal only asks: on a busy machine a thread can run on for long enough to seal.
+async fn freeze(net: &Net, index: usize) {
+    let process = net.member(member(index));
+    process.pause();
+    let is_frozen = || async {
+        for task in std::fs::read_dir(format!("/proc/{}/task", process.pid().unwrap()))? {
+            ensure!(
+                std::fs::read_to_string(task?.path().join("stat"))?.contains(") T "),
+                "running"
+            );
+        }
+        Ok(())
+    };
+    wait_for(None, is_frozen).await.unwrap();
 }
