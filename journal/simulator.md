@@ -135,3 +135,5 @@ In seed 96179 both members asked to end and neither sealed. By elimination that 
 
 The independent checker then caught what the simulator does not look at. For 50 ms after fetching a checkpoint, status still
 claimed the history that the member had just dropped, because an upkeep job had looked before the rebase reached the disk.
+
+Seeds 0 to 99,999 then ran clean on `27b132b`.
