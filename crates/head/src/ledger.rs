@@ -1,5 +1,6 @@
 //! The member's side of the main ledger: final events, the lease, closing, and running the guard.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -191,6 +192,9 @@ impl Member {
     }
 
     pub(crate) fn guard(&mut self) {
+        if let Some(state) = &mut self.state {
+            state.forget_pages_below(self.votes.certified);
+        }
         // A close that was sent but not recorded would let this member hold again after a restart.
         // With a failed log it holds nothing anyway, and the money comes first.
         if let Some(Closing { logged_at, offer_at_us: Some(at_us) }) = self.ledger.closing
@@ -204,13 +208,19 @@ impl Member {
         let Some(view) = ledger.view.as_ref().filter(|_| ledger.is_guard_due) else { return };
         ledger.is_guard_due = false;
         let on_ledger = view.head.as_ref().map(|head| &head.certificate.header);
-        let state = self.state.as_ref().filter(|state| Some(state.header()) == on_ledger);
+        // A head that closed in mid-round settles below the state, which must not go back until the
+        // `Settle` is final. The guard checks each page against the ledger's header.
+        let earlier = LazyCell::new(|| self.state.as_ref()?.earlier_pages(on_ledger?.number));
+        let page = |index| match self.state.as_ref()? {
+            state if Some(state.header()) == on_ledger => state.page(index),
+            _ => earlier.as_ref()?.page(index),
+        };
         let knows = Knowledge {
             best: self.votes.best.as_deref(),
             first: self.votes.first.as_deref(),
             approved: self.votes.approved.as_ref().map(|(it, list)| (it.as_ref(), list.as_slice())),
             closing: ledger.closing.is_some_and(|closing| closing.offer_at_us.is_none()),
-            page: &|index| state?.page(index),
+            page: &page,
         };
         self.effects.extend(ledger.guard.offers(view, &knows).into_iter().map(Effect::Offer));
     }

@@ -27,8 +27,8 @@ pub struct Book {
     members: u32,
     others_total: u64,
     tree: OwnerTree,
-    /// Slots of the other owners whose totals this round has changed.
-    touched: Vec<u32>,
+    /// Slots of the other owners whose totals this round has changed, each with a change.
+    touched: Vec<(u32, u64)>,
     hasher: KeyHasher,
 }
 
@@ -146,14 +146,21 @@ impl Book {
     /// Ends a round: gives new owners leaves, drops emptied ones, and writes the payouts.
     pub fn close_round(&mut self, header: &mut Header) {
         let mut touched = std::mem::take(&mut self.touched);
-        touched.sort_unstable();
-        touched.dedup();
-        for slot in touched {
+        touched.sort_unstable_by_key(|&(slot, _)| slot);
+        touched.dedup_by(|(slot, change), (kept_slot, sum)| {
+            let is_same = slot == kept_slot;
+            if is_same {
+                *sum = sum.wrapping_add(*change);
+            }
+            is_same
+        });
+        self.tree.begin_round(header.number, &touched, &self.owners.slots);
+        for (slot, _) in touched {
             let OwnerRecord { key, accounts, leaf, .. } = self.owners.slots[slot];
             match (accounts.len, leaf) {
                 (0, _) => {
                     if leaf != NO_SLOT {
-                        let moved = self.tree.swap_remove(leaf);
+                        let moved = self.tree.swap_remove(leaf, &self.owners.slots);
                         self.owners.slots[moved].leaf = leaf;
                     }
                     self.owners.remove(&mut self.all_owners, self.hasher.key(&key), slot);
@@ -166,6 +173,10 @@ impl Book {
         header.member_totals =
             (0..self.members).map(|slot| self.owners.slots[slot].total).collect();
         header.other_owners = self.tree.summary(self.others_total);
+    }
+
+    pub fn forget_pages_below(&mut self, number: u64) {
+        self.tree.forget_below(number);
     }
 
     fn address(&self, account: &AccountRecord) -> Address {
@@ -206,9 +217,7 @@ impl Book {
         owner.total = owner.total.wrapping_add(amount);
         if slot >= self.members {
             self.others_total = self.others_total.wrapping_add(amount);
-            if self.touched.last() != Some(&slot) {
-                self.touched.push(slot);
-            }
+            self.touched.push((slot, amount));
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::book::Book;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
 use crate::funding::Funding;
 use crate::image::Frozen;
+pub use crate::owner_tree::EarlierPages;
 use crate::round::Schedule;
 
 /// A head after some round. The same rounds give the same state at every member.
@@ -107,6 +108,17 @@ impl State {
     /// A page of the owners who are not members, with its proof against the header.
     pub fn page(&self, index: u64) -> Option<Page> {
         self.book.page(index)
+    }
+
+    /// The pages of an earlier round, if this state has run all those since and still remembers it.
+    /// This hashes every page that has changed since, so keep the result for further pages.
+    pub fn earlier_pages(&self, number: u64) -> Option<EarlierPages<'_>> {
+        self.book.earlier_pages(number)
+    }
+
+    /// Without this, a state remembers as many rounds as can be open at once.
+    pub fn forget_pages_below(&mut self, number: u64) {
+        self.book.forget_pages_below(number);
     }
 
     pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {

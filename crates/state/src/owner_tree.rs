@@ -1,8 +1,14 @@
 //! The Merkle tree over the owners who are not members, kept dense and updated once a round.
 
+mod earlier;
+
+use std::collections::VecDeque;
+
 use headwater_format::limits::PAGE_OWNERS;
 use headwater_format::{Hash, OtherOwners, OwnerTotal, Page, PublicKey, merkle};
 
+pub use self::earlier::EarlierPages;
+use self::earlier::Undo;
 use crate::records::OwnerRecord;
 use crate::slab::Slab;
 
@@ -15,6 +21,8 @@ pub struct OwnerTree {
     /// From the leaves' hashes up to the root, as of the last `rehash`.
     levels: Vec<Slab<[u8; 32]>>,
     changed: Vec<u32>,
+    /// For the newest rounds, rising.
+    undos: VecDeque<Undo>,
 }
 
 fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
@@ -44,9 +52,12 @@ impl OwnerTree {
     }
 
     /// Moves the last leaf into the gap, and returns the slot of the owner that it belongs to.
-    pub fn swap_remove(&mut self, leaf: u32) -> u32 {
+    pub fn swap_remove(&mut self, leaf: u32, owners: &Slab<OwnerRecord>) -> u32 {
         let last = self.leaves.len() - 1;
         let moved = self.leaves[last];
+        if let Some(undo) = self.undos.back_mut() {
+            undo.leaves.push((last, owner_total(&owners[moved])));
+        }
         self.leaves[leaf] = moved;
         self.leaves.resize(last);
         // The nodes above the new last leaf have lost a child.

@@ -1,7 +1,8 @@
 //! Closes that are stale, hidden or made under a broken ledger.
 
-use headwater_format::{Answer, Operation, Phase};
+use headwater_format::{Answer, Certificate, Operation, Output, Phase};
 use headwater_head::{Condition, Request};
+use headwater_ledger::{Erased, Rollback};
 use headwater_sim::{Fault, Fork, Lie, Setup, Verdict, World};
 
 use crate::script::{Script, funded, with_liar};
@@ -174,5 +175,52 @@ fn a_wiped_member_that_signs_on_among_liars_can_be_made_to_fork_the_head() -> Ve
     world.heal_all()?;
     let outcome = world.run_blocks(4);
     assert!(outcome.as_ref().is_err_and(|broken| broken.what.contains("fork")), "{outcome:?}");
+    Ok(())
+}
+
+/// Node 2 signs a payment's round and tells nobody, so the others stay a round past the close.
+fn closed_in_mid_round() -> Verdict<World> {
+    let mut world = with_liar()?;
+    world.trade(3)?;
+    world.run_blocks(1)?;
+    world.inject(lie(Lie::HideCertificates))?;
+    let outsider = *world.heads[0].cast.addresses.last().expect("there are outside owners");
+    let payment = world.spend(vec![Output::new(5, outsider)]);
+    world.send_transfer(0, &payment);
+    world.run_blocks(2)?;
+    assert!(world.liars_best(0).is_some_and(|hidden| hidden.number() > world.saved()));
+    world.vanish(2);
+    world.ask(1, Request::Close);
+    world.wait_for("the Settle", |world| world.paths.count("ledger: Settle") > 0)?;
+    // The only page is in node 2's share, which the others take over a block later.
+    world.run_blocks(2)?;
+    assert_eq!(world.paths.count("ledger: Fanout"), 1);
+    Ok(world)
+}
+
+#[test]
+fn a_head_that_closed_in_mid_round_pays_its_pages_before_its_settle_is_final() -> Verdict {
+    let mut world = closed_in_mid_round()?;
+    let saved = world.saved();
+    world.finish()?;
+    assert_eq!(world.heads[0].books.settled, Some(saved));
+    Ok(())
+}
+
+#[test]
+fn pages_paid_before_a_rollback_give_way_to_those_of_a_hidden_snapshot() -> Verdict {
+    let mut world = closed_in_mid_round()?;
+    let hidden = world.liars_best(0).expect("all honest members signed");
+    let number = hidden.number();
+    let contest = Operation::Contest { certificate: Certificate::clone(&hidden) };
+    let contest = world.paid_for(contest, world.setup.terms.dispute_fee, None);
+    let mut rollback = Rollback::new(5, Erased::Requeue);
+    rollback.fork[0].push(contest);
+    world.ledger.roll_back(&rollback).expect("the Settle is not final");
+    world.run_blocks(1)?;
+    world.await_payouts(0)?;
+    world.finish()?;
+    assert_eq!(world.heads[0].books.settled, Some(number));
+    assert_eq!(world.paths.count("ledger: Fanout"), 2);
     Ok(())
 }

@@ -4,6 +4,7 @@ use headwater_format::limits::PAGE_OWNERS;
 use headwater_format::{Address, Entry, EntryId, Page, PublicKey};
 
 use super::Book;
+use crate::EarlierPages;
 use crate::records::{AccountRecord, List, NO_SLOT, OwnerRecord};
 
 impl Book {
@@ -40,6 +41,10 @@ impl Book {
 
     pub fn page(&self, index: u64) -> Option<Page> {
         self.tree.page(index, &self.owners.slots)
+    }
+
+    pub fn earlier_pages(&self, number: u64) -> Option<EarlierPages<'_>> {
+        self.tree.earlier_pages(number, &self.owners.slots)
     }
 
     pub fn page_of(&self, key: &PublicKey) -> Option<Page> {

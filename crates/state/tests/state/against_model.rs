@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::*;
 use headwater_state::State;
 use proptest::prelude::*;
@@ -105,4 +106,34 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
         assert!(state.header().number < 500);
     }
     assert_eq!(state.header().other_owners, OtherOwners::default());
+}
+
+#[test]
+fn earlier_pages_are_those_of_their_round_while_owners_come_and_go() {
+    let manifest = manifest(3_000, 50);
+    let mut state = State::new(&manifest, 2);
+    let mut traffic = Traffic::new(&manifest, 2, 1_500, 150);
+    let mut pages_by_round = vec![Vec::new()];
+    while !traffic.merging || state.header().other_owners.count > 0 {
+        let inputs = traffic.next_round(&state).0;
+        let number = state.replay(inputs).header.number;
+        traffic.merging = number >= 50;
+        // A quiet round leaves most pages as they were.
+        traffic.size = if number % 4 < 2 { 1 } else { 150 };
+        pages_by_round.push((0..).map_while(|index| state.page(index)).collect());
+        for earlier in [1, 2, 7].into_iter().filter_map(|back| number.checked_sub(back)) {
+            let pages = state.earlier_pages(earlier).unwrap();
+            let found: Vec<_> = (0..).map_while(|index| pages.page(index)).collect();
+            assert_eq!(found, pages_by_round[earlier as usize], "{earlier}, from {number}");
+            assert_eq!(pages.page(u64::MAX), None);
+        }
+    }
+    assert!(pages_by_round.iter().any(|pages| pages.len() >= 4));
+
+    let number = state.header().number;
+    assert!(state.earlier_pages(number - MAX_OPEN_ROUNDS).is_some());
+    assert!(state.earlier_pages(number - MAX_OPEN_ROUNDS - 1).is_none());
+    state.forget_pages_below(number - 1);
+    assert!(state.earlier_pages(number - 1).is_some());
+    assert!(state.earlier_pages(number - 2).is_none());
 }
