@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use headwater_ledger_net::ConfigChange;
+use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::clients::Clients;
@@ -103,7 +104,10 @@ impl Host<'_> {
             // Loading is slow, and while blocks race a slow round would count as a long stall.
             milestones.wait_for(Milestone::Funded, &self.all_hosts).await?;
             say("heads are open and funded");
-            let loaded = each(funded, |head| setup::load(stage.clone(), head)).await?;
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let turns = Arc::new(Semaphore::new(cores));
+            let load = |head| setup::load(stage.clone(), head, turns.clone());
+            let loaded = each(funded, load).await?;
             let with_traffic = |clients: Clients| {
                 let outboxes = clients.traffic(stage);
                 (clients, outboxes)

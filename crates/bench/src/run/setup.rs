@@ -8,6 +8,7 @@ use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_devnet::MemberPlan;
 use headwater_format::{Entry, TransferId};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::board::Board;
@@ -77,8 +78,10 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
     Ok(Funded { head, plan, keys, clients, purse, deposit: (transfer.id(), record), valid_from })
 }
 
-/// Signs all of the head's transfers, and sends those that make its first entries.
-pub async fn load(stage: Arc<Stage>, funded: Funded) -> Result<Clients> {
+/// Signs all of the head's transfers, and sends those that make its first entries. That
+/// takes one of the `turns`, as members need far more memory while they load than afterwards.
+pub async fn load(stage: Arc<Stage>, funded: Funded, turns: Arc<Semaphore>) -> Result<Clients> {
+    let _turn = turns.acquire().await?;
     let Funded { head, plan, keys, clients, purse, deposit, valid_from } = funded;
     let workload = &stage.workload;
     let valid_blocks = (workload.duration_s + SET_UP_ALLOWANCE_S) / workload.ledger.block_s;
