@@ -1,11 +1,14 @@
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use headwater_files::read_json;
 use headwater_format::LedgerId;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_http::TlsFiles;
-use headwater_ledger_net::{Config, ConfigChange, LedgerServer, RandomRollbacks, ServerOptions};
+use headwater_ledger_net::{
+    Config, ConfigChange, DEFAULT_OFFERS_PER_S, LedgerServer, RandomRollbacks, ServerOptions,
+};
 use serde_json::json;
 
 use crate::output::Output;
@@ -40,6 +43,9 @@ pub struct Args {
     genesis: Option<PathBuf>,
     #[command(flatten)]
     settings: Settings,
+    /// Refuse offers beyond this rate, unless they are disputes.
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_OFFERS_PER_S)]
+    offers_per_s: NonZeroU32,
     /// Roll back at random, about once in this many blocks.
     #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u64).range(1..))]
     rollback_every: Option<u64>,
@@ -104,6 +110,7 @@ fn server_options(args: Args) -> anyhow::Result<ServerOptions> {
             max_depth: args.rollback_depth,
             erased: erased(args.rollback_drop),
         }),
+        offers_per_s: args.offers_per_s,
         data_dir: defaults.data_dir,
     })
 }

@@ -7,6 +7,7 @@ mod miner;
 mod routes;
 mod server;
 mod service;
+mod turns;
 mod wire;
 
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
@@ -16,5 +17,5 @@ pub use headwater_ledger::{
     TransferStatus, Violation,
 };
 pub use miner::RandomRollbacks;
-pub use server::{LedgerServer, ServerOptions};
+pub use server::{DEFAULT_OFFERS_PER_S, LedgerServer, ServerOptions};
 pub use wire::{ConfigChange, Info, RolledBack};

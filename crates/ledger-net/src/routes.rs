@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use crate::ConfigChange;
 use crate::miner::Signal;
 use crate::service::{Failure, Service};
+use crate::turns::Turns;
 use crate::wire::{
     BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
     MineRequest, RollbackRequest, ViewRequest,
@@ -39,10 +40,7 @@ struct App {
     service: Arc<Service>,
     admin_token: Token,
     to_miner: mpsc::Sender<Signal>,
-    /// Leaves cores for views and blocks however many offers and audits arrive.
-    offer_threads: Arc<Semaphore>,
-    audit_threads: Arc<Semaphore>,
-    admin_threads: Arc<Semaphore>,
+    turns: Turns,
 }
 
 type Shared = State<Arc<App>>;
@@ -73,12 +71,9 @@ pub(crate) fn router(
     service: Arc<Service>,
     admin_token: Token,
     to_miner: mpsc::Sender<Signal>,
+    turns: Turns,
 ) -> Router {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let [offer_threads, audit_threads, admin_threads] =
-        [cores.div_ceil(2).min(8), 2, 1].map(|count| Arc::new(Semaphore::new(count)));
-    let app = App { service, admin_token, to_miner, offer_threads, audit_threads, admin_threads };
-    let app = Arc::new(app);
+    let app = Arc::new(App { service, admin_token, to_miner, turns });
     let admin = Router::new()
         .route("/faucet", post(faucet))
         .route("/config", post(configure))
@@ -151,8 +146,14 @@ async fn offer(State(app): Shared, body: Bytes) -> Reply {
         Ok(candidate) => candidate,
         Err(error) => return answer(Err(error)),
     };
+    let (threads, _place) = if candidate.disputed_head().is_some() {
+        (&app.turns.dispute_threads, None)
+    } else {
+        let too_many = |why| Problem(StatusCode::TOO_MANY_REQUESTS, why);
+        (&app.turns.offer_threads, Some(app.turns.place_for_offer().map_err(too_many)?))
+    };
     // Screened only when its turn comes: by then most duplicates have lost, and cost no signature.
-    offload(&app, &app.offer_threads, move |app| {
+    offload(&app, threads, move |app| {
         answer(match app.service.read(|ledger| ledger.screen(candidate))? {
             Ok(Screened::New(unverified)) => match unverified.verify() {
                 Ok(verified) => app.service.admit(verified)?,
@@ -177,11 +178,11 @@ async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
         }
         page
     };
-    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
+    offload(&app, &app.turns.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
 async fn supply(State(app): Shared) -> Reply {
-    offload(&app, &app.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
+    offload(&app, &app.turns.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
 }
 
 async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
@@ -201,7 +202,7 @@ async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {
 }
 
 async fn entries_by_id(State(app): Shared, body: Bytes) -> Reply {
-    offload(&app, &app.audit_threads, move |app| {
+    offload(&app, &app.turns.audit_threads, move |app| {
         let ids: Vec<EntryId> = parse(&body)?;
         json(app.service.read(|ledger| ids.iter().map(|id| ledger.entry(id)).collect::<Vec<_>>())?)
     })
@@ -222,7 +223,7 @@ async fn entries_by_address(
     };
     let limit = query.limit.unwrap_or(DEFAULT_ENTRIES).clamp(1, MAX_ENTRIES);
     let page = move |ledger: &Ledger| ledger.entries(&address, after, limit);
-    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
+    offload(&app, &app.turns.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
 /// Parses the body and carries the command out, one at a time.
@@ -231,7 +232,7 @@ async fn command<T: DeserializeOwned>(
     body: Bytes,
     run: impl FnOnce(&App, T) -> Reply + Send + 'static,
 ) -> Reply {
-    offload(app, &app.admin_threads, move |app| run(app, parse(&body)?)).await
+    offload(app, &app.turns.admin_threads, move |app| run(app, parse(&body)?)).await
 }
 
 async fn faucet(State(app): Shared, body: Bytes) -> Reply {

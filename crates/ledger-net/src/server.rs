@@ -1,6 +1,7 @@
 //! Starting and stopping the ledger's service.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
@@ -11,10 +12,12 @@ use headwater_ledger::Config;
 
 use crate::miner::{self, Signal};
 use crate::service::Service;
+use crate::turns::Turns;
 use crate::{Info, RandomRollbacks, routes};
 
 /// Several for each of thousands of followers.
 const MAX_CONNECTIONS: u16 = 30_000;
+pub const DEFAULT_OFFERS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 #[derive(Debug, Clone)]
 pub struct ServerOptions {
@@ -31,6 +34,8 @@ pub struct ServerOptions {
     /// Replaces the settings in force, unless it is the same as at the last start.
     pub config: Config,
     pub random_rollbacks: Option<RandomRollbacks>,
+    /// Offers beyond this rate are refused at once, unless they are disputes.
+    pub offers_per_s: NonZeroU32,
 }
 
 impl ServerOptions {
@@ -46,6 +51,7 @@ impl ServerOptions {
             genesis: Vec::new(),
             config: Config::default(),
             random_rollbacks: None,
+            offers_per_s: DEFAULT_OFFERS_PER_S,
         }
     }
 }
@@ -55,6 +61,7 @@ pub struct LedgerServer {
     listener: Listener,
     admin_token: Token,
     random_rollbacks: Option<RandomRollbacks>,
+    turns: Turns,
 }
 
 impl LedgerServer {
@@ -65,9 +72,10 @@ impl LedgerServer {
             tracing::warn!("cannot raise the limit on open files, which caps followers: {error}");
         }
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
-        let random_rollbacks = options.random_rollbacks;
+        let (random_rollbacks, turns) =
+            (options.random_rollbacks, Turns::new(options.offers_per_s));
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;
-        Ok(Self { service: Arc::new(service), listener, admin_token, random_rollbacks })
+        Ok(Self { service: Arc::new(service), listener, admin_token, random_rollbacks, turns })
     }
 
     pub fn url(&self) -> String {
@@ -84,13 +92,13 @@ impl LedgerServer {
 
     /// Serves and makes blocks until `shutdown`, or until the disk fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        let Self { service, listener, admin_token, random_rollbacks } = self;
+        let Self { service, listener, admin_token, random_rollbacks, turns } = self;
         let (to_miner, signals) = mpsc::channel();
         let mining = service.clone();
         let miner = std::thread::Builder::new()
             .name("miner".into())
             .spawn(move || miner::run(&mining, random_rollbacks, &signals))?;
-        let router = routes::router(service.clone(), admin_token, to_miner.clone());
+        let router = routes::router(service.clone(), admin_token, to_miner.clone(), turns);
         let stop = async {
             tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
             let _ = to_miner.send(Signal::Stop);

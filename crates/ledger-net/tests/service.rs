@@ -1,6 +1,7 @@
 //! The ledger's service over real sockets and files.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use futures_util::future::try_join_all;
@@ -205,6 +206,29 @@ async fn controls_need_the_admin_token_and_bad_requests_get_clear_errors() {
     let instant = ledger.admin.set_block_ms(0).await.unwrap_err();
     assert!(instant.to_string().contains("block_ms must be from 1"), "{instant}");
     assert_eq!(ledger.everything().await, before);
+}
+
+#[tokio::test]
+async fn offers_past_the_rate_are_refused_but_a_dispute_never_is() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(ServerOptions { offers_per_s: NonZeroU32::MIN, ..options(&folder) }).await;
+    let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+    ledger.include(1, head.open()).await;
+    head.header.last = true;
+    let settle = Operation::Settle { head: head.id, last: Some(head.certify()) };
+    let settle = ledger.funded(&payer(), 10_000, Some(settle)).await;
+    let payment = ledger.funded(&payer(), 1, None).await;
+    let refusal = loop {
+        if let Err(refusal) = ledger.client.offer(&payment).await {
+            break refusal;
+        }
+    };
+    assert!(matches!(refusal, LedgerError::Failed { status: 429, .. }), "{refusal}");
+    assert!(refusal.to_string().contains("1 offers a second"), "{refusal}");
+    assert_eq!(ledger.client.offer(&settle).await.unwrap(), Offered::Queued);
+    for _ in 0..10 {
+        assert_eq!(ledger.client.offer(&settle).await.unwrap(), Offered::AlreadyQueued);
+    }
 }
 
 #[tokio::test]

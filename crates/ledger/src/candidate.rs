@@ -94,7 +94,7 @@ impl Candidate {
     }
 
     /// The head that this closes, contests or settles.
-    pub(crate) fn disputed_head(&self) -> Option<HeadId> {
+    pub fn disputed_head(&self) -> Option<HeadId> {
         match self.operation()? {
             Operation::Close { .. } | Operation::Contest { .. } | Operation::Settle { .. } => {
                 self.head()
