@@ -22,6 +22,10 @@ use crate::retry::{Backoff, jittered};
 const MAX_HANDSHAKES: usize = 64;
 const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const LONGEST_REDIAL: Duration = Duration::from_secs(1);
+/// After this many failures, about 45 s, each redial waits longer. A peer that restarts dials by
+/// itself, so only the end of a long partition is noticed later.
+const FAILURES_UNTIL_GONE: u32 = 60;
+const GONE_PEER_DELAY: Duration = Duration::from_secs(3);
 /// The higher member of a pair lets the lower try first, so that they seldom make two links.
 const HIGHER_MEMBER_DELAY: Duration = Duration::from_millis(300);
 /// A link that ends sooner counts as a failed dial.
@@ -141,6 +145,9 @@ impl Mesh {
                 logged = why;
             }
             backoff.wait().await;
+            if failures > FAILURES_UNTIL_GONE {
+                sleep(jittered(GONE_PEER_DELAY)).await;
+            }
         }
     }
 
