@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Chunk, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Transfer, TransferId,
+    Answer, Chunk, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Rejection, Transfer, TransferId,
 };
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
@@ -121,7 +121,9 @@ pub(crate) enum Finished {
 
 /// A transfer whose answer depends on history.
 pub(crate) struct Case {
-    bytes: Bytes,
+    pub bytes: Bytes,
+    /// The head's final state shows that it was never applied.
+    pub is_left_out: bool,
     skipped: Option<Invalid>,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
@@ -129,11 +131,11 @@ pub(crate) struct Case {
 
 impl Case {
     pub fn refused(bytes: Bytes, refusal: Refusal) -> Self {
-        Self { bytes, skipped: None, refusal: Some(refusal) }
+        Self { bytes, is_left_out: false, skipped: None, refusal: Some(refusal) }
     }
 
     pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
-        Self { bytes: Bytes::copy_from_slice(bytes), skipped, refusal: None }
+        Self { bytes: Bytes::copy_from_slice(bytes), is_left_out: false, skipped, refusal: None }
     }
 
     fn judge(&self, archive: &Archive, at: Horizon) -> Answer {
@@ -143,6 +145,7 @@ impl Case {
         // History that cannot be read proves nothing either way.
         let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
         match (verdict.unwrap_or(Answer::Unknown), self.refusal) {
+            (Answer::Unknown, _) if self.is_left_out => Answer::Rejected(Rejection::Settled),
             (verdict, Some(refusal)) if !verdict.is_final() && !at.settled => {
                 Answer::Refused(refusal)
             }

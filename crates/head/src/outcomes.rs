@@ -228,6 +228,13 @@ impl Member {
         transfer.body.inputs.iter().any(|input| state.entry(input).is_some())
     }
 
+    /// Whether the head has settled without this transfer. That needs no history, which may be cut.
+    pub(crate) fn is_left_out(&self, bytes: &[u8]) -> bool {
+        let last = self.ledger.final_certificate.as_ref().map(|it| &it.header);
+        self.state.as_ref().is_some_and(|state| Some(state.header()) == last)
+            && self.has_unspent_input(bytes)
+    }
+
     fn drop_stale_promises(&mut self) {
         let outcomes = &mut self.outcomes;
         let is_all_stale = outcomes.open.front().is_none_or(|open| open.promise == Promise::None);
@@ -249,7 +256,8 @@ impl Member {
         }
     }
 
-    fn ask_history(&mut self, asker: Asker, cases: Vec<Case>) {
+    fn ask_history(&mut self, asker: Asker, mut cases: Vec<Case>) {
+        cases.iter_mut().for_each(|case| case.is_left_out = self.is_left_out(&case.bytes));
         self.outcomes.judging += cases.len();
         self.run(Task::Judge { asker, cases, at: self.horizon() });
     }

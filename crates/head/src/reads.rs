@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use headwater_format::{Answer, Receipt, TransferId};
+use headwater_format::{Answer, Receipt, Rejection, TransferId};
 use headwater_state::State;
 use headwater_store::Record;
 
@@ -181,10 +181,13 @@ impl Member {
             Ok(Ok(receipt)) => return self.reply(read.ticket, Reply::Receipt(Ok(receipt))),
             Ok(Err(answer)) => answer,
         };
-        let is_promised = read.transfer().is_some_and(|id| self.outcomes.promised(&id).is_some());
+        let promised = read.transfer().and_then(|id| self.outcomes.promised(&id));
         let answer = match answer {
             _ if answer.is_final() => answer,
-            _ if is_promised && !self.horizon().settled => Answer::Pending,
+            _ if promised.is_some() && !self.horizon().settled => Answer::Pending,
+            Answer::Unknown if promised.is_some_and(|bytes| self.is_left_out(&bytes)) => {
+                Answer::Rejected(Rejection::Settled)
+            }
             _ if read.has_passed_barrier => answer,
             _ => return self.reads.waiting.push_back(read),
         };

@@ -1,7 +1,7 @@
 //! What clients are told about transfers that compete.
 
-use headwater_format::{Answer, Invalid, Refusal, Rejection};
-use headwater_head::Tuning;
+use headwater_format::{Answer, Body, Invalid, Refusal, Rejection};
+use headwater_head::{Reply, Request, Tuning};
 use headwater_sim::{Errand, Fault, Setup, Verdict, World, forged};
 
 use crate::script::{Script, funded};
@@ -58,4 +58,29 @@ fn a_pending_transfer_is_saved_though_every_member_loses_power() -> Verdict {
     (0..3).for_each(|node| world.crash(node, true));
     (0..3).try_for_each(|node| world.start(node))?;
     world.wait_for("the save", |world| world.heads[0].model.saved_in.contains_key(&payment.id()))
+}
+
+#[test]
+fn a_pending_transfer_older_than_the_history_is_rejected_once_the_head_settles() -> Verdict {
+    let mut world = funded()?;
+    while world.status_of(0)?.history_from <= 1 {
+        world.trade(30)?;
+    }
+    let coin = world.wallets(0).snapshot.entries.iter().map(|(id, entry)| (*id, *entry)).next();
+    let (coins, mut wallets) = ([coin.expect("the head is funded")], world.wallets(0));
+    let body = Body { valid_from: None, valid_until: None, ..wallets.body(&coins) };
+    let payment = wallets.sign(body, &coins);
+    world.vanish(1);
+    let ticket = world.send_transfer(0, &payment);
+    world.wait_for("pending", |world| world.heads[0].history.submissions[&ticket].was_pending)?;
+    world.exit(0)?;
+
+    let rejected = Answer::Rejected(Rejection::Settled);
+    assert_eq!(world.outcome(ticket), Some(rejected));
+    assert_eq!(world.answer_to(2, &payment)?, rejected);
+    let lookup = world.ask(0, Request::Lookup { id: payment.id() }).expect("the node is up");
+    world.run_blocks(1)?;
+    let reply = &world.heads[0].history.questions[&lookup].reply;
+    assert!(matches!(reply, Some(Reply::Lookup(answer)) if *answer == rejected), "{reply:?}");
+    Ok(())
 }
