@@ -4,7 +4,7 @@ use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Journal};
 use headwater_format::{
     Address, Body, Deposit, DepositId, Entry, Manifest, Operation, SecretKey, Transfer, Venue,
-    check_shape,
+    Witness, check_shape,
 };
 use headwater_ledger_net::{DepositState, Info, LedgerClient, LedgerError, Offered};
 use serde_json::json;
@@ -84,10 +84,17 @@ async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
     };
     let id = transfer.id();
     out.progress(format_args!("deposit {id}"));
-    let following = purse.follow(id, Some((&transfer, &client)), out);
+    let following = async {
+        let stage = purse.follow(id, Some((&transfer, &client)), out).await;
+        (stage == DepositStage::NotOnLedger || purse.is_own_copy(&transfer).await).then_some(stage)
+    };
     let stage = timeout_at(args.payer.ledger_deadline(), following).await.ok().context(
         "the deposit is still under way; run the same command again, which cannot deposit twice",
     )?;
+    let Some(stage) = stage else {
+        journal.discard()?;
+        return Err(lost_to_like_deposit(id).context("nothing was deposited"));
+    };
     let report =
         json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": entry.address });
     if stage == DepositStage::Credited {
@@ -130,21 +137,42 @@ impl Purse {
         let is_open = on_ledger.blocks_left.is_none() && on_ledger.settled_height.is_none();
         ensure!(is_open, "the head has closed");
         let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
-        let transfer = self.sign(Operation::Deposit(deposit), info).await?;
+        let mut transfer = self.sign(Operation::Deposit(deposit), info).await?;
+        // With no change there is no place for random bytes, so a like deposit has the same id. The
+        // ledger keeps one copy, and a witness by a key made for the purpose shows whose.
+        if transfer.body.outputs.is_empty() {
+            transfer.witnesses.push(Witness::new(&SecretKey::generate(), transfer.id()));
+        }
         journal.record(&transfer)?;
         let refusal = match self.ledger.offer(&transfer).await {
             Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
-            // With no change there is no place for random bytes, so a like deposit has the same id.
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
                 if transfer.body.outputs.is_empty() =>
             {
-                anyhow!("a like deposit, {}, already spends all this money", transfer.id())
+                lost_to_like_deposit(transfer.id())
             }
             // Any other error leaves open whether the ledger has it.
             _ => return Ok((transfer, journal)),
         };
         journal.discard()?;
         Err(refusal)
+    }
+
+    /// Whether the final block that made this deposit has this very copy of it. Outlasts outages.
+    async fn is_own_copy(&self, transfer: &Transfer) -> bool {
+        let (id, ledger) = (transfer.id(), &self.ledger);
+        let kept_copy = async || {
+            let height = ledger.deposit(id).await.ok()??.made_height;
+            let block = ledger.blocks(height).await.ok()?.into_iter().next()?;
+            block.transactions.into_iter().find(|it| it.id == id)
+        };
+        while transfer.body.outputs.is_empty() {
+            match kept_copy().await {
+                Some(kept) => return kept.transfer.witnesses == transfer.witnesses,
+                None => sleep(RETRY_PAUSE).await,
+            }
+        }
+        true
     }
 
     async fn sign(&self, operation: Operation, info: &Info) -> Result<Transfer> {
@@ -241,6 +269,10 @@ impl Purse {
             }
         })
     }
+}
+
+fn lost_to_like_deposit(id: DepositId) -> anyhow::Error {
+    anyhow!("a like deposit, {id}, already spends all this money")
 }
 
 fn describe(stage: DepositStage) -> &'static str {

@@ -5,6 +5,8 @@ use headwater_format::{
     Address, Answer, Body, Entry, EntryId, Output, Rejection, SecretKey, ViewQuery, encode,
 };
 use headwater_ledger_net::{Erased, Rollback};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 
 use super::{Shell, first_entry, funds_key};
@@ -143,8 +145,8 @@ async fn two_like_payments_of_a_whole_balance_are_never_both_reported_saved() {
     assert_eq!(saved, 1);
 }
 
-#[tokio::test]
-async fn the_second_of_two_like_deposits_of_a_whole_balance_is_refused() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_one_of_like_deposits_of_a_whole_balance_succeeds_even_if_an_offer_is_lost() {
     let net = Net::funded(spec(2)).await;
     let Shell { folder, node, ledger, .. } = Shell::at(&net, 0);
     let key = run(&folder, "keygen whole.key");
@@ -158,10 +160,43 @@ async fn the_second_of_two_like_deposits_of_a_whole_balance_is_refused() {
     let deposit = |id| format!("deposit 5000 --fee 10 --id {id} --key whole.key {node} {ledger}");
     assert_fails(&folder, &format!("{} --timeout 0", deposit("a")), "still under way");
     assert_fails(&folder, &format!("{} --timeout 0", deposit("b")), "a like deposit");
+    let lossy = format!("--ledger {}", ledger_that_loses_offers(&net).await);
+    let unheard = format!("{} --timeout 0", deposit("c").replace(&ledger, &lossy));
+    assert_fails(&folder, &unheard, "still under way");
 
     admin.set_block_ms(block_ms).await.unwrap();
     assert_eq!(run(&folder, &deposit("a"))["stage"], "credited");
-    assert_fails(&folder, &deposit("b"), "has 0");
+    assert_fails(&folder, &deposit("c"), "a like deposit");
+    for id in ["b", "c"] {
+        assert_fails(&folder, &deposit(id), "has 0");
+    }
+    assert_eq!(run(&folder, &deposit("a"))["stage"], "credited");
+}
+
+/// The URL of a proxy that passes on reads, and hangs up on an offer.
+async fn ledger_that_loses_offers(net: &Net) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let ledger = net.plan().ledger_url().replace("http://", "");
+    tokio::spawn(async move {
+        loop {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(&ledger).await.unwrap();
+            tokio::spawn(async move {
+                let ((mut asked, mut told), (mut replies, mut requests)) =
+                    (near.split(), far.split());
+                let mut bytes = [0; 4096];
+                let forwarding = async {
+                    while let Ok(count @ 1..) = asked.read(&mut bytes).await
+                        && !bytes.starts_with(b"POST")
+                        && requests.write_all(&bytes[..count]).await.is_ok()
+                    {}
+                };
+                tokio::select! { () = forwarding => {}, _ = tokio::io::copy(&mut replies, &mut told) => {} }
+            });
+        }
+    });
+    url
 }
 
 #[tokio::test]
