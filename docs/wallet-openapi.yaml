@@ -92,7 +92,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Check that the wallet has a member whose head is saving
+      summary: Check that the wallet has caught up, and has a member whose head is saving
       security: []
       responses:
         "200": { description: It has, content: { text/plain: {} } }
@@ -134,7 +134,7 @@ components:
         reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
     Payment:
       type: object
-      description: An id that was cancelled before any order came has none of the order's fields.
+      description: The order's fields are missing if no order came, or if the journal was rebuilt from history without it.
       required: [id, status, final, message]
       properties:
         id: { $ref: "#/components/schemas/PaymentId" }
@@ -169,12 +169,15 @@ components:
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
     Account:
       type: object
-      required: [address, available, free_entries, queued]
+      required: [address, available, free_entries, queued, journal]
       properties:
         address: { $ref: "#/components/schemas/Address" }
         available: { $ref: "#/components/schemas/Amount", description: What is left once all that is signed is saved. }
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
+        journal:
+          description: Only a `current` account signs payments. A `history_gap` needs the operator.
+          enum: [catching_up, history_gap, current]
     ErrorBody:
       type: object
       required: [error]

@@ -13,7 +13,7 @@ sync, and only then sends and replies. These choices were reasoned out; no rival
 |---|---|---|
 | Each payment spends saved entries of its own, and change is split on demand. | One chain of unsaved change | One refused or cancelled link would take all later payments with it, and a lost connection breaks the order. |
 | One transfer for each payment. | Many payments in one transfer | Cancelling one would race all the others, and a receipt would show a payee the rest. |
-| The journal has no list of entries. They come from the member, each second. | Following the feed | A cursor can be pruned, and a listing also shows what the owner's key spent. |
+| Entries come from the member, each second. The journal lists them only [as evidence](old-wallet-journals.md). | Following the feed | A cursor can be pruned, and a listing also shows what the owner's key spent. |
 | A listed change entry proves its payment saved. | Asking until a member knows | A member that was wiped, or has pruned, says `unknown` for ever. |
 | `insufficient_funds` is final, and so is cancelling an id never seen. | Leaving the id free | A copy of the request may still be in the network, and would pay after the caller was told no. |
 | `wallet init` is its own step. | Making a missing journal | A container started without its volume would pay every retry again. |

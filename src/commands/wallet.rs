@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use headwater_format::Address;
 use headwater_wallet::{Journal, Service, Setup};
 use serde_json::json;
@@ -24,8 +24,19 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make the empty journal of a wallet that has never paid.
+    /// Make an empty journal. The wallet fills it in from the head's history.
     Init,
+    /// Let the next start go on although no member keeps all the history that the journal may lack.
+    ///
+    /// An id that was paid in that gap, and is not listed, can be paid again. Stop the wallet first.
+    AcceptGap {
+        /// What was paid in the gap: a payment id, a space and its transfer's id on each line.
+        #[arg(long, value_name = "FILE", required_unless_present = "none_paid")]
+        paid: Option<PathBuf>,
+        /// Nothing was paid in it, as with a new account, or a journal that is surely the newest.
+        #[arg(long, conflicts_with = "paid")]
+        none_paid: bool,
+    },
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
     Serve,
 }
@@ -39,6 +50,19 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             out.result(
                 &json!({ "journal": journal, "accounts": accounts }),
                 format_args!("made an empty journal in {journal}{}", lines(&accounts)),
+            );
+            Ok(())
+        }
+        Action::AcceptGap { paid, .. } => {
+            let read = |path: PathBuf| {
+                std::fs::read_to_string(&path)
+                    .with_context(|| format!("cannot read {}", path.display()))
+            };
+            let paid =
+                Journal::accept_gap(&setup, &paid.map(read).transpose()?.unwrap_or_default())?;
+            out.result(
+                &json!({ "journal": journal, "paid": paid }),
+                format_args!("recorded {paid} paid ids; the next start passes over the gap"),
             );
             Ok(())
         }

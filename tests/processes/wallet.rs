@@ -6,9 +6,9 @@ use std::{path::Path, sync::Mutex, time::Duration};
 
 use anyhow::ensure;
 use futures_util::future::join_all;
-use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery};
+use headwater_client::api::{Condition, MAX_LIMIT, PaymentKind, PaymentsQuery};
 use headwater_client::wallet::Wallet;
-use headwater_devnet::{Process, wait_for};
+use headwater_devnet::{Process, Spec, wait_for};
 use headwater_files::write_key;
 use headwater_format::{Address, Output, SecretKey};
 use headwater_http::Token;
@@ -36,7 +36,11 @@ struct Firm {
 
 impl Firm {
     async fn start(funds: u64) -> Self {
-        let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+        Self::start_in(spec(2), funds).await
+    }
+
+    async fn start_in(spec: Spec, funds: u64) -> Self {
+        let (net, folder) = (Net::funded(spec).await, tempfile::tempdir().unwrap());
         let (at, key, owner) = (folder.path(), SecretKey::generate(), net.address(member(0)).owner);
         let (account, payee) =
             (Address { owner, account: Some(key.public()) }, net.address(member(1)));
@@ -76,10 +80,16 @@ impl Firm {
     }
 
     async fn crash(&self) {
+        self.crash_and(|_| {}).await;
+    }
+
+    /// `meanwhile` gets the wallet's folder.
+    async fn crash_and(&self, meanwhile: impl FnOnce(&Path)) {
         // The old port may become another program's.
         self.url.lock().unwrap().clear();
         self.process.kill();
         std::fs::remove_file(self.process.log()).unwrap();
+        meanwhile(self.at());
         self.process.start().unwrap();
         self.learn_url().await;
     }
@@ -235,6 +245,85 @@ async fn payments_outlast_a_wiped_member_and_fail_only_once_the_head_has_settled
     firm.status_when(|it| it["condition"] == "closing" || it["condition"] == "settled").await;
     let late = firm.pay("late", 1).await;
     assert_eq!((text(&late["status"]), text(&late["code"])), ("failed", "head_settled"));
+}
+
+fn copy_folder(at: &Path, from: &str, to: &str) {
+    let _ = std::fs::remove_dir_all(at.join(to));
+    let copied = std::process::Command::new("cp").current_dir(at).args(["-a", from, to]).status();
+    assert!(copied.unwrap().success());
+}
+
+fn lose_journal(at: &Path) {
+    std::fs::remove_dir_all(at.join("journal")).unwrap();
+    run(at, "wallet init");
+}
+
+#[tokio::test]
+async fn retries_pay_nothing_again_after_the_journal_is_restored_or_lost() {
+    let firm = Firm::start(FUNDS).await;
+    let orders = [("early", 5), ("later", 7), ("rest", FUNDS - 12)];
+    let mut paid = Vec::new();
+    for (id, amount) in orders {
+        paid.push(firm.pay(id, amount).await);
+        if id == "early" {
+            firm.crash_and(|at| copy_folder(at, "journal", "backup")).await;
+        }
+    }
+    firm.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
+    for damage in [|at: &Path| copy_folder(at, "backup", "journal"), lose_journal] {
+        firm.crash_and(damage).await;
+        let altered =
+            firm.call(Method::POST, "/v1/payments?wait_ms=60000", &firm.order("later", 8)).await;
+        assert_eq!(altered["error"]["code"], "conflict", "{altered}");
+        for ((id, amount), first) in orders.iter().zip(&paid) {
+            assert_eq!(firm.pay(id, *amount).await, *first);
+        }
+    }
+    assert_eq!(firm.pay("new", 1).await["status"], "saved");
+    assert_eq!(firm.received().await.len(), 4);
+}
+
+#[tokio::test]
+async fn a_gap_in_history_stops_only_an_outdated_journal_until_its_operator_accepts_it() {
+    let mut spec = spec(2);
+    spec.terms.checkpoint_transfers = 1;
+    let firm = Firm::start_in(spec, FUNDS).await;
+    let (net, paid) = (&firm.net, firm.pay("paid", 5).await);
+    firm.process.pause();
+    // A member that is rebuilt from a checkpoint has no history before it.
+    let client = net.client(member(1)).unwrap();
+    let past = net.send(0, 0, 1).await;
+    while client.latest_snapshot().await.unwrap().header.checkpoint.number <= past {
+        net.send(0, 0, 1).await;
+    }
+    for index in [0, 1] {
+        net.member(member(index)).kill();
+        std::fs::remove_dir_all(net.data_folder(member(index))).unwrap();
+        net.member(member(index)).start().unwrap();
+        net.wait_for_status(member(index), |it| it.condition == Condition::Saving).await;
+        net.send(0, 0, 1).await;
+        net.wait_for_status(member(index), |it| it.history_from > past).await;
+    }
+    firm.crash().await;
+    let next = firm.pay("next", 5).await;
+    assert_eq!(next["status"], "saved");
+
+    firm.crash_and(lose_journal).await;
+    firm.status_when(|it| it["accounts"]["desk"]["journal"] == "history_gap").await;
+    let refused = &firm.submit("paid", 5).await["error"];
+    assert!(refused["code"] == "not_ready" && text(&refused["message"]).contains("accept-gap"));
+    assert_fails(firm.at(), "wallet accept-gap --none-paid", "another wallet is running");
+    firm.crash_and(|at| {
+        std::fs::write(at.join("paid.txt"), "paid\n").unwrap();
+        assert_fails(at, "wallet accept-gap --paid paid.txt", "line 1");
+        std::fs::write(at.join("paid.txt"), format!("paid {}\n", text(&paid["transfer"]))).unwrap();
+        assert_eq!(run(at, "wallet accept-gap --paid paid.txt")["paid"], 1);
+    })
+    .await;
+    assert_eq!(firm.pay("paid", 5).await["transfer"], paid["transfer"]);
+    assert_eq!(firm.pay("next", 5).await, next);
+    assert_eq!(firm.pay("new", 5).await["status"], "saved");
+    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 15);
 }
 
 #[tokio::test]

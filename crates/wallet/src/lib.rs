@@ -5,8 +5,10 @@
 
 mod config;
 mod engine;
+mod history;
 mod journal;
 mod link;
+mod mark;
 mod payment;
 mod routes;
 mod service;

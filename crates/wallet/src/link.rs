@@ -25,7 +25,7 @@ const MAX_LISTED_ENTRIES: usize = 16_000;
 const LISTINGS_AT_ONCE: usize = 8;
 
 /// Takes the members in turn, for ever.
-pub async fn keep_linked(members: Vec<Client>, head: HeadId, events: mpsc::Sender<Event>) {
+pub async fn keep_linked(members: &[Client], head: HeadId, events: mpsc::Sender<Event>) {
     let mut complaints = vec![String::new(); members.len()];
     for (index, client) in members.iter().enumerate().cycle() {
         let turn = Turn { client, head, events: &events, has_others: members.len() > 1 };
@@ -38,6 +38,14 @@ pub async fn keep_linked(members: Vec<Client>, head: HeadId, events: mpsc::Sende
         let _ = events.send(Event::Unlinked).await;
         sleep(RETRY_PAUSE).await;
     }
+}
+
+/// Fails unless the member is in `head`.
+pub async fn status_in(head: HeadId, client: &Client) -> Result<Status> {
+    let status = timeout(STATUS_TIMEOUT, client.status()).await;
+    let status = status.context("it does not answer")??.member;
+    ensure!(status.head == head, "it is in head {}, not in the manifest's", status.head);
+    Ok(status)
 }
 
 struct Turn<'a> {
@@ -100,10 +108,7 @@ impl Turn<'_> {
     }
 
     async fn status(&self) -> Result<Status> {
-        let status = timeout(STATUS_TIMEOUT, self.client.status()).await;
-        let status = status.context("it does not answer")??.member;
-        ensure!(status.head == self.head, "it is in head {}, not in the manifest's", status.head);
-        Ok(status)
+        status_in(self.head, self.client).await
     }
 
     async fn list(&self, account: usize, address: Address) {

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_client::api::{answer_code, explain};
+use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
 use headwater_format::{Address, Answer, Output, Rejection, Transfer, TransferId};
 use serde::Serialize;
 use serde_with::{
@@ -61,6 +61,17 @@ impl fmt::Display for Order {
     }
 }
 
+impl Order {
+    /// `first` is the order that the id belongs to, if any.
+    pub fn check_retry(&self, id: &PaymentId, first: Option<&Self>) -> Result<(), ApiError> {
+        first.filter(|first| *first != self).map_or(Ok(()), |first| {
+            let message =
+                format!("the id {id} belongs to {first}: give another payment another id");
+            Err(ApiError::new(ErrorCode::Conflict, message))
+        })
+    }
+}
+
 /// A payment with no outcome yet.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OpenRecord {
@@ -75,7 +86,7 @@ pub struct OpenRecord {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EndedRecord {
-    /// None if the id was cancelled before any order arrived.
+    /// None if the id was cancelled before any order arrived, or history does not show the order.
     pub order: Option<Order>,
     pub ending: Ending,
 }
@@ -118,13 +129,17 @@ pub struct Report {
     /// Why it failed, or the head's latest refusal while it is pending.
     pub code: Option<&'static str>,
     pub message: String,
+    #[serde(skip)]
+    pub order: Option<Order>,
 }
 
 impl Report {
     /// `delay` is the latest answer that was not final.
     pub fn pending(id: &PaymentId, record: &OpenRecord, delay: Option<Answer>) -> Self {
         let waits_for = match (&record.transfer, &record.cancellation, delay) {
-            (None, ..) => "it waits for free entries, or for a member".into(),
+            (None, ..) => {
+                "it waits for free entries, for a member, or for the wallet to catch up".into()
+            }
             (.., Some(answer)) => explain(answer),
             (_, Some(_), _) => "it is being cancelled, and may yet be saved".into(),
             _ => "it waits for the head".into(),
@@ -169,6 +184,7 @@ impl Report {
             snapshot: None,
             code: None,
             message,
+            order: order.cloned(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, extract::State};
@@ -16,12 +17,13 @@ use headwater_server::problem::{self, Problem, Result};
 use serde::Deserialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::engine::{Event, Request, Summary};
 use crate::payment::{Order, PaymentId, Report};
 
 const DEFAULT_WAIT_MS: u64 = 10_000;
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Desk {
     pub events: mpsc::Sender<Event>,
@@ -86,6 +88,7 @@ pub fn router(access: &Access, desk: Desk) -> Router {
 
 async fn ready(State(desk): Shared) -> Result<&'static str> {
     match desk.ask(Event::Summarize).await? {
+        Summary { condition: Some(Condition::Saving), doubt: Some(doubt), .. } => Err(doubt.into()),
         Summary { condition: Some(Condition::Saving), .. } => Ok("ok\n"),
         _ => Err(Problem::new(
             ErrorCode::NotReady,
@@ -121,10 +124,21 @@ impl Desk {
         Query(query): Query<WaitQuery>,
         default_wait_ms: u64,
     ) -> Result<Json<Report>> {
-        let wait = extract::wait(query.wait_ms.unwrap_or(default_wait_ms))?;
-        let mut report = self.ask(|reply| Event::Request { id, request, reply }).await??;
-        let _ = timeout(wait, report.wait_for(|report| report.is_final)).await;
-        Ok(Json(report.borrow().clone()))
+        let deadline = Instant::now() + extract::wait(query.wait_ms.unwrap_or(default_wait_ms))?;
+        let mut report = loop {
+            let (id, request) = (id.clone(), request.clone());
+            match self.ask(|reply| Event::Request { id, request, reply }).await? {
+                Err(error) if error.code == ErrorCode::NotReady && Instant::now() < deadline => {
+                    sleep(CATCH_UP_PAUSE).await;
+                }
+                reply => break reply?,
+            }
+        };
+        let _ = timeout_at(deadline, report.wait_for(|report| report.is_final)).await;
+        let report = report.borrow().clone();
+        // Meanwhile, history may have shown that the id belongs to another order.
+        request.check_retry(&id, report.order.as_ref())?;
+        Ok(Json(report))
     }
 
     async fn ask<T>(&self, event: impl FnOnce(oneshot::Sender<T>) -> Event) -> Result<T> {

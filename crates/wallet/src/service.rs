@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::engine::Engine;
+use crate::history::{Search, serve_searches};
 use crate::routes::{Desk, router};
 use crate::{Journal, Setup, link};
 
@@ -26,15 +27,17 @@ pub struct Service {
     accounts: BTreeMap<String, Address>,
     members: Vec<Client>,
     head: HeadId,
+    searches: mpsc::UnboundedReceiver<Search>,
 }
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let accounts = setup.addresses();
         let Setup { journal, head, api, members, signers } = setup;
-        let engine = Engine::new(head, Journal::open(&journal, head)?, signers)?;
+        let (to_search, searches) = mpsc::unbounded_channel();
+        let engine = Engine::new(head, Journal::open(&journal, head)?, signers, to_search)?;
         let server = Server::bind(&api).await.context("`api`")?;
-        Ok(Self { server, engine, accounts, members, head })
+        Ok(Self { server, engine, accounts, members, head, searches })
     }
 
     pub fn url(&self) -> String {
@@ -43,14 +46,16 @@ impl Service {
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { server, engine, accounts, members, head } = self;
+        let Self { server, engine, accounts, members, head, searches } = self;
         let (events, queue) = mpsc::channel(QUEUED_EVENTS);
         let mut engine = spawn_blocking(move || engine.run(queue));
-        let linking = link::keep_linked(members, head, events.clone());
+        let linking = link::keep_linked(&members, head, events.clone());
+        let searching = serve_searches(&members, head, searches, events.clone());
         let router = router(server.access(), Desk { events, accounts });
         tokio::select! {
             ended = &mut engine => return ended?,
-            () = linking => {}
+            // The searches end when the engine does, whose result is then the one to give.
+            _ = futures_util::future::join(linking, searching) => {}
             () = server.run_router(router, shutdown) => {}
         }
         timeout(STOP_PATIENCE, engine).await.map_or(Ok(()), |ended| ended?)

@@ -11,7 +11,7 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 /// The least that the store allows. It bounds what a start must replay.
 const LOG_BYTES: u64 = 64 << 20;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Table {
     Open,
     Ended,

@@ -4,9 +4,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use headwater_client::api::Unspent;
-use headwater_format::{Answer, EntryId, Rejection, Transfer, TransferId, encode};
+use headwater_format::{
+    Answer, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, encode,
+};
 
 use super::Engine;
+use crate::mark::Mark;
 use crate::payment::{Ending, PaymentId};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -16,6 +19,8 @@ pub struct Flight {
     account: usize,
     /// None for a merge.
     payment: Option<PaymentId>,
+    /// What a merge records for a payment that has ended.
+    pub note: Option<Mark>,
     id: TransferId,
     bytes: Bytes,
     inputs: Vec<EntryId>,
@@ -53,6 +58,7 @@ impl Engine {
         let flight = Flight {
             account,
             payment,
+            note: None,
             id,
             bytes: encode(transfer).into(),
             inputs: transfer.body.inputs.clone(),
@@ -103,6 +109,12 @@ impl Engine {
             Answer::Pending => {}
             // The member's history is too short to know, but its entries are proof enough.
             _ if flight.is_proven => return self.on_saved(tag, None),
+            // A member whose history is too short would say so for ever, and a listing can tell.
+            Answer::Unknown | Answer::Refused(Refusal::Invalid(Invalid::InputMissing))
+                if flight.payment.is_none() =>
+            {
+                return self.abandon(tag);
+            }
             // Neither says that it failed: a copy may be saved already, or yet be.
             Answer::Refused(_) | Answer::Unknown => {
                 flight.resend_at = Some(Instant::now() + flight.pause);
@@ -123,12 +135,14 @@ impl Engine {
         }
     }
 
-    fn on_saved(&mut self, tag: u64, snapshot: Option<u64>) {
+    pub(super) fn on_saved(&mut self, tag: u64, snapshot: Option<u64>) {
         let Some(flight) = self.land(tag) else { return };
-        let purse = &mut self.accounts[flight.account].purse;
-        purse.release(&flight.inputs, false);
-        purse.receive(&flight.change);
-        let Some(id) = flight.payment else { return };
+        let account = &mut self.accounts[flight.account];
+        account.purse.exchange(&flight.inputs, &flight.change);
+        if let Some(mark) = flight.note {
+            self.journal.put_note(&account.signer.address, mark, false);
+        }
+        let Some(id) = flight.payment else { return account.purse.admit_arrivals_before(tag) };
         let open = &self.open[&id];
         let (loser, ending) = match open.flight == Some(tag) {
             true => (open.rival, Ending::Saved { transfer: flight.id, snapshot }),
@@ -138,7 +152,21 @@ impl Engine {
         self.end(&id, ending);
     }
 
-    fn on_rejected(&mut self, tag: u64, why: Rejection) {
+    pub(super) fn on_rejected(&mut self, tag: u64, why: Rejection) {
+        let Some(flight) = self.flights.get(&tag) else { return };
+        let account = &mut self.accounts[flight.account];
+        if flight.payment.is_none() {
+            match why {
+                Rejection::Spent { .. } if account.is_current() => self.counts.conflicts += 1,
+                Rejection::Expired => self.status = None,
+                _ => {}
+            }
+            return self.abandon(tag);
+        }
+        if !account.is_current() {
+            account.rejections.insert(tag, why);
+            return;
+        }
         let Some(flight) = self.land(tag) else { return };
         let open = flight.payment.as_ref().and_then(|id| self.open.get_mut(id));
         if let Some(open) = open.filter(|open| open.flight != Some(tag)) {
@@ -159,7 +187,9 @@ impl Engine {
             Some(cancellation) => cancellation.payment = None,
             None => purse.release(&flight.inputs, true),
         }
-        let is_cancelled = open.is_some_and(|open| open.record.cancellation.is_some());
+        let cancellation =
+            open.and_then(|open| open.record.cancellation.as_ref()).map(Transfer::id);
+        let is_cancelled = cancellation.is_some();
         match why {
             Rejection::Spent { .. } if !is_cancelled => self.counts.conflicts += 1,
             Rejection::Expired => self.status = None,
@@ -167,7 +197,8 @@ impl Engine {
         }
         let Some(id) = flight.payment else { return };
         match why {
-            _ if is_cancelled => self.end(&id, Ending::Cancelled),
+            Rejection::Spent { by } if Some(by) == cancellation => self.end(&id, Ending::Cancelled),
+            _ if is_cancelled => self.end_with_note(&id, Ending::Cancelled),
             // Proven dead, so a new transfer cannot pay twice.
             Rejection::Spent { .. } | Rejection::Expired => {
                 self.update(&id, |open| (open.record.transfer, open.flight) = (None, None));
@@ -177,9 +208,21 @@ impl Engine {
         }
     }
 
+    /// For a transfer that is dead, or whose outcome no payment depends on.
+    pub(super) fn abandon(&mut self, tag: u64) {
+        let Some(flight) = self.land(tag) else { return };
+        let account = &mut self.accounts[flight.account];
+        account.purse.release(&flight.inputs, true);
+        account.owed_notes.extend(flight.note);
+    }
+
     fn land(&mut self, tag: u64) -> Option<Flight> {
         let flight = self.flights.remove(&tag)?;
-        self.accounts[flight.account].purse.stop_expecting(&flight.change);
+        let account = &mut self.accounts[flight.account];
+        account.purse.stop_expecting(&flight.change);
+        if account.merges.remove(&tag) && account.merges.is_empty() && !account.is_current() {
+            self.list(flight.account);
+        }
         Some(flight)
     }
 }

@@ -1,40 +1,60 @@
 //! Takes callers' requests and the member's news in batches, and commits each batch before any of
 //! its transfers or replies leaves.
 
+mod catch_up;
 mod flights;
+mod held;
 mod orders;
 mod purse;
+#[cfg(test)]
+mod restore_tests;
 mod signing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use headwater_client::api::{ApiError, Condition, Status};
-use headwater_format::{Address, Answer, EntryId, HeadId};
+use headwater_format::{Address, Answer, EntryId, HeadId, Rejection};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use catch_up::Finding;
 pub use purse::Listing;
 
 use crate::Journal;
 use crate::config::Signer;
+use crate::history::Search;
+use crate::journal::{AccountRows, Bookmark};
+use crate::mark::Mark;
 use crate::payment::{OpenRecord, Order, PaymentId, Report};
+use catch_up::{Progress, Standing};
 use flights::Flight;
+use held::Held;
 use purse::Purse;
 
 const BATCH_EVENTS: usize = 1024;
 
 pub type Reply = Result<watch::Receiver<Report>, ApiError>;
 
+#[derive(Clone)]
 pub enum Request {
     Pay(Order),
     Cancel,
     Look,
+}
+
+impl Request {
+    pub fn check_retry(&self, id: &PaymentId, first: Option<&Order>) -> Result<(), ApiError> {
+        match self {
+            Self::Pay(order) => order.check_retry(id, first),
+            Self::Cancel | Self::Look => Ok(()),
+        }
+    }
 }
 
 pub enum Event {
@@ -55,6 +75,10 @@ pub enum Event {
         account: usize,
         listing: Option<Listing>,
     },
+    Found {
+        account: usize,
+        finding: Finding,
+    },
 }
 
 /// The way to one member. A flight or a listing is in its queue at most once.
@@ -73,6 +97,8 @@ pub struct Summary {
     #[serde(flatten)]
     pub counts: Counts,
     pub accounts: BTreeMap<String, AccountSummary>,
+    #[serde(skip)]
+    pub doubt: Option<ApiError>,
 }
 
 /// Since the service started.
@@ -94,6 +120,7 @@ pub struct AccountSummary {
     pub available: u128,
     pub free_entries: usize,
     pub queued: usize,
+    pub journal: Standing,
 }
 
 struct Account {
@@ -102,8 +129,16 @@ struct Account {
     /// Payments with no transfer, oldest first.
     queue: VecDeque<PaymentId>,
     listed_at: Option<Instant>,
-    /// What the newest merge makes.
-    merged: Option<EntryId>,
+    /// The entry that was made for the first in the queue, which leaves no change.
+    earmark: Option<(PaymentId, EntryId)>,
+    /// The tags of the merges under way.
+    merges: HashSet<u64>,
+    /// Endings with no transfer of their own, which the head has yet to record.
+    owed_notes: VecDeque<Mark>,
+    progress: Progress,
+    bookmark: Bookmark,
+    /// These wait until it has caught up: a forgotten transfer may have replaced the dead one.
+    rejections: BTreeMap<u64, Rejection>,
 }
 
 /// A payment with no outcome yet.
@@ -129,6 +164,7 @@ pub struct Engine {
     link: Option<Link>,
     /// None while it is too old to set a validity interval by.
     status: Option<Box<Status>>,
+    searches: mpsc::UnboundedSender<Search>,
     counts: Counts,
     /// These wait for the commit.
     unsent: Vec<u64>,
@@ -138,24 +174,37 @@ pub struct Engine {
 
 impl Engine {
     /// Takes up the journal's open payments, and reserves their inputs.
-    pub fn new(head: HeadId, journal: Journal, signers: Vec<Signer>) -> Result<Self> {
-        let account = |signer| Account {
+    pub fn new(
+        head: HeadId,
+        mut journal: Journal,
+        signers: Vec<Signer>,
+        searches: mpsc::UnboundedSender<Search>,
+    ) -> Result<Self> {
+        let addresses: Vec<_> = signers.iter().map(|signer| signer.address).collect();
+        let rows = journal.accounts(&addresses)?;
+        let account = |(signer, AccountRows { bookmark, held, owed_notes })| Account {
             signer,
-            purse: Purse::default(),
+            purse: Purse::new(Held::new(held)),
             queue: VecDeque::new(),
             listed_at: None,
-            merged: None,
+            earmark: None,
+            merges: HashSet::new(),
+            owed_notes: owed_notes.into(),
+            progress: Progress::Fencing { old: None },
+            bookmark,
+            rejections: BTreeMap::new(),
         };
         let payments = journal.open_payments()?;
         let mut engine = Self {
             head,
             journal,
-            accounts: signers.into_iter().map(account).collect(),
+            accounts: signers.into_iter().zip(rows).map(account).collect(),
             open: HashMap::new(),
             flights: BTreeMap::new(),
             last_number: payments.last().map_or(0, |(_, record)| record.arrival),
             link: None,
             status: None,
+            searches,
             counts: Counts::default(),
             unsent: Vec::new(),
             reports: Vec::new(),
@@ -182,6 +231,8 @@ impl Engine {
         }
         for account in 0..self.accounts.len() {
             self.sign_for(account);
+            let Account { signer, purse, .. } = &mut self.accounts[account];
+            purse.held.write(&signer.address, &mut self.journal);
         }
         // A transfer sent before this could be saved, forgotten in a crash, and paid again.
         self.journal.commit().context("cannot write the journal")?;
@@ -214,6 +265,7 @@ impl Engine {
                 }
             }
             Event::Status(status) => {
+                self.move_bookmarks(status.saved);
                 self.status = Some(status);
                 self.send_refused_again();
                 self.list_stale_accounts();
@@ -221,7 +273,8 @@ impl Engine {
             Event::Answers(answers) => {
                 answers.into_iter().for_each(|(tag, answer)| self.on_answer(tag, answer));
             }
-            Event::Listed { account, listing } => self.on_listing(account, listing),
+            Event::Listed { account, listing } => self.on_listing(account, listing)?,
+            Event::Found { account, finding } => self.on_finding(account, finding)?,
         }
         Ok(())
     }
@@ -231,16 +284,24 @@ impl Engine {
         self.last_number
     }
 
+    /// Why the wallet cannot yet say that no account has paid an id.
+    fn doubt(&self) -> Option<ApiError> {
+        let in_gap = self.accounts.iter().find(|it| it.standing() == Standing::HistoryGap);
+        in_gap.into_iter().chain(&self.accounts).find_map(Account::doubt)
+    }
+
     fn summary(&self) -> Summary {
-        let accounts = self.accounts.iter().map(|Account { signer, purse, queue, .. }| {
-            let summary = AccountSummary {
-                address: signer.address,
-                available: purse.worth(),
-                free_entries: purse.free_entries(),
-                queued: queue.len(),
-            };
-            (signer.name.clone(), summary)
-        });
+        let accounts =
+            self.accounts.iter().map(|account @ Account { signer, purse, queue, .. }| {
+                let summary = AccountSummary {
+                    address: signer.address,
+                    available: purse.worth(),
+                    free_entries: purse.free_entries(),
+                    queued: queue.len(),
+                    journal: account.standing(),
+                };
+                (signer.name.clone(), summary)
+            });
         Summary {
             head: self.head,
             member: self.link.as_ref().map(|link| link.url.clone()),
@@ -248,6 +309,7 @@ impl Engine {
             pending: self.open.len(),
             counts: self.counts,
             accounts: accounts.collect(),
+            doubt: self.doubt(),
         }
     }
 }

@@ -5,25 +5,41 @@ use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::{Answer, Body, Output};
 use tokio::sync::watch;
 
-use super::{Engine, Open, Reply, Request};
+use super::{Engine, Open, Reply, Request, Standing};
+use crate::mark::{IdHash, Mark};
 use crate::payment::{EndedRecord, Ending, OpenRecord, Order, PaymentId, Report};
 
 const MAX_OPEN_PAYMENTS: usize = 65_536;
+/// For each account. An empty one can write no note.
+const MAX_OWED_NOTES: usize = 65_536;
 
 impl Engine {
     /// The outer error is the journal's.
     pub(super) fn on_request(&mut self, id: PaymentId, request: Request) -> Result<Reply> {
         if let Some(open) = self.open.get(&id) {
-            let reply = check_retry(&id, Some(&open.record.order), &request);
+            let reply = request.check_retry(&id, Some(&open.record.order));
             let reply = reply.map(|()| open.report.subscribe());
             if let Request::Cancel = request {
+                if let Some(doubt) = self.accounts[open.account].doubt() {
+                    return Ok(Err(doubt));
+                }
                 self.cancel(&id);
             }
             return Ok(reply);
         }
         let told = |record: &EndedRecord| watch::channel(Report::ended(&id, record)).1;
         if let Some(record) = self.journal.ended(&id).context("cannot read the journal")? {
-            return Ok(check_retry(&id, record.order.as_ref(), &request).map(|()| told(&record)));
+            return Ok(request.check_retry(&id, record.order.as_ref()).map(|()| told(&record)));
+        }
+        let doubt = match &request {
+            // An order can wait in the queue while its account catches up, but not for an operator.
+            Request::Pay(order) => (self.accounts.iter())
+                .find(|it| it.standing() == Standing::HistoryGap && it.signer.address == order.from)
+                .and_then(|account| account.doubt()),
+            Request::Cancel | Request::Look => self.doubt(),
+        };
+        if let Some(doubt) = doubt {
+            return Ok(Err(doubt));
         }
         Ok(match request {
             Request::Look => {
@@ -38,6 +54,9 @@ impl Engine {
                 let record = EndedRecord { order: None, ending: Ending::Cancelled };
                 self.counts.cancelled += 1;
                 self.journal.put_ended(&id, record.clone());
+                let richest =
+                    (0..self.accounts.len()).max_by_key(|&it| self.accounts[it].purse.worth());
+                self.owe_note(richest.unwrap_or(0), Mark::Cancelled(IdHash::of(&id)));
                 Ok(told(&record))
             }
             Request::Pay(_) if self.open.len() >= MAX_OPEN_PAYMENTS => {
@@ -81,16 +100,15 @@ impl Engine {
         let account = &mut self.accounts[open.account];
         let (Some(tag), Some(transfer)) = (open.flight, &open.record.transfer) else {
             account.queue.retain(|queued| queued != id);
-            return self.end(id, Ending::Cancelled);
+            return self.end_with_note(id, Ending::Cancelled);
         };
         if open.record.cancellation.is_some() {
             return;
         }
         // With the same inputs and interval, whatever kills the one kills the other.
         let all = transfer.body.outputs.iter().map(|output| output.amount).sum();
-        // The reference keeps it apart from a payment of everything to the account itself.
         let back = Output {
-            reference: transfer.id().0.into(),
+            reference: Mark::Cancelled(IdHash::of(id)).reference(),
             ..Output::new(all, account.signer.address)
         };
         let body = Body { outputs: vec![back], ..transfer.body.clone() };
@@ -114,27 +132,36 @@ impl Engine {
         self.reports.push((open.report.clone(), Report::pending(id, &open.record, answer)));
     }
 
-    /// Its flights must have landed.
+    /// For an ending that no saved transfer shows. Without a note in the head, an older journal
+    /// would pay the id after all.
+    pub(super) fn end_with_note(&mut self, id: &PaymentId, ending: Ending) {
+        let mark = if ending == Ending::Cancelled { Mark::Cancelled } else { Mark::TooLittle };
+        self.owe_note(self.open[id].account, mark(IdHash::of(id)));
+        self.end(id, ending);
+    }
+
+    fn owe_note(&mut self, index: usize, mark: Mark) {
+        let account = &mut self.accounts[index];
+        if account.owed_notes.len() < MAX_OWED_NOTES {
+            account.owed_notes.push_back(mark);
+            self.journal.put_note(&account.signer.address, mark, true);
+        }
+    }
+
     pub(super) fn end(&mut self, id: &PaymentId, ending: Ending) {
+        self.end_as(id, None, ending);
+    }
+
+    /// Its flights must have landed. `earlier` is the order that history shows for the id, if any.
+    pub(super) fn end_as(&mut self, id: &PaymentId, earlier: Option<Order>, ending: Ending) {
         let Some(open) = self.open.remove(id) else { return };
         match ending {
             Ending::Saved { .. } => self.counts.saved += 1,
             Ending::Cancelled => self.counts.cancelled += 1,
             Ending::TooLittle | Ending::Rejected(_) => self.counts.failed += 1,
         }
-        let record = EndedRecord { order: Some(open.record.order), ending };
+        let record = EndedRecord { order: earlier.or(Some(open.record.order)), ending };
         self.reports.push((open.report, Report::ended(id, &record)));
         self.journal.put_ended(id, record);
-    }
-}
-
-fn check_retry(id: &PaymentId, first: Option<&Order>, request: &Request) -> Result<(), ApiError> {
-    match (first, request) {
-        (Some(first), Request::Pay(order)) if first != order => {
-            let message =
-                format!("the id {id} belongs to {first}: give another payment another id");
-            Err(ApiError::new(ErrorCode::Conflict, message))
-        }
-        _ => Ok(()),
     }
 }

@@ -1,7 +1,7 @@
 //! One account's entries: which are free, which are reserved, and when to split or merge.
 //!
 //! Each transfer spends only saved entries of its own, so none depends on another or conflicts
-//! with it. What the purse knows comes from the member, and is never journaled.
+//! with it. What the purse knows comes from the member. Only [`Held`] is journaled.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -9,6 +9,8 @@ use headwater_client::api::Unspent;
 use headwater_client::wallet::{select_coins, total};
 use headwater_format::EntryId;
 use headwater_format::limits::MAX_INPUTS;
+
+use super::held::Held;
 
 /// Change is split while fewer free entries than this could each pay a like amount.
 const SPARE_ENTRIES: usize = 32;
@@ -29,6 +31,13 @@ pub struct Listing {
 
 #[derive(Default)]
 pub struct Purse {
+    pub held: Held,
+    /// Money from outside, each with its amount and the last tag at the time. An older journal does
+    /// not hold it, so it is spent only once a later merge has moved an entry that such a journal does.
+    arrived: HashMap<EntryId, (u64, u64)>,
+    arrived_total: u128,
+    /// Until the account has caught up, `held` is evidence, and listings do not correct it.
+    is_trusted: bool,
     /// By amount.
     free: BTreeSet<(u64, EntryId)>,
     free_total: u128,
@@ -46,9 +55,21 @@ pub struct Purse {
 }
 
 impl Purse {
+    pub fn new(held: Held) -> Self {
+        Self { held, ..Self::default() }
+    }
+
+    pub fn trust(&mut self, last_tag: u64) {
+        (self.is_trusted, self.unsure_until) = (true, self.next_listing());
+        for (id, (_, since)) in &mut self.arrived {
+            self.held.insert(*id);
+            *since = last_tag;
+        }
+    }
+
     /// What is left once all open transfers are saved.
     pub fn worth(&self) -> u128 {
-        self.free_total + self.returning_total
+        self.free_total + self.returning_total + self.arrived_total
     }
 
     pub fn free_entries(&self) -> usize {
@@ -84,11 +105,30 @@ impl Purse {
         (self.free.len() > MAX_FREE).then(|| self.largest().rev().take(MAX_INPUTS).collect())
     }
 
+    pub fn smallest(&self) -> Option<Unspent> {
+        self.largest().next_back()
+    }
+
+    pub fn has_arrivals(&self) -> bool {
+        !self.arrived.is_empty()
+    }
+
+    /// The merge with this tag is saved.
+    pub fn admit_arrivals_before(&mut self, tag: u64) {
+        let due = self.arrived.extract_if(|_, (_, since)| self.is_trusted && *since < tag);
+        let due: Vec<_> = due.map(|(id, (amount, _))| Unspent { id, amount }).collect();
+        self.arrived_total -= total(&due);
+        self.receive(&due);
+    }
+
     pub fn take(&mut self, coins: &[Unspent]) {
         for coin in coins {
-            self.free.remove(&(coin.amount, coin.id));
+            if self.free.remove(&(coin.amount, coin.id)) {
+                self.free_total -= u128::from(coin.amount);
+            } else if self.arrived.remove(&coin.id).is_some() {
+                self.arrived_total -= u128::from(coin.amount);
+            }
         }
-        self.free_total -= total(coins);
     }
 
     pub fn reserve(&mut self, inputs: &[EntryId]) {
@@ -113,6 +153,10 @@ impl Purse {
         self.returning_total += total(change);
     }
 
+    pub fn is_expected(&self, id: &EntryId) -> bool {
+        self.returning.contains_key(id)
+    }
+
     pub fn stop_expecting(&mut self, change: &[Unspent]) {
         for coin in change {
             self.returning.remove(&coin.id);
@@ -120,7 +164,18 @@ impl Purse {
         self.returning_total -= total(change);
     }
 
-    pub fn receive(&mut self, change: &[Unspent]) {
+    /// A transfer of the wallet's is saved. Change of what was not held comes in as others' money does.
+    pub fn exchange(&mut self, inputs: &[EntryId], change: &[Unspent]) {
+        self.release(inputs, false);
+        if self.held.remove(inputs) {
+            change.iter().for_each(|coin| self.held.insert(coin.id));
+            self.receive(change);
+        } else {
+            self.unsure_until = self.next_listing();
+        }
+    }
+
+    fn receive(&mut self, change: &[Unspent]) {
         for coin in change {
             if self.free.insert((coin.amount, coin.id)) {
                 self.free_total += u128::from(coin.amount);
@@ -155,21 +210,43 @@ impl Purse {
 
     /// Takes in new money, and forgets what another holder of a key spent. Returns the tags of the
     /// flights whose change is listed, which proves them saved.
-    pub fn finish_listing(&mut self, listing: Listing) -> Vec<u64> {
+    pub fn finish_listing(&mut self, listing: &Listing, last_tag: u64) -> Vec<u64> {
         let Some(newer) = self.newer.take() else { return Vec::new() };
+        let listed: HashSet<_> = listing.entries.iter().map(|entry| entry.id).collect();
+        self.held.pass_to_heirs(|id| {
+            listed.contains(id) && !self.returning.contains_key(id) && !newer.contains(id)
+        });
+        let is_busy = |id: &EntryId| newer.contains(id) || self.reserved.contains(id);
         if listing.is_complete {
             self.free.retain(|(_, id)| newer.contains(id));
+            self.arrived.retain(|id, _| listed.contains(id));
+            self.held.retain(|id| !self.is_trusted || listed.contains(id) || is_busy(id));
             self.listed = self.listings_begun;
         }
-        let mut saved = Vec::new();
-        for Unspent { id, amount } in listing.entries {
+        let (mut saved, mut has_own) = (Vec::new(), !self.free.is_empty());
+        for &Unspent { id, amount } in &listing.entries {
+            if self.arrived.contains_key(&id) {
+                continue;
+            }
             if let Some(tag) = self.returning.get(&id) {
                 saved.push(*tag);
-            } else if !newer.contains(&id) && !self.reserved.contains(&id) {
+            } else if !is_busy(&id) && self.held.contains(&id) {
                 self.free.insert((amount, id));
+            } else if !is_busy(&id) {
+                self.arrived.insert(id, (amount, last_tag));
+                if self.is_trusted {
+                    self.held.insert(id);
+                }
+                continue;
             }
+            has_own = true;
         }
         self.free_total = self.free.iter().map(|(amount, _)| u128::from(*amount)).sum();
+        self.arrived_total = self.arrived.values().map(|(amount, _)| u128::from(*amount)).sum();
+        // With all its own entries gone, every older journal already looks out of date.
+        if (listing.is_complete && !has_own) || self.held.count() == self.arrived.len() {
+            self.admit_arrivals_before(u64::MAX);
+        }
         saved
     }
 
@@ -190,32 +267,41 @@ mod tests {
         Listing { entries: amounts.iter().copied().map(coin).collect(), is_complete: true }
     }
 
+    fn holding(amounts: &[u8]) -> Purse {
+        let mut purse = Purse::default();
+        purse.trust(0);
+        purse.begin_listing();
+        purse.finish_listing(&listing(amounts), 0);
+        purse
+    }
+
     #[test]
     fn a_slow_listing_neither_revives_spent_entries_nor_drops_new_change() {
-        let mut purse = Purse::default();
-        purse.receive(&[coin(100), coin(50), coin(7)]);
+        let mut purse = holding(&[100, 50, 7]);
         assert!(purse.begin_listing());
         let coins = purse.select(10).unwrap();
         purse.take(&coins);
         purse.reserve(&[coins[0].id]);
-        purse.release(&[coins[0].id], false);
-        purse.receive(&[coin(90)]);
+        purse.exchange(&[coins[0].id], &[coin(90)]);
         // 7 was spent with the owner's key, and 1 came in.
-        purse.finish_listing(listing(&[100, 50, 1]));
+        purse.finish_listing(&listing(&[100, 50, 1]), 0);
+        assert_eq!((purse.free_entries(), purse.worth()), (2, 141));
+        purse.admit_arrivals_before(1);
         assert_eq!(purse.largest().collect::<Vec<_>>(), [coin(90), coin(50), coin(1)]);
         assert_eq!(purse.worth(), 141);
     }
 
     #[test]
     fn inputs_of_a_dead_transfer_count_as_unseen_until_a_later_listing() {
-        let mut purse = Purse::default();
+        let mut purse = holding(&[100]);
+        purse.take(&[coin(100)]);
         purse.reserve(&[coin(100).id]);
         purse.begin_listing();
         purse.release(&[coin(100).id], true);
-        purse.finish_listing(listing(&[100]));
+        purse.finish_listing(&listing(&[100]), 0);
         assert_eq!((purse.worth(), purse.is_sure(1)), (0, false));
         purse.begin_listing();
-        purse.finish_listing(listing(&[100]));
+        purse.finish_listing(&listing(&[100]), 0);
         assert_eq!((purse.worth(), purse.is_sure(1)), (100, true));
     }
 }

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::payment::Stage;
 
-const HEAD: HeadId = HeadId([1; 32]);
+pub const HEAD: HeadId = HeadId([1; 32]);
 const COIN: Unspent = Unspent { id: EntryId([2; 32]), amount: 100 };
 const SAVED: Answer = Answer::Saved { snapshot: 9 };
 
@@ -18,9 +18,23 @@ struct Rig {
     folder: TempDir,
 }
 
-fn own() -> (SecretKey, Address) {
+pub fn own() -> (SecretKey, Address) {
     let key = SecretKey::from_seed([3; 32]);
     (key.clone(), Address::owner_only(key.public()))
+}
+
+pub fn payee() -> Address {
+    Address::owner_only(SecretKey::from_seed([4; 32]).public())
+}
+
+pub fn status(saved: u64) -> Event {
+    let status = json!({
+        "head": HEAD, "member": 0, "members": 2, "condition": "saving", "waiting_for": [],
+        "unreachable": [], "stall_ms": 0, "signed": 0, "saved": saved, "history_from": 1,
+        "snapshot_height": 0, "entries": 0, "open_transfers": 0, "exit_amount": "0",
+        "fanout_pages": 0, "withdrawals_in_transit": "0", "proposes_end": false,
+    });
+    Event::Status(serde_json::from_value(status).unwrap())
 }
 
 fn spent_by(transfer: &Transfer) -> Answer {
@@ -34,16 +48,22 @@ impl Rig {
         Journal::create(folder.path(), HEAD).unwrap();
         let mut rig = Self::start(folder);
         rig.list(&[COIN]);
-        let payee = Address::owner_only(SecretKey::from_seed([4; 32]).public());
-        rig.request(Request::Pay(Order { from: own().1, output: Output::new(60, payee) }));
+        rig.request(Request::Pay(Order { from: own().1, output: Output::new(60, payee()) }));
         let (tag, transfer) = rig.sole_transfer();
         (rig, tag, transfer)
     }
 
+    /// Taken as caught up.
     fn start(folder: TempDir) -> Self {
         let ((key, address), journal) = (own(), Journal::open(folder.path(), HEAD).unwrap());
-        let mut engine =
-            Engine::new(HEAD, journal, vec![Signer { name: "a".into(), key, address }]).unwrap();
+        let mut engine = Engine::new(
+            HEAD,
+            journal,
+            vec![Signer { name: "a".into(), key, address }],
+            mpsc::unbounded_channel().0,
+        )
+        .unwrap();
+        engine.become_current(0).unwrap();
         let ((transfers, sent), (listings, _)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         engine.step([Event::Linked(Link { url: String::new(), transfers, listings })]).unwrap();
@@ -56,16 +76,9 @@ impl Rig {
     }
 
     fn list(&mut self, entries: &[Unspent]) {
-        let status = json!({
-            "head": HEAD, "member": 0, "members": 2, "condition": "saving", "waiting_for": [],
-            "unreachable": [], "stall_ms": 0, "signed": 0, "saved": 0, "history_from": 1,
-            "snapshot_height": 0, "entries": 0, "open_transfers": 0, "exit_amount": "0",
-            "fanout_pages": 0, "withdrawals_in_transit": "0", "proposes_end": false,
-        });
         self.engine.accounts[0].listed_at = None;
         let listing = Some(Listing { entries: entries.into(), is_complete: true });
-        let status = Event::Status(serde_json::from_value(status).unwrap());
-        self.engine.step([status, Event::Listed { account: 0, listing }]).unwrap();
+        self.engine.step([status(0), Event::Listed { account: 0, listing }]).unwrap();
     }
 
     fn request(&mut self, request: Request) -> Report {
@@ -166,8 +179,7 @@ fn another_wallet_with_the_key_signs_another_transfer_for_a_like_payment_of_ever
         Journal::create(folder.path(), HEAD).unwrap();
         let mut rig = Rig::start(folder);
         rig.list(&[COIN]);
-        let payee = Address::owner_only(SecretKey::from_seed([4; 32]).public());
-        let output = Output { reference: b"rent".into(), ..Output::new(COIN.amount, payee) };
+        let output = Output { reference: b"rent".into(), ..Output::new(COIN.amount, payee()) };
         rig.request(Request::Pay(Order { from: own().1, output: output.clone() }));
         loop {
             let (tag, transfer) = rig.sole_transfer();

@@ -1,6 +1,8 @@
 //! Every payment id that the wallet has ever taken. Losing one could pay it twice, so a journal that
 //! is missing, shared or cut short is refused, never started afresh.
 
+mod recovery;
+
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -10,6 +12,9 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, write_new};
 use headwater_format::{HeadId, decode, encode};
 
+pub(crate) use recovery::{AccountRows, Bookmark};
+
+use crate::mark::IdHash;
 use crate::payment::{EndedRecord, OpenRecord, PaymentId};
 use crate::tables::{Table, Tables};
 
@@ -28,6 +33,7 @@ pub struct Journal {
     /// Since the last commit.
     opened: HashMap<PaymentId, Vec<u8>>,
     ended: HashMap<PaymentId, EndedRecord>,
+    rows: HashMap<(Table, Vec<u8>), Option<Vec<u8>>>,
 }
 
 impl Journal {
@@ -40,7 +46,9 @@ impl Journal {
             .with_context(|| format!("cannot use {name}"))?;
         ensure!(files.next().is_none(), "{name} is not empty, and is left as it is");
         let identity = Table::ALL.map(|it| (it, IDENTITY_KEY, Some(encode(&(VERSION, head)))));
-        Tables::open(&folder.join(TABLES_FOLDER))?.write(identity)?;
+        let (table, key) = Self::has_bookmarks_row();
+        let rows = identity.into_iter().chain([(table, &key[..], Some(Vec::new()))]);
+        Tables::open(&folder.join(TABLES_FOLDER))?.write(rows)?;
         write_new(&folder.join(COMMITS_FILE), encode(&0u64), Readers::OwnerOnly)
     }
 
@@ -48,8 +56,8 @@ impl Journal {
         let (name, commits_path) = (folder.display(), folder.join(COMMITS_FILE));
         ensure!(
             commits_path.exists() && folder.join(TABLES_FOLDER).exists(),
-            "there is no journal in {name}. If this wallet has ever paid, find its journal: \
-             without it, a retry pays twice. If it is new, run `headwater wallet init`"
+            "there is no journal in {name}. If this wallet has ever paid, find its journal or \
+             a backup. If it is new, or those are lost, run `headwater wallet init`"
         );
         let commits_file = File::options().read(true).write(true).open(&commits_path);
         let commits_file = commits_file.with_context(|| format!("cannot open {name}"))?;
@@ -81,7 +89,8 @@ impl Journal {
             ensure!(kept >= commits, "{}: it has {kept} of its {commits} commits", damaged());
             commits = kept;
         }
-        Ok(Self { tables, commits, commits_file, opened: HashMap::new(), ended: HashMap::new() })
+        let (opened, ended, rows) = Default::default();
+        Ok(Self { tables, commits, commits_file, opened, ended, rows })
     }
 
     /// In the order of their arrival.
@@ -103,7 +112,10 @@ impl Journal {
         if let Some(record) = self.ended.get(id) {
             return Ok(Some(record.clone()));
         }
-        Ok(self.tables.get(Table::Ended, id.as_bytes())?.map(|it| decode(&it)).transpose()?)
+        match self.tables.get(Table::Ended, id.as_bytes())? {
+            Some(record) => Ok(Some(decode(&record)?)),
+            None => self.found(IdHash::of(id)),
+        }
     }
 
     pub(crate) fn put_open(&mut self, id: &PaymentId, record: &OpenRecord) {
@@ -117,7 +129,7 @@ impl Journal {
 
     /// Makes all that was put durable, with one sync.
     pub(crate) fn commit(&mut self) -> Result<()> {
-        if self.opened.is_empty() && self.ended.is_empty() {
+        if self.opened.is_empty() && self.ended.is_empty() && self.rows.is_empty() {
             return Ok(());
         }
         self.commits += 1;
@@ -130,7 +142,9 @@ impl Journal {
             ]
         });
         let counts = Table::ALL.map(|it| (it, COMMITS_KEY, Some(encode(&self.commits))));
-        self.tables.write(opened.chain(ended).chain(counts))?;
+        let rows = self.rows.iter_mut().map(|((table, key), it)| (*table, &key[..], it.take()));
+        self.tables.write(opened.chain(ended).chain(rows).chain(counts))?;
+        self.rows.clear();
         self.opened.clear();
         self.ended.clear();
         Ok(self.commits_file.write_all_at(&encode(&self.commits), 0)?)

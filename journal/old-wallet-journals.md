@@ -1,0 +1,28 @@
+# A wallet whose journal is old or lost
+
+**Problem.** The journal was the only record of which ids were paid. With a backup restored, a test against real members
+sent a paid id again, and the wallet paid it. Members treat every start as a recovery, and the wallet did not.
+
+## The design
+
+The choices were reasoned out. No rival was built.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A hash of the id in the reference of the change, where a nonce was. | The payee's reference, or a new field | The reference is the caller's, and the encoding is fixed. Only the account's keys can make a transfer that spends from it, so a mark cannot be forged. |
+| A payment with no change spends an entry that a marked merge made for it. | Keeping a unit back | A whole balance must stay payable. Most such payments needed that merge already, for a nonce. |
+| Every start merges all the account's entries. | Reading history and going on | A forgotten transfer may wait in a stalled head, and be saved after the read. Waiting for it to expire takes 180 blocks. |
+| The journal lists the entries that it holds. If all are unspent, it needs no history. | Always reading the feed | A busy head's history turns over quickly. Every long outage would need an operator, although the journal was sound. |
+| Money from outside is spent only after a held entry has moved. | Spending it at once | The largest entry is spent first, which is usually the newest top-up. An old journal would find its own entries untouched, and take itself for the newest. |
+| The bookmark follows the member's status. | Following the feed while running | A running wallet knows its own payments, and the feed reads the whole head's rounds. |
+| An id that ends unsigned is marked by a merge, after the answer. | Answering after the merge | `insufficient_funds` and a cancellation must work on an empty account and in a stall. The price is a short time in which a lost journal forgets such an ending. |
+| A gap stops the account until `accept-gap`. | Reading what is left | That would be a guess. A new journal in an old head is stopped too, as it looks just like a lost one. |
+| A journal from 0.1.0 is believed once. | Stopping it | Its payments have no marks, so history could not vouch for it either. |
+
+Two ideas were dropped as unsound. A file's inode or change time shows a copied journal, but not a disk rolled back to a
+snapshot. A beacon entry that moves every second misses the payments since it last moved.
+
+## How it is tested
+
+`restore_tests.rs` runs the engine against a model of the head. One test draws restores, delayed transfers, cancellations,
+incoming money and pruning from a seed. Two tests with real members restore, lose and outdate a journal.
