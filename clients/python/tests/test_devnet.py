@@ -53,6 +53,10 @@ def payee():
     return Address.of(SecretKey.generate().public)
 
 
+def test_status_says_whether_the_member_needs_fuel(clients):
+    assert clients[0].status().ledger.needs_fuel is False
+
+
 def test_pay_follow_and_verify(members, clients, wallet, payee):
     feed = clients[1].follow(payee, "now")
     cursor = next(feed).next

@@ -100,6 +100,7 @@ export const Status = z.object({
       lag_ms: Count,
       fuel: Amount,
       has_dispute_reserve: z.boolean(),
+      needs_fuel: z.boolean(),
       deposits_waiting: Total,
       deposits_uncredited: Count,
       window_blocks_left: Count.nullable(),

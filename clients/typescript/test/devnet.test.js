@@ -19,6 +19,10 @@ async function save(transfer, client = clients[0]) {
   return delivery.snapshot;
 }
 
+test("status says whether the member needs fuel", async () => {
+  assert.equal((await clients[0].status()).ledger.needs_fuel, false);
+});
+
 test("pay, follow and verify", async () => {
   const [address, reference] = [newAddress(), new TextEncoder().encode("invoice 7")];
   const feed = clients[1].follow(address, "now");

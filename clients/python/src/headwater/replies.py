@@ -93,6 +93,7 @@ class LedgerStatus(Model):
     lag_ms: int
     fuel: Amount
     has_dispute_reserve: bool
+    needs_fuel: bool
     deposits_waiting: Total
     deposits_uncredited: int
     window_blocks_left: int | None
