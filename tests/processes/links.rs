@@ -1,12 +1,17 @@
 //! What a member's peer port does with strangers, moved peers and impostors.
 
+use std::time::Duration;
+
 use headwater_client::api::Condition;
 use headwater_devnet::{Plan, Signal};
 use headwater_node::{LINK_MAGIC, LINK_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::support::*;
+
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(120);
 
 #[tokio::test]
 async fn bad_input_on_the_peer_port_is_named_and_harms_nothing() {
@@ -26,8 +31,11 @@ async fn bad_input_on_the_peer_port_is_named_and_harms_nothing() {
         let mut logged = std::pin::pin!(wait_for_log(net.member(member(0)), complaint));
         loop {
             let mut socket = TcpStream::connect(&address).await.unwrap();
-            let _ = socket.write_all(&input).await;
-            let _ = socket.read_to_end(&mut Vec::new()).await;
+            let hang_up = async {
+                let _ = socket.write_all(&input).await;
+                let _ = socket.read_to_end(&mut Vec::new()).await;
+            };
+            timeout(HANG_UP_PATIENCE, hang_up).await.expect("the member kept a bad link open");
             // Never abandoned halfway, as it would then race the next payment for its entry.
             net.send(0, 1, 1).await;
             if futures_util::poll!(&mut logged).is_ready() {

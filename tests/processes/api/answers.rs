@@ -1,10 +1,12 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use headwater_client::api::{ErrorCode, Follow, PaymentKind, PaymentsQuery, ServerFrame};
-use headwater_client::{Error, api::Condition};
+use headwater_client::api::{ErrorCode, Follow, PaymentKind, PaymentsQuery, ServerFrame, Status};
+use headwater_client::{Error, StreamReceiver, api::Condition};
 use headwater_devnet::wait_for;
-use headwater_format::{Answer, EntryId, Flaw, Invalid, Output, Refusal, Rejection, encode};
+use headwater_format::{
+    Answer, EntryId, Flaw, Invalid, Output, Refusal, Rejection, Transfer, encode,
+};
 
 use super::{first_entry, funds_key, spend};
 use crate::support::{DEPOSIT, Net, member, spec};
@@ -35,13 +37,8 @@ async fn each_of_the_five_answers_means_what_it_says() {
         assert_eq!(wait_for(None, outcome).await.unwrap(), expected);
     }
 
-    come_to_rest(&here).await;
-    freeze(&net, 2).await;
-    let (mut sender, mut receiver) = here.stream().await.unwrap();
-    sender.submit(&[(1, encode(&good))]).await.unwrap();
-    assert_eq!(receiver.next().await.unwrap(), ServerFrame::Answers(vec![(1, Answer::Pending)]));
+    let Waiting { input, good, mut receiver, feed_items } = leave_waiting(&net, input).await;
     assert_eq!(here.lookup(good.id()).await.unwrap(), Answer::Pending);
-    net.wait_for_status(member(0), |status| status.condition == Condition::Stalled).await;
     // No member can sign without the paused one's seal, so the last saved snapshot is still current.
     assert_eq!(here.balance(&payee).await.unwrap().amount, DEPOSIT);
     freeze(&net, 1).await;
@@ -49,7 +46,7 @@ async fn each_of_the_five_answers_means_what_it_says() {
     assert_eq!(error.code, ErrorCode::Stalled);
     assert!(error.waiting_for.unwrap().contains(&2));
     let feed = here.payments(&payee, &PaymentsQuery::default()).await.unwrap();
-    assert!(feed.payments.len() == 1 && !feed.caught_up, "{feed:?}");
+    assert!(feed.payments.len() == feed_items && !feed.caught_up, "{feed:?}");
 
     net.member(member(1)).resume();
     net.member(member(2)).resume();
@@ -133,15 +130,41 @@ async fn the_feed_resumes_at_any_member_and_wakes_a_waiting_reader() {
     assert_eq!((news.len(), news[0].amount, news[0].snapshot), (1, 9, snapshot));
 }
 
-/// Members seal a few empty rounds after traffic. One of those, left open, would stall reads.
-async fn come_to_rest(client: &headwater_client::Client) {
-    let is_at_rest = || async {
-        let before = client.barrier().await?;
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        ensure!(client.barrier().await? == before, "rounds are still running");
-        Ok(())
-    };
-    wait_for(None, is_at_rest).await.unwrap();
+/// A payment from member 0 to member 1, pending under tag 1 while member 2 is frozen.
+struct Waiting {
+    input: EntryId,
+    good: Transfer,
+    receiver: StreamReceiver,
+    /// How many the payee's feed has.
+    feed_items: usize,
+}
+
+/// Members seal a few empty rounds after traffic. If member 2 froze in one, reads would rightly
+/// stall, so then the payment is let through, paid back, and made again.
+async fn leave_waiting(net: &Net, mut input: EntryId) -> Waiting {
+    let (here, [own, payee]) =
+        (net.client(member(0)).unwrap(), [0, 1].map(|it| net.address(member(it))));
+    for attempt in 0..20 {
+        let good = spend(input, DEPOSIT, payee, funds_key(net, 0));
+        let (mut sender, mut receiver) = here.stream().await.unwrap();
+        freeze(net, 2).await;
+        sender.submit(&[(1, encode(&good))]).await.unwrap();
+        let answer = receiver.next().await.unwrap();
+        let is_stalled = |it: &Status| it.condition == Condition::Stalled && it.waiting_for == [2];
+        let status = net.wait_for_status(member(0), is_stalled).await;
+        let was_refused =
+            answer == ServerFrame::Answers(vec![(1, Answer::Refused(Refusal::Stalled))]);
+        if status.signed == status.saved && !was_refused {
+            assert_eq!(answer, ServerFrame::Answers(vec![(1, Answer::Pending)]));
+            return Waiting { input, good, receiver, feed_items: 1 + 2 * attempt };
+        }
+        net.member(member(2)).resume();
+        net.save(member(0), &good).await.unwrap();
+        let back = spend(EntryId::of_output(good.id(), 0), DEPOSIT, own, funds_key(net, 1));
+        net.save(member(0), &back).await.unwrap();
+        input = EntryId::of_output(back.id(), 0);
+    }
+    panic!("member 2 was always in the middle of a round");
 }
 
 /// A signal only asks: on a busy machine a thread can run on for long enough to seal.
