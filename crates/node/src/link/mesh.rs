@@ -25,7 +25,7 @@ const LONGEST_REDIAL: Duration = Duration::from_secs(1);
 /// After this many failures, about 45 s, each redial waits longer. A peer that restarts dials by
 /// itself, so only the end of a long partition is noticed later.
 const FAILURES_UNTIL_GONE: u32 = 60;
-const GONE_PEER_DELAY: Duration = Duration::from_secs(3);
+const GONE_PEER_REDIAL: Duration = Duration::from_secs(6);
 /// The higher member of a pair lets the lower try first, so that they seldom make two links.
 const HIGHER_MEMBER_DELAY: Duration = Duration::from_millis(300);
 /// A link that ends sooner counts as a failed dial.
@@ -144,9 +144,10 @@ impl Mesh {
                 warn!(peer, address, why, "cannot link to a peer; still trying");
                 logged = why;
             }
-            backoff.wait().await;
             if failures > FAILURES_UNTIL_GONE {
-                sleep(jittered(GONE_PEER_DELAY)).await;
+                sleep(jittered(GONE_PEER_REDIAL)).await;
+            } else {
+                backoff.wait().await;
             }
         }
     }
