@@ -53,8 +53,13 @@ pub fn small_order_encodings() -> BTreeSet<PublicKey> {
 /// A signature whose key and nonce are each shifted by a point of small order.
 fn with_torsion(key_shift: EdwardsPoint, nonce_shift: EdwardsPoint) -> Claim {
     let (secret, nonce) = (Scalar::from(1234u64), Scalar::from(5678u64));
-    let key = PublicKey((EdwardsPoint::mul_base(&secret) + key_shift).compress().0);
     let r = (EdwardsPoint::mul_base(&nonce) + nonce_shift).compress().0;
+    by_hand(EdwardsPoint::mul_base(&secret) + key_shift, secret, r, nonce)
+}
+
+/// Signs with `secret` and `nonce`, whether or not they belong to `key` and `r`.
+fn by_hand(key: EdwardsPoint, secret: Scalar, r: [u8; 32], nonce: Scalar) -> Claim {
+    let key = PublicKey(key.compress().0);
     let claim = Claim { key, ..honest(1, Domain::Transfer, Hash([1; 32])) };
     let digest = Sha512::digest([&r[..], &key.0, &claim.message()].concat());
     let challenge = Scalar::from_bytes_mod_order_wide(&digest.into());
@@ -161,6 +166,65 @@ fn errors_that_cancel_out_do_not_pass_a_batch() {
     }
     for verifier in VERIFIERS {
         assert_eq!(verifier.false_claims(&claims), [0, 1]);
+    }
+}
+
+#[test]
+fn no_two_places_in_a_batch_share_a_weight() {
+    let claims = honest_claims(130, 3);
+    for far in 1..claims.len() {
+        let mut claims = claims.clone();
+        for (at, error) in [(0, Scalar::ONE), (far, -Scalar::ONE)] {
+            let s = &mut claims[at].signature.0[32..];
+            let wrong = Scalar::from_bytes_mod_order((&*s).try_into().unwrap()) + error;
+            s.copy_from_slice(wrong.as_bytes());
+        }
+        assert!(!Verifier::CachedZebra.all_true(&claims), "places 0 and {far}");
+    }
+}
+
+/// With a key of small order the challenge drops out, so only a real key shows what was hashed.
+#[test]
+fn the_challenge_hashes_r_as_it_was_sent() {
+    let secret = Scalar::from(1234u64);
+    for PublicKey(r) in small_order_encodings() {
+        let canonical = CompressedEdwardsY(r).decompress().unwrap().compress().0;
+        for hashed in [r, canonical] {
+            let mut claim = by_hand(EdwardsPoint::mul_base(&secret), secret, hashed, Scalar::ZERO);
+            claim.signature.0[..32].copy_from_slice(&r);
+            assert_verdict(claim, hashed == r, "an R of small order");
+        }
+    }
+}
+
+#[test]
+fn a_cached_key_does_not_stand_in_for_its_negation() {
+    let secret = Scalar::from(4321u64);
+    let (key, r) = (EdwardsPoint::mul_base(&secret), EdwardsPoint::mul_base(&Scalar::ONE));
+    let (negated, sign) = (-key, |key, secret| by_hand(key, secret, r.compress().0, Scalar::ONE));
+    assert_verdict(sign(key, secret), true, "the key");
+    assert_verdict(sign(negated, secret), false, "its negation, with the key's secret");
+    assert_verdict(sign(negated, -secret), true, "its negation");
+}
+
+/// Large sums take another algorithm than small ones.
+#[test]
+fn edge_cases_get_the_same_verdicts_together_in_a_large_batch() {
+    let (mut claims, mut invalid) = (honest_claims(600, 50), Vec::new());
+    claims.extend(EIGHT_TORSION.iter().flat_map(|a| EIGHT_TORSION.map(|r| with_torsion(*a, r))));
+    let small = small_order_encodings();
+    claims.extend(small.iter().flat_map(|key| small.iter().map(|r| by_small_order(*key, *r))));
+    for case in edge_cases() {
+        if case.expected.is_ok() { claims.push(case.value) } else { invalid.push(case) }
+    }
+    for verifier in VERIFIERS {
+        assert!(verifier.all_true(&claims), "{verifier:?}");
+        for Case { name, value, .. } in &invalid {
+            assert!(
+                !verifier.all_true(&[&claims[..], &[*value]].concat()),
+                "{name}, by {verifier:?}"
+            );
+        }
     }
 }
 
