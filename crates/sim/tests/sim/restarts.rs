@@ -1,7 +1,7 @@
 //! Crashes, bad disks, and long runs.
 
-use headwater_format::{Answer, Output, Phase};
-use headwater_head::Condition;
+use headwater_format::{Answer, Output, Phase, encode};
+use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
 use headwater_store::StoreConfig;
 
@@ -84,6 +84,69 @@ fn an_old_disk_with_uncertified_rounds_catches_up_after_peers_have_cut_them() ->
         world.require_progress(0)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_fetched_checkpoint_outranks_the_members_own_version_of_its_round() -> Verdict {
+    (0..10).try_for_each(come_back_with_a_rival_of_the_checkpoint)
+}
+
+fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
+    let mut setup = Setup { members: 2, hiccup_us: 0, ..Setup::default() };
+    setup.terms.checkpoint_transfers = 300;
+    setup.store.history_bytes = 1 << 20;
+    let mut world = World::funded(setup, seed)?;
+    world.run_blocks(2)?;
+    let (round, earlier_disk) = (world.saved() + 1, world.nodes[0].disk.copy());
+
+    // Node 0 logs a version of the round with a transfer that its peer never hears of. The peer's
+    // part is large enough to make that round a checkpoint.
+    world.inject(Fault::Cut { from: 0, to: 1 })?;
+    let mut wallets = world.wallets(0);
+    let smallest = wallets.snapshot.entries.iter().min_by_key(|(_, entry)| entry.amount);
+    let unsaved = wallets.pay(&smallest.map(|(id, entry)| [(*id, *entry)]).unwrap());
+    world.send_transfer(0, &unsaved);
+    let crumbs = |amount| vec![Output::new(amount, world.address(1)); 250];
+    let splits: Vec<_> = (1..=10).map(crumbs).collect();
+    let rivals = splits.into_iter().map(|outputs| encode(&world.spend(outputs))).collect();
+    let tickets = world.submit(1, rivals);
+    world.wait_for("the round", |world| {
+        world.nodes[0].archive().is_some_and(|it| it.rounds().contains(&round))
+    })?;
+    world.run_us(10_000)?;
+    world.back_up(0);
+
+    // On its earlier disk it seals another version, which is saved.
+    world.inject(Fault::LoseData { node: 0, damage: Damage::Wipe })?;
+    world.run_blocks(20)?;
+    world.nodes[0].disk = earlier_disk;
+    world.heal_all()?;
+    for ticket in tickets {
+        world.await_outcome(ticket)?;
+    }
+    world.run_blocks(2)?;
+    assert_eq!(checkpoint(&world), round, "seed {seed}");
+
+    // Once the peer's history starts after that round, the checkpoint is the only way back.
+    for _ in 0..10 {
+        world.run_blocks(2)?;
+        if history_from(&world, 1) <= round {
+            world.wipe(1)?;
+        }
+    }
+    world.trade(2)?;
+    assert_eq!((history_from(&world, 1), checkpoint(&world)), (round + 1, round));
+    world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
+    world.run_blocks(2)?;
+    world.trade(2)?;
+    assert_eq!(world.paths.count("checkpoint fetched"), 2);
+
+    let id = unsaved.id();
+    assert!(!world.heads[0].model.saved_in.contains_key(&id));
+    let reply = world.reply_to(0, Request::Receipt { id })?;
+    assert!(matches!(reply, Some(Reply::Receipt(Err(Answer::Unknown)))), "{reply:?}");
+    assert_eq!(world.status_of(0)?.history_from, round + 1);
+    world.exit(0)
 }
 
 #[test]
