@@ -26,3 +26,15 @@ snapshot. A beacon entry that moves every second misses the payments since it la
 
 `restore_tests.rs` runs the engine against a model of the head. One test draws restores, delayed transfers, cancellations,
 incoming money and pruning from a seed. Two tests with real members restore, lose and outdate a journal.
+
+## What it costs
+
+One run of each: the dev profile, 3 members, 32 shared cores, and `examples/load.rs` at 5,000 a second for 8 s on 1,024
+connections. The new wallet took over the journal of 0.1.0, which was killed with payments open. No id was paid twice.
+
+| Wallet | Saved a second | p50, ms | p99, ms |
+|---|---|---|---|
+| 0.1.0 | 4,989 | 5.3 | 7.5 |
+| With marks and held entries | 4,982 | 5.6 | 9.1 |
+
+After a kill, its first payment took 16 ms. With an empty journal it answered after 1.7 s, having read back 80,000 payments.
