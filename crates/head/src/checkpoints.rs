@@ -100,8 +100,11 @@ impl Member {
         if is_blocked || !is_certified || self.halted.is_some() {
             return;
         }
-        let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;
-        if earned == 0 && !self.is_due(self.checkpoints.wrote_us + PIECE_GAP_US) {
+        let earned = self.checkpoints.transfers_since_write / crate::knob!("PIECE_TRANSFERS", 400);
+        if earned < 2
+            && !self
+                .is_disk_turn(self.checkpoints.wrote_us, crate::knob!("PIECE_GAP", 15_000) as u64)
+        {
             return;
         }
         let Some(state) = &mut self.state else { return };
@@ -115,6 +118,19 @@ impl Member {
         self.checkpoints.wrote_us = self.now.mono_us;
         self.checkpoints.transfers_since_write = 0;
         self.run_checkpoint_task(Task::WriteCheckpoint { number, is_first, pieces, is_last });
+    }
+
+    /// Whether a background write that comes every `gap_us` may start. Members take turns, in case
+    /// they share a disk, and wait a little for the lull between one round's syncs and the next's.
+    fn is_disk_turn(&mut self, last_us: u64, gap_us: u64) -> bool {
+        let offset_us = gap_us * (self.peers.len() - self.me) as u64 / self.peers.len() as u64;
+        let turn_us = (last_us + offset_us + 1).next_multiple_of(gap_us) - offset_us;
+        let is_lull = self.durable == self.appended && self.votes.executed.is_empty();
+        self.is_due(if is_lull || crate::knob!("LULL", 1) == 0 {
+            turn_us
+        } else {
+            turn_us + gap_us / 2
+        })
     }
 
     /// One at a time, because they all append to a partial checkpoint file.
@@ -154,7 +170,7 @@ impl Member {
         if !is_wanted || checkpoints.is_upkeep_running || self.state.is_none() || self.log_failed {
             return;
         }
-        if !self.is_due(checkpoints.upkeep_us + UPKEEP_GAP_US) {
+        if !self.is_disk_turn(checkpoints.upkeep_us, crate::knob!("UPKEEP_GAP", 20_000) as u64) {
             return;
         }
         let checkpoints = &mut self.checkpoints;

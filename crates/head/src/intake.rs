@@ -8,7 +8,7 @@ use headwater_format::{Answer, Chunk, Invalid, Refusal};
 use headwater_state::Checked;
 
 use crate::admission::Admission;
-use crate::job::{CHECK_BATCH, Case, Task};
+use crate::job::{Case, Task};
 use crate::lanes::{CheckedChunk, weight};
 use crate::{Effect, Member, Message, Ticket};
 
@@ -104,22 +104,23 @@ impl Member {
     }
 
     pub(crate) fn check_submissions(&mut self) {
+        let full_batch = self.checking.round_share(crate::knob!("OWN_SHARES", 8)).max(256);
         // While one check runs, the next batch grows, and larger batches are cheaper.
-        while self.intake.unchecked.len() >= CHECK_BATCH
+        while self.intake.unchecked.len() >= full_batch
             || (self.intake.checking.is_empty() && !self.intake.unchecked.is_empty())
         {
             let intake = &mut self.intake;
-            let count = intake.unchecked.len().min(CHECK_BATCH);
+            let count = intake.unchecked.len().min(full_batch);
             let submissions: Vec<_> = intake.unchecked.drain(..count).collect();
             let transfers = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = intake.first_batch + intake.checking.len() as u64;
             intake.checking.push_back(Checking { submissions, checked: None });
-            let is_light = self.is_light(count);
+            let is_light = self.checking.is_light(count);
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.intake.ready_since_us + 2 * self.pacer.tick_us();
-        if self.intake.ready.len() >= self.round_share(STREAMS_PER_ROUND)
+        if self.intake.ready.len() >= self.checking.round_share(STREAMS_PER_ROUND)
             || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Chunk, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Rejection, Transfer, TransferId,
+    Answer, Chunk, Claim, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Rejection, Transfer,
+    TransferId, all_true,
 };
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
@@ -17,9 +18,6 @@ use crate::outcomes::Asker;
 use crate::reads::Read;
 use crate::tally::{self, Ballot};
 use crate::{Fetch, FetchedRound, Found, LinkId, sources};
-
-/// Transfers checked in one job. Larger batches are barely cheaper, and keep a round waiting.
-pub(crate) const CHECK_BATCH: usize = 256;
 
 /// Jobs may run in any order, and at the same time.
 pub struct Job(pub(crate) Task);
@@ -43,6 +41,12 @@ pub(crate) enum Task {
     },
     CheckChunks {
         chunks: Vec<(ChunkId, Chunk)>,
+        is_light: bool,
+    },
+    /// Checks signatures that were presumed true.
+    Prove {
+        batch: u64,
+        claims: Vec<Claim>,
         is_light: bool,
     },
     CountVotes(Vec<Ballot>),
@@ -98,6 +102,10 @@ pub(crate) enum Finished {
         checked: Vec<Checked>,
     },
     Chunks(Vec<(ChunkId, CheckedChunk)>),
+    Proof {
+        batch: u64,
+        are_all_true: bool,
+    },
     Votes(Vec<(Ballot, bool)>),
     Verdicts {
         asker: Asker,
@@ -159,9 +167,11 @@ impl Job {
         match self.0 {
             Task::CountVotes(_)
             | Task::CheckSubmissions { is_light: true, .. }
+            | Task::Prove { is_light: true, .. }
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
+            | Task::Prove { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
             _ => JobKind::Disk,
         }
@@ -174,6 +184,9 @@ impl Job {
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(check_chunks(&chunks)),
+            Task::Prove { batch, claims, .. } => {
+                Finished::Proof { batch, are_all_true: all_true(&claims) }
+            }
             Task::CountVotes(ballots) => Finished::Votes(tally::count(ballots)),
             Task::Judge { asker, cases, at } => {
                 let verdicts = cases.iter().map(|case| case.judge(archive, at)).collect();

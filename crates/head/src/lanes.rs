@@ -95,6 +95,10 @@ impl Lanes {
         self.tails[member].chunks.iter().map(|id| &self.stored[id].chunk)
     }
 
+    pub fn tail_weight(&self, member: usize) -> usize {
+        self.tails[member].weight
+    }
+
     pub fn drop_tail(&mut self, member: usize) {
         let tail = std::mem::take(&mut self.tails[member]);
         self.discard(tail.chunks);

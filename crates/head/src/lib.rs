@@ -6,6 +6,7 @@
 
 mod admission;
 mod catch_up;
+mod checking;
 mod checkpoints;
 mod intake;
 mod interface;
@@ -36,3 +37,5 @@ pub use member::Member;
 pub use message::*;
 pub use request::*;
 pub use status::*;
+
+pub(crate) use headwater_format::knob;

@@ -8,6 +8,7 @@ use headwater_state::State;
 use headwater_store::{Record, Summary};
 
 use crate::catch_up::CatchUp;
+use crate::checking::Checking;
 use crate::checkpoints::Checkpoints;
 use crate::intake::Intake;
 use crate::job::{Finished, Task};
@@ -49,6 +50,7 @@ pub struct Member {
     pub(crate) peers: Vec<Peer>,
     pub(crate) intake: Intake,
     pub(crate) lanes: Lanes,
+    pub(crate) checking: Checking,
     pub(crate) pacer: Pacer,
     pub(crate) sealing: Sealing,
     pub(crate) votes: Votes,
@@ -86,6 +88,7 @@ impl Member {
             peers: (0..members).map(|_| Peer::default()).collect(),
             intake: Intake::default(),
             lanes: Lanes::new(members),
+            checking: Checking::default(),
             pacer: Pacer::new(members, tuning.tick_us),
             sealing: Sealing::new(summary.ending),
             votes: Votes::new(&summary, has_tower),
@@ -164,6 +167,7 @@ impl Member {
         match finished {
             Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
+            Finished::Proof { batch, are_all_true } => self.on_proof(batch, are_all_true),
             Finished::Votes(counted) => self.on_counted(counted),
             Finished::Verdicts { asker, verdicts } => self.on_verdicts(asker, verdicts),
             Finished::Lookup { read, found } => self.on_lookup(*read, found),

@@ -28,16 +28,18 @@ pub(crate) struct Pacer {
     /// The newest round seen with transfers, and when.
     newest_traffic: (u64, u64),
     steady_until_us: u64,
+    pub signed: u64,
 }
 
 impl Pacer {
     pub fn new(members: usize, tick_us: u64) -> Self {
         Self {
-            base_tick_us: tick_us.clamp(1, 1_000_000),
+            base_tick_us: crate::knob!("TICK", tick_us.clamp(1, 1_000_000) as usize) as u64,
             peers: vec![PeerPace::default(); members],
             sealed_us: None,
             newest_traffic: (0, 0),
             steady_until_us: 0,
+            signed: 0,
         }
     }
 
@@ -68,7 +70,13 @@ impl Pacer {
     pub fn due_us(&self, round: u64, saved: u64, has_work: bool, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
         let is_steady = now_us < self.steady_until_us;
-        let window = SHORT_WINDOW_ROUNDS + self.save_delay_us() / tick_us;
+        let window = crate::knob!("WINDOW", SHORT_WINDOW_ROUNDS as usize) as u64
+            + self.save_delay_us() * 5 / 3 / tick_us;
+        if crate::knob!("CHAIN", 2) > 0
+            && round > self.signed.max(saved) + 1 + self.save_delay_us() * 5 / 3 / tick_us
+        {
+            return None;
+        }
         if round > saved + window || !(has_work || is_steady) {
             return None;
         }

@@ -1,4 +1,4 @@
-//! From lanes to an executed round: take in parts, seal this member's own, check and execute.
+//! From lanes to an executed round: take in parts, seal this member's own, and execute.
 
 use std::sync::Arc;
 
@@ -8,18 +8,10 @@ use headwater_format::{
 };
 use headwater_store::Record;
 
-use crate::job::{CHECK_BATCH, Task};
 use crate::lanes::FullRound;
+use crate::voting::Backing;
 use crate::{Member, Message};
 
-/// Fewer signatures than this are not worth a batch while more may come.
-const SMALLEST_EARLY_CHECK: usize = 24;
-/// A round's signatures are checked in about this many batches, side by side.
-const CHECKS_PER_ROUND: usize = 4;
-/// A longer check on the member's own thread would hold up the votes of other rounds.
-const LIGHT_TRANSFERS: usize = 12;
-/// With larger rounds, executing them is all that the member's own thread has time for.
-const HEAVY_ROUND_TRANSFERS: usize = 512;
 /// After this many transfers, the effects so far go out before execution carries on.
 const TRANSFERS_PER_POLL: usize = 512;
 
@@ -32,8 +24,6 @@ pub(crate) struct Sealing {
     /// What the last seal said, to tell when there is something new to say.
     said_height: u64,
     said_proposals: Proposals,
-    /// A moving average of transfers in a round.
-    round_transfers: usize,
 }
 
 impl Sealing {
@@ -45,22 +35,11 @@ impl Sealing {
             heard_heights: [0; MAX_MEMBERS],
             said_height: 0,
             said_proposals,
-            round_transfers: 0,
         }
     }
 }
 
 impl Member {
-    /// Whether checking this many transfers is best done without leaving the member's thread.
-    pub(crate) fn is_light(&self, transfers: usize) -> bool {
-        transfers <= LIGHT_TRANSFERS && self.sealing.round_transfers <= HEAVY_ROUND_TRANSFERS
-    }
-
-    /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
-    pub(crate) fn round_share(&self, shares: usize) -> usize {
-        (self.sealing.round_transfers / shares).clamp(SMALLEST_EARLY_CHECK, CHECK_BATCH)
-    }
-
     pub(crate) fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), &'static str> {
         if !self.lanes.tail_has_room(peer, &chunk) {
             return Err("it streamed too much without sealing");
@@ -155,6 +134,10 @@ impl Member {
         if round <= self.lanes.highest_round() {
             return Some(round);
         }
+        let is_backlogged = self.lanes.tail_weight(self.me) >= crate::knob!("FULL_KIB", 1024) << 10;
+        if is_backlogged && round <= self.votes.saved + crate::knob!("LONG", 8) as u64 {
+            return Some(round);
+        }
         let due_us = self.pacer.due_us(round, self.votes.saved, self.has_news(), self.now.mono_us);
         self.is_due(due_us?).then_some(round)
     }
@@ -179,27 +162,6 @@ impl Member {
         }
     }
 
-    /// Hands out peers' chunks for checking, in batches as large as the round can wait for.
-    pub(crate) fn check_lanes(&mut self) {
-        let waiting = self.lanes.unchecked_transfers;
-        let enough = self.round_share(CHECKS_PER_ROUND);
-        if waiting == 0 || (waiting < enough && self.lanes.seals(self.executed() + 1).is_none()) {
-            return;
-        }
-        let is_light = self.is_light(waiting);
-        let batch = waiting / ((waiting + enough / 2) / enough).max(1);
-        let (mut chunks, mut transfers) = (Vec::new(), 0);
-        let mut unchecked = self.lanes.take_unchecked().into_iter().peekable();
-        while let Some((id, chunk)) = unchecked.next() {
-            transfers += chunk.count();
-            chunks.push((id, chunk));
-            if transfers >= batch || unchecked.peek().is_none() {
-                self.run(Task::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
-                transfers = 0;
-            }
-        }
-    }
-
     pub(crate) fn execute(&mut self) {
         let mut transfers = 0;
         while let Some(count) = self.execute_next() {
@@ -221,6 +183,11 @@ impl Member {
         let number = previous.number + 1;
         let height = next_ledger_height(previous.ledger_height, self.lanes.seals(number)?);
         let events = self.ledger.events_between(previous.ledger_height, height)?;
+        if self.prove_presumptions() {
+            // The workers start on them before this thread is taken up.
+            self.poll_again();
+            return None;
+        }
         let FullRound { parts, chunk_ids, checked } = match self.lanes.take_round(number) {
             Ok(full) => full?,
             Err(liar) => {
@@ -241,9 +208,10 @@ impl Member {
         let logged_at = self.append(Record::Round(round.clone()));
         self.log_holds();
         self.outcomes.place(&chunk_ids[self.me], &round, own_start);
-        self.votes.add_executed(round, unpaid, approved, logged_at, self.now.mono_us);
+        let backing = Backing { logged_at, proven_at: self.checking.batches };
+        self.votes.add_executed(round, unpaid, approved, backing, self.now.mono_us);
         self.checkpoints.on_executed(in_order.len());
-        self.sealing.round_transfers = (3 * self.sealing.round_transfers + in_order.len()) / 4;
+        self.checking.on_executed(in_order.len());
         Some(in_order.len())
     }
 }

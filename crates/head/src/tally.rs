@@ -32,6 +32,42 @@ impl Member {
             return;
         }
         let mut ballots = Vec::new();
+        if crate::knob!("EAGER", 1) > 0 && self.checking.is_quiet() {
+            for executed in &self.votes.executed {
+                let Some(all) = self.votes.signatures.get(&executed.header.number) else { break };
+                for peer in self.other_members().filter(|&peer| executed.signatures[peer].is_none())
+                {
+                    let Some(signature) = all[peer] else { continue };
+                    let claim = Claim {
+                        domain: Domain::Header,
+                        hash: executed.hash,
+                        key: self.manifest.members[peer].keys.head,
+                        signature,
+                    };
+                    ballots.push(Ballot {
+                        peer,
+                        vote: Vote::Header { number: executed.header.number },
+                        claim,
+                    });
+                }
+            }
+            for peer in self.other_members() {
+                let state = &self.peers[peer];
+                if let Some(hold) = state.hold.filter(|hold| state.checked_hold != Some(*hold)) {
+                    let claim = hold.claim(self.head, self.manifest.members[peer].keys.head);
+                    ballots.push(Ballot {
+                        peer,
+                        vote: Vote::Hold { hold, link: state.newest_link() },
+                        claim,
+                    });
+                }
+            }
+            if !ballots.is_empty() {
+                self.votes.is_counting = true;
+                self.run(Task::CountVotes(ballots));
+            }
+            return;
+        }
         for executed in self.votes.executed.iter().filter(|it| !it.has_all_signatures()) {
             let Some(more) = self.header_ballots(executed.header.number, executed.hash) else {
                 break;

@@ -31,12 +31,16 @@ impl Threads {
         let mut network = Builder::new_current_thread();
         if cores >= CORES_FOR_NETWORK_THREADS {
             network = Builder::new_multi_thread();
-            network.worker_threads(cores / 2);
+            network.worker_threads((cores / headwater_format::knob!("NET_SHARE", 2)).max(2));
         }
         network.enable_all();
         Ok(Self {
             network: build(network, "network", BLOCKING_THREADS)?,
-            compute: build(Builder::new_current_thread(), "compute", cores)?,
+            compute: build(
+                Builder::new_current_thread(),
+                "compute",
+                headwater_format::knob!("COMPUTE", 0).max(cores),
+            )?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
         })
     }
