@@ -8,7 +8,6 @@ use headwater_format::{CheckpointRef, Hash};
 use headwater_store::{Record, checkpoint_digest};
 
 use crate::job::Task;
-use crate::voting::Backing;
 use crate::{Fetch, FetchedRound, Found, LinkId, Member, Message};
 
 const REPLY_TIMEOUT_US: u64 = 3_000_000;
@@ -209,8 +208,7 @@ impl Member {
                 return false;
             }
             let logged_at = self.append(Record::Round(round.clone()));
-            let backing = Backing { logged_at, proven_at: 0 };
-            self.votes.add_executed(round, unpaid, approved, backing, self.now.mono_us);
+            self.votes.add_executed(round, unpaid, approved, logged_at, self.now.mono_us);
         }
         certificate.into_iter().for_each(|certificate| self.adopt(certificate));
         true

@@ -10,12 +10,13 @@ use crate::Member;
 use crate::job::Task;
 use crate::load::anchor;
 
-/// A piece is written this often, or once this many transfers have run, whichever comes first.
+/// A piece is written this often, or one for this many transfers if that is far faster.
 /// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
-const PIECE_GAP_US: u64 = 10_000;
+const PIECE_GAP_US: u64 = 15_000;
 const TRANSFERS_PER_PIECE: usize = 200;
 const MAX_PIECES_PER_JOB: usize = 8;
-const UPKEEP_GAP_US: u64 = 50_000;
+/// Often, so that each has little to write.
+const UPKEEP_GAP_US: u64 = 20_000;
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -100,11 +101,8 @@ impl Member {
         if is_blocked || !is_certified || self.halted.is_some() {
             return;
         }
-        let earned = self.checkpoints.transfers_since_write / crate::knob!("PIECE_TRANSFERS", 400);
-        if earned < 2
-            && !self
-                .is_disk_turn(self.checkpoints.wrote_us, crate::knob!("PIECE_GAP", 15_000) as u64)
-        {
+        let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;
+        if earned < 2 && !self.is_disk_turn(self.checkpoints.wrote_us, PIECE_GAP_US) {
             return;
         }
         let Some(state) = &mut self.state else { return };
@@ -123,14 +121,10 @@ impl Member {
     /// Whether a background write that comes every `gap_us` may start. Members take turns, in case
     /// they share a disk, and wait a little for the lull between one round's syncs and the next's.
     fn is_disk_turn(&mut self, last_us: u64, gap_us: u64) -> bool {
-        let offset_us = gap_us * (self.peers.len() - self.me) as u64 / self.peers.len() as u64;
+        let offset_us = gap_us * self.me as u64 / self.peers.len() as u64;
         let turn_us = (last_us + offset_us + 1).next_multiple_of(gap_us) - offset_us;
         let is_lull = self.durable == self.appended && self.votes.executed.is_empty();
-        self.is_due(if is_lull || crate::knob!("LULL", 1) == 0 {
-            turn_us
-        } else {
-            turn_us + gap_us / 2
-        })
+        self.is_due(if is_lull { turn_us } else { turn_us + gap_us / 2 })
     }
 
     /// One at a time, because they all append to a partial checkpoint file.
@@ -170,7 +164,7 @@ impl Member {
         if !is_wanted || checkpoints.is_upkeep_running || self.state.is_none() || self.log_failed {
             return;
         }
-        if !self.is_disk_turn(checkpoints.upkeep_us, crate::knob!("UPKEEP_GAP", 20_000) as u64) {
+        if !self.is_disk_turn(checkpoints.upkeep_us, UPKEEP_GAP_US) {
             return;
         }
         let checkpoints = &mut self.checkpoints;

@@ -17,6 +17,8 @@ pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 const BACKLOG_FACTOR: usize = 2;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
 const STREAMS_PER_ROUND: usize = 8;
+/// Fewer submissions than this wait for the check that is running.
+const SECOND_BATCH: usize = 256;
 
 type Submission = (Ticket, Bytes);
 
@@ -104,7 +106,8 @@ impl Member {
     }
 
     pub(crate) fn check_submissions(&mut self) {
-        let full_batch = self.checking.round_share(crate::knob!("OWN_SHARES", 8)).max(256);
+        let stream = self.round_size.share(STREAMS_PER_ROUND);
+        let full_batch = stream.max(SECOND_BATCH);
         // While one check runs, the next batch grows, and larger batches are cheaper.
         while self.intake.unchecked.len() >= full_batch
             || (self.intake.checking.is_empty() && !self.intake.unchecked.is_empty())
@@ -115,13 +118,12 @@ impl Member {
             let transfers = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = intake.first_batch + intake.checking.len() as u64;
             intake.checking.push_back(Checking { submissions, checked: None });
-            let is_light = self.checking.is_light(count);
+            let is_light = self.round_size.is_light(count);
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.intake.ready_since_us + 2 * self.pacer.tick_us();
-        if self.intake.ready.len() >= self.checking.round_share(STREAMS_PER_ROUND)
-            || (self.intake.has_ready() && self.is_due(overdue_us))
+        if self.intake.ready.len() >= stream || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();
         }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Chunk, Claim, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Rejection, Transfer,
-    TransferId, all_true,
+    Answer, Chunk, Hash, Hold, Invalid, Manifest, Receipt, Refusal, Rejection, Transfer, TransferId,
 };
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
@@ -41,12 +40,6 @@ pub(crate) enum Task {
     },
     CheckChunks {
         chunks: Vec<(ChunkId, Chunk)>,
-        is_light: bool,
-    },
-    /// Checks signatures that were presumed true.
-    Prove {
-        batch: u64,
-        claims: Vec<Claim>,
         is_light: bool,
     },
     CountVotes(Vec<Ballot>),
@@ -102,10 +95,6 @@ pub(crate) enum Finished {
         checked: Vec<Checked>,
     },
     Chunks(Vec<(ChunkId, CheckedChunk)>),
-    Proof {
-        batch: u64,
-        are_all_true: bool,
-    },
     Votes(Vec<(Ballot, bool)>),
     Verdicts {
         asker: Asker,
@@ -167,11 +156,9 @@ impl Job {
         match self.0 {
             Task::CountVotes(_)
             | Task::CheckSubmissions { is_light: true, .. }
-            | Task::Prove { is_light: true, .. }
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
-            | Task::Prove { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
             _ => JobKind::Disk,
         }
@@ -184,9 +171,6 @@ impl Job {
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(check_chunks(&chunks)),
-            Task::Prove { batch, claims, .. } => {
-                Finished::Proof { batch, are_all_true: all_true(&claims) }
-            }
             Task::CountVotes(ballots) => Finished::Votes(tally::count(ballots)),
             Task::Judge { asker, cases, at } => {
                 let verdicts = cases.iter().map(|case| case.judge(archive, at)).collect();

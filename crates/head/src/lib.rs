@@ -37,5 +37,3 @@ pub use member::Member;
 pub use message::*;
 pub use request::*;
 pub use status::*;
-
-pub(crate) use headwater_format::knob;

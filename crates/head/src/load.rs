@@ -7,7 +7,7 @@ use std::{io, thread};
 use headwater_format::{
     Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
 };
-use headwater_state::{State, recall_checks, repeat_checks};
+use headwater_state::{State, recall_checks};
 use headwater_store::Archive;
 
 use crate::voting::MAX_LISTED_CERTIFICATES;
@@ -74,7 +74,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..archive.rounds().end.min(through.saturating_add(1));
-    let replayed = replay(archive, &mut state, numbers, logged_certified, |state, round| {
+    let replayed = replay(archive, &mut state, numbers, |state, round| {
         if round.header.number == logged_certified {
             approved = state.approved();
         } else if round.header.number > logged_certified {
@@ -112,30 +112,22 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
 }
 
 /// The whole head waits for this, so a second thread reads and decodes while the first executes.
-///
-/// Rounds above `certified` may have been logged before their signatures were checked. The replay
-/// ends before one that presumed wrongly, which this member can never have signed.
 fn replay(
     archive: &Archive,
     state: &mut State,
     numbers: Range<u64>,
-    certified: u64,
     mut after_each: impl FnMut(&State, Arc<Round>),
 ) -> io::Result<()> {
     let read = |number| {
         let missing = || io::Error::other(format!("round {number} is not in the log"));
         let round = archive.round(number)?.ok_or_else(missing)?;
-        let checked = match number <= certified {
-            true => Some(recall_checks(&round.inputs)),
-            false => repeat_checks(&round.inputs),
-        };
-        io::Result::Ok(checked.map(|checked| (checked, round)))
+        io::Result::Ok((recall_checks(&round.inputs), round))
     };
     thread::scope(|scope| {
         let (sender, rounds) = mpsc::sync_channel(READ_AHEAD_ROUNDS);
         let reader = scope.spawn(move || {
             for number in numbers {
-                if read(number)?.is_none_or(|round| sender.send(round).is_err()) {
+                if sender.send(read(number)?).is_err() {
                     break;
                 }
             }

@@ -8,7 +8,7 @@ use headwater_state::State;
 use headwater_store::{Record, Summary};
 
 use crate::catch_up::CatchUp;
-use crate::checking::Checking;
+use crate::checking::RoundSize;
 use crate::checkpoints::Checkpoints;
 use crate::intake::Intake;
 use crate::job::{Finished, Task};
@@ -50,7 +50,7 @@ pub struct Member {
     pub(crate) peers: Vec<Peer>,
     pub(crate) intake: Intake,
     pub(crate) lanes: Lanes,
-    pub(crate) checking: Checking,
+    pub(crate) round_size: RoundSize,
     pub(crate) pacer: Pacer,
     pub(crate) sealing: Sealing,
     pub(crate) votes: Votes,
@@ -88,7 +88,7 @@ impl Member {
             peers: (0..members).map(|_| Peer::default()).collect(),
             intake: Intake::default(),
             lanes: Lanes::new(members),
-            checking: Checking::default(),
+            round_size: RoundSize::default(),
             pacer: Pacer::new(members, tuning.tick_us),
             sealing: Sealing::new(summary.ending),
             votes: Votes::new(&summary, has_tower),
@@ -167,7 +167,6 @@ impl Member {
         match finished {
             Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
-            Finished::Proof { batch, are_all_true } => self.on_proof(batch, are_all_true),
             Finished::Votes(counted) => self.on_counted(counted),
             Finished::Verdicts { asker, verdicts } => self.on_verdicts(asker, verdicts),
             Finished::Lookup { read, found } => self.on_lookup(*read, found),

@@ -6,13 +6,32 @@
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
-/// Rounds that may be unsaved on a fast network before a member stops starting new ones. Past
-/// this, more rounds would only queue behind a slow disk or a busy processor.
-const SHORT_WINDOW_ROUNDS: u64 = 2;
+/// Rounds that may be unsaved on a fast network while members have whole parts waiting. Fewer
+/// would leave the workers, the member's thread and the disk idle in turn.
+const BACKLOG_WINDOW_ROUNDS: u64 = 8;
+/// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
+/// longer. It is one step, not a slope, because members must find the same tick on their own.
+const DISTANT_ROUND_TRIP_US: u64 = 15_000;
+const DISTANT_TICK_US: u64 = 5_000;
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
 /// A peer cannot slow the tick without limit by answering pings late.
 const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
+
+/// What a member has to seal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Demand {
+    Nothing,
+    News,
+    Backlog,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub saved: u64,
+    /// The newest certificate on this member's disk.
+    pub durable: u64,
+}
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
@@ -28,18 +47,16 @@ pub(crate) struct Pacer {
     /// The newest round seen with transfers, and when.
     newest_traffic: (u64, u64),
     steady_until_us: u64,
-    pub signed: u64,
 }
 
 impl Pacer {
     pub fn new(members: usize, tick_us: u64) -> Self {
         Self {
-            base_tick_us: crate::knob!("TICK", tick_us.clamp(1, 1_000_000) as usize) as u64,
+            base_tick_us: tick_us.clamp(1, 1_000_000),
             peers: vec![PeerPace::default(); members],
             sealed_us: None,
             newest_traffic: (0, 0),
             steady_until_us: 0,
-            signed: 0,
         }
     }
 
@@ -67,17 +84,18 @@ impl Pacer {
     }
 
     /// When to start `round`, which no peer has been seen to seal. None for not yet.
-    pub fn due_us(&self, round: u64, saved: u64, has_work: bool, now_us: u64) -> Option<u64> {
+    pub fn due_us(&self, round: u64, at: Progress, demand: Demand, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
-        let is_steady = now_us < self.steady_until_us;
-        let window = crate::knob!("WINDOW", SHORT_WINDOW_ROUNDS as usize) as u64
-            + self.save_delay_us() * 5 / 3 / tick_us;
-        if crate::knob!("CHAIN", 2) > 0
-            && round > self.signed.max(saved) + 1 + self.save_delay_us() * 5 / 3 / tick_us
-        {
-            return None;
+        // Two peers may be further from each other than either is from this member.
+        let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us;
+        if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
+            return Some(now_us);
         }
-        if round > saved + window || !(has_work || is_steady) {
+        // A round starts as the one before is held, so that the seal and the hold leave together.
+        // Sooner, it would only queue for the same thread and disk.
+        let is_open = round <= at.durable.min(at.saved + 1) + 1 + in_flight;
+        let is_steady = now_us < self.steady_until_us;
+        if !is_open || (demand == Demand::Nothing && !is_steady) {
             return None;
         }
         let own_us = self.sealed_us.map_or(0, |sealed_us| sealed_us + tick_us);
@@ -91,14 +109,21 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
-    /// Longer than configured only if the window could not otherwise span the network's delay.
+    /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
-        self.base_tick_us.max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
+        let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
+        // The open rounds must span the network's delay.
+        self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }
 
     /// Seals, signatures and holds each cross the slowest link once.
     pub fn save_delay_us(&self) -> u64 {
-        self.peers.iter().filter_map(|peer| peer.round_trip_us).max().unwrap_or(0) * 3 / 2
+        self.longest_round_trip_us() * 3 / 2
+    }
+
+    fn longest_round_trip_us(&self) -> u64 {
+        self.peers.iter().filter_map(|peer| peer.round_trip_us).max().unwrap_or(0)
     }
 
     fn on_traffic(&mut self, round: u64, now_us: u64) {
@@ -108,5 +133,34 @@ impl Pacer {
             self.steady_until_us = now_us + span_us;
         }
         self.newest_traffic = (round, now_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last round that may start when round 10 is saved.
+    fn last_open(round_trip_us: u64, durable: u64, demand: Demand) -> Option<u64> {
+        let mut pacer = Pacer::new(2, 2_000);
+        pacer.on_round_trip(1, round_trip_us);
+        let at = Progress { saved: 10, durable };
+        (11..200).take_while(|&round| pacer.due_us(round, at, demand, 0).is_some()).last()
+    }
+
+    #[test]
+    fn on_a_fast_network_a_round_waits_for_the_certificate_before_it() {
+        assert_eq!(last_open(300, 10, Demand::Nothing), None);
+        assert_eq!(last_open(300, 10, Demand::News), Some(11));
+        assert_eq!(last_open(300, 11, Demand::News), Some(12));
+        assert_eq!(last_open(300, 12, Demand::News), Some(12));
+        assert_eq!(last_open(300, 10, Demand::Backlog), Some(18));
+    }
+
+    #[test]
+    fn a_member_between_two_sites_leaves_room_for_the_link_that_it_cannot_time() {
+        // Its peers may be 60 ms apart, and then a save takes it 75 ms.
+        let open_rounds = last_open(30_000, 10, Demand::News).unwrap() - 10;
+        assert!(open_rounds * DISTANT_TICK_US > 75_000);
     }
 }

@@ -10,7 +10,7 @@ use headwater_store::Record;
 
 use crate::job::Task;
 use crate::load::Loaded;
-use crate::voting::{Backing, MAX_LISTED_CERTIFICATES, Tower};
+use crate::voting::{MAX_LISTED_CERTIFICATES, Tower};
 use crate::{Incarnation, Member, Message};
 
 pub(crate) struct Recovery {
@@ -100,7 +100,6 @@ impl Member {
         }
         self.state = None;
         self.votes.executed.clear();
-        self.checking.forget_presumptions();
         self.recovery.load_through = Some(through);
         self.poll_again();
     }
@@ -141,7 +140,7 @@ impl Member {
             votes.add_first_header(Header::first(&self.manifest));
         }
         for (round, unpaid, approved) in uncertified {
-            votes.add_executed(round, unpaid, approved, Backing::default(), now_us);
+            votes.add_executed(round, unpaid, approved, 0, now_us);
         }
         let held = votes.holds.iter().map(|hold| hold.number).min().unwrap_or(0);
         votes.saved = 0;

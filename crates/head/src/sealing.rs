@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use headwater_format::limits::{MAX_APPROVED, MAX_MEMBERS, MAX_OPEN_ROUNDS};
+use headwater_format::limits::{MAX_APPROVED, MAX_MEMBERS, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
 use headwater_format::{
     Chunk, Claim, Domain, Part, Proposals, Seal, Signature, lane_order, next_ledger_height,
 };
 use headwater_store::Record;
 
 use crate::lanes::FullRound;
-use crate::voting::Backing;
+use crate::pacing::{Demand, Progress};
 use crate::{Member, Message};
 
+/// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
+const BACKLOG_WEIGHT: usize = MAX_PART_BYTES / 4;
 /// After this many transfers, the effects so far go out before execution carries on.
 const TRANSFERS_PER_POLL: usize = 512;
 
@@ -134,11 +136,14 @@ impl Member {
         if round <= self.lanes.highest_round() {
             return Some(round);
         }
-        let is_backlogged = self.lanes.tail_weight(self.me) >= crate::knob!("FULL_KIB", 1024) << 10;
-        if is_backlogged && round <= self.votes.saved + crate::knob!("LONG", 8) as u64 {
-            return Some(round);
-        }
-        let due_us = self.pacer.due_us(round, self.votes.saved, self.has_news(), self.now.mono_us);
+        let demand = match self.lanes.tail_weight(self.me) >= BACKLOG_WEIGHT {
+            true => Demand::Backlog,
+            false if self.has_news() => Demand::News,
+            false => Demand::Nothing,
+        };
+        let saved = self.votes.saved;
+        let progress = Progress { saved, durable: self.newest_durable(u64::MAX).unwrap_or(saved) };
+        let due_us = self.pacer.due_us(round, progress, demand, self.now.mono_us);
         self.is_due(due_us?).then_some(round)
     }
 
@@ -183,11 +188,6 @@ impl Member {
         let number = previous.number + 1;
         let height = next_ledger_height(previous.ledger_height, self.lanes.seals(number)?);
         let events = self.ledger.events_between(previous.ledger_height, height)?;
-        if self.prove_presumptions() {
-            // The workers start on them before this thread is taken up.
-            self.poll_again();
-            return None;
-        }
         let FullRound { parts, chunk_ids, checked } = match self.lanes.take_round(number) {
             Ok(full) => full?,
             Err(liar) => {
@@ -208,10 +208,9 @@ impl Member {
         let logged_at = self.append(Record::Round(round.clone()));
         self.log_holds();
         self.outcomes.place(&chunk_ids[self.me], &round, own_start);
-        let backing = Backing { logged_at, proven_at: self.checking.batches };
-        self.votes.add_executed(round, unpaid, approved, backing, self.now.mono_us);
+        self.votes.add_executed(round, unpaid, approved, logged_at, self.now.mono_us);
         self.checkpoints.on_executed(in_order.len());
-        self.checking.on_executed(in_order.len());
+        self.round_size.on_executed(in_order.len());
         Some(in_order.len())
     }
 }

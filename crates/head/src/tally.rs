@@ -1,11 +1,12 @@
 //! Checks peers' signatures on headers and holds.
 //!
-//! A batch has a large fixed cost, so nothing is checked until it completes a set, and all that is
-//! then waiting goes into one batch.
+//! A batch has a large fixed cost, so under load nothing is checked until it completes a set, and
+//! all that is then waiting goes into one batch. An idle member checks each vote as it comes.
 
-use headwater_format::{Claim, Domain, Hash, Hold, false_claims};
+use headwater_format::{Claim, Domain, Hold, false_claims};
 
 use crate::job::Task;
+use crate::voting::Executed;
 use crate::{LinkId, Member};
 
 /// A peer's vote, and the signature that must be true for it to count.
@@ -20,6 +21,21 @@ enum Vote {
     Hold { hold: Hold, link: Option<LinkId> },
 }
 
+/// The peers' votes on one thing.
+struct Set {
+    unchecked: Vec<Ballot>,
+    is_complete: bool,
+}
+
+impl Set {
+    /// None stands for a vote that has not come.
+    fn of(ballots: impl Iterator<Item = Option<Ballot>>) -> Self {
+        let mut is_complete = true;
+        let unchecked = ballots.inspect(|it| is_complete &= it.is_some()).flatten().collect();
+        Self { unchecked, is_complete }
+    }
+}
+
 /// Pairs each ballot with whether its signature is true.
 pub(crate) fn count(ballots: Vec<Ballot>) -> Vec<(Ballot, bool)> {
     let wrong = false_claims(&ballots.iter().map(|ballot| ballot.claim).collect::<Vec<_>>());
@@ -31,80 +47,43 @@ impl Member {
         if self.votes.is_counting {
             return;
         }
-        let mut ballots = Vec::new();
-        if crate::knob!("EAGER", 1) > 0 && self.checking.is_quiet() {
-            for executed in &self.votes.executed {
-                let Some(all) = self.votes.signatures.get(&executed.header.number) else { break };
-                for peer in self.other_members().filter(|&peer| executed.signatures[peer].is_none())
-                {
-                    let Some(signature) = all[peer] else { continue };
-                    let claim = Claim {
-                        domain: Domain::Header,
-                        hash: executed.hash,
-                        key: self.manifest.members[peer].keys.head,
-                        signature,
-                    };
-                    ballots.push(Ballot {
-                        peer,
-                        vote: Vote::Header { number: executed.header.number },
-                        claim,
-                    });
-                }
-            }
-            for peer in self.other_members() {
-                let state = &self.peers[peer];
-                if let Some(hold) = state.hold.filter(|hold| state.checked_hold != Some(*hold)) {
-                    let claim = hold.claim(self.head, self.manifest.members[peer].keys.head);
-                    ballots.push(Ballot {
-                        peer,
-                        vote: Vote::Hold { hold, link: state.newest_link() },
-                        claim,
-                    });
-                }
-            }
-            if !ballots.is_empty() {
-                self.votes.is_counting = true;
-                self.run(Task::CountVotes(ballots));
-            }
-            return;
-        }
-        for executed in self.votes.executed.iter().filter(|it| !it.has_all_signatures()) {
-            let Some(more) = self.header_ballots(executed.header.number, executed.hash) else {
-                break;
-            };
-            ballots.extend(more);
-        }
-        ballots.extend(self.hold_ballots().into_iter().flatten());
+        let is_eager = self.round_size.is_tiny();
+        let is_due = |set: &Set| is_eager || set.is_complete;
+        let headers = self.votes.executed.iter().filter(|it| !it.has_all_signatures());
+        let headers = headers.map_while(|executed| self.header_ballots(executed).filter(is_due));
+        let sets = headers.chain(self.hold_ballots().filter(is_due));
+        let ballots: Vec<_> = sets.flat_map(|set| set.unchecked).collect();
         if !ballots.is_empty() {
             self.votes.is_counting = true;
             self.run(Task::CountVotes(ballots));
         }
     }
 
-    fn header_ballots(&self, number: u64, hash: Hash) -> Option<Vec<Ballot>> {
+    fn header_ballots(&self, executed: &Executed) -> Option<Set> {
+        let (number, hash) = (executed.header.number, executed.hash);
         let signatures = self.votes.signatures.get(&number)?;
         let ballot = |peer: usize| {
             let (key, signature) = (self.manifest.members[peer].keys.head, signatures[peer]?);
             let claim = Claim { domain: Domain::Header, hash, key, signature };
             Some(Ballot { peer, vote: Vote::Header { number }, claim })
         };
-        self.other_members().map(ballot).collect()
+        let is_unchecked = |&peer: &usize| executed.signatures[peer].is_none();
+        Some(Set::of(self.other_members().filter(is_unchecked).map(ballot)))
     }
 
     /// A false hold would make every receipt for its snapshot worthless.
-    fn hold_ballots(&self) -> Option<Vec<Ballot>> {
+    fn hold_ballots(&self) -> Option<Set> {
         let oldest = self.votes.unsaved.front()?.0.number();
-        let mut ballots = Vec::new();
-        for peer in self.other_members() {
-            let state = &self.peers[peer];
-            let hold = state.hold.filter(|hold| hold.number >= oldest)?;
-            if state.checked_hold != Some(hold) {
-                let claim = hold.claim(self.head, self.manifest.members[peer].keys.head);
-                let vote = Vote::Hold { hold, link: state.newest_link() };
-                ballots.push(Ballot { peer, vote, claim });
-            }
-        }
-        Some(ballots)
+        let hold_of = |peer: usize| self.peers[peer].hold.filter(|hold| hold.number >= oldest);
+        let ballot = |peer: usize| {
+            let (hold, link) = (hold_of(peer)?, self.peers[peer].newest_link());
+            let claim = hold.claim(self.head, self.manifest.members[peer].keys.head);
+            Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })
+        };
+        let is_unchecked = |&peer: &usize| {
+            hold_of(peer).is_none_or(|it| self.peers[peer].checked_hold != Some(it))
+        };
+        Some(Set::of(self.other_members().filter(is_unchecked).map(ballot)))
     }
 
     pub(crate) fn on_counted(&mut self, counted: Vec<(Ballot, bool)>) {

@@ -25,20 +25,11 @@ pub(crate) struct Executed {
     pub hash: Hash,
     unpaid: Vec<Entry>,
     approved: Vec<DepositId>,
-    backing: Backing,
+    logged_at: u64,
     /// This member's own.
     pub signature: Option<Signature>,
     /// Peers' signatures that have been checked, by member.
     pub signatures: Vec<Option<Signature>>,
-}
-
-/// What must be done before a round is signed.
-#[derive(Default, Clone, Copy)]
-pub(crate) struct Backing {
-    /// This many records are on disk.
-    pub logged_at: u64,
-    /// This many batches of presumed signatures have been found true.
-    pub proven_at: u64,
 }
 
 impl Executed {
@@ -116,7 +107,7 @@ impl Votes {
     }
 
     pub fn add_first_header(&mut self, header: Header) {
-        self.push(None, header, Vec::new(), Vec::new(), Backing::default());
+        self.push(None, header, Vec::new(), Vec::new(), 0);
     }
 
     pub fn add_executed(
@@ -124,12 +115,12 @@ impl Votes {
         round: Arc<Round>,
         unpaid: Vec<Entry>,
         approved: Vec<DepositId>,
-        backing: Backing,
+        logged_at: u64,
         now_us: u64,
     ) {
         let header = round.header.clone();
         self.unsaved_since_us.push_back((header.number, now_us));
-        self.push(Some(round), header, unpaid, approved, backing);
+        self.push(Some(round), header, unpaid, approved, logged_at);
     }
 
     fn push(
@@ -138,7 +129,7 @@ impl Votes {
         header: Header,
         unpaid: Vec<Entry>,
         approved: Vec<DepositId>,
-        backing: Backing,
+        logged_at: u64,
     ) {
         let (hash, signatures) = (header.hash(), vec![None; header.member_totals.len()]);
         self.executed.push_back(Executed {
@@ -147,7 +138,7 @@ impl Votes {
             hash,
             unpaid,
             approved,
-            backing,
+            logged_at,
             signature: None,
             signatures,
         });
@@ -167,6 +158,7 @@ impl Votes {
 
     pub fn forget_signatures_of(&mut self, peer: usize) {
         self.signatures.values_mut().for_each(|all| all[peer] = None);
+        self.executed.iter_mut().for_each(|executed| executed.signatures[peer] = None);
     }
 }
 
@@ -176,35 +168,18 @@ impl Member {
             return;
         }
         let mut signed = Vec::new();
-        let executed = self.votes.executed.iter_mut();
-        let logged = executed.take_while(|it| it.backing.logged_at <= self.durable);
-        // Signing a round with one false signature in it would let that payment be stolen.
-        let proven = logged.take_while(|it| it.backing.proven_at <= self.checking.proven());
-        for executed in proven.filter(|executed| executed.signature.is_none()) {
+        let logged = self.votes.executed.iter_mut().take_while(|it| it.logged_at <= self.durable);
+        for executed in logged.filter(|executed| executed.signature.is_none()) {
             let signature = self.key.sign(Domain::Header, &executed.hash);
             executed.signature = Some(signature);
             signed.push(Message::Signature { number: executed.header.number, signature });
         }
-        let has_signed = !signed.is_empty();
         signed.into_iter().for_each(|message| self.broadcast(message));
-        if has_signed && crate::knob!("CHAIN", 2) == 1 {
-            self.pacer.signed = self
-                .votes
-                .executed
-                .iter()
-                .rfind(|it| it.signature.is_some())
-                .map_or(0, |it| it.header.number);
-            self.seal();
-        }
     }
 
     pub(crate) fn certify(&mut self) {
         while let Some(certificate) = self.known_certificate().or_else(|| self.assemble()) {
             self.adopt(certificate);
-        }
-        if crate::knob!("CHAIN", 2) == 3 && self.pacer.signed != self.votes.certified {
-            self.pacer.signed = self.votes.certified;
-            self.seal();
         }
     }
 
@@ -261,7 +236,7 @@ impl Member {
     }
 
     /// The newest unsaved certificate on this member's disk, up to `limit`.
-    fn newest_durable(&self, limit: u64) -> Option<u64> {
+    pub(crate) fn newest_durable(&self, limit: u64) -> Option<u64> {
         let durable = self.votes.unsaved.iter().filter(|(_, at)| *at <= self.durable);
         durable.map(|(certificate, _)| certificate.number()).rfind(|&number| number <= limit)
     }
@@ -280,10 +255,6 @@ impl Member {
         self.broadcast_where(Message::Hold(hold), |link| {
             std::mem::replace(&mut link.hold_sent, hold.number) < hold.number
         });
-        if crate::knob!("CHAIN", 2) == 2 && self.pacer.signed != hold.number {
-            self.pacer.signed = hold.number;
-            self.seal();
-        }
     }
 
     /// Returns the highest snapshot that the watchtower, if there is one, lets this member hold.

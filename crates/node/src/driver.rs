@@ -114,15 +114,6 @@ impl Driver {
                 tokio::task::yield_now().await;
                 continue;
             }
-            let spin_us = headwater_format::knob!("SPIN", 0) as u64;
-            let until_us = wake_at_us.min(clock::mono_us() + spin_us);
-            while spin_us > 0
-                && self.inputs.is_empty()
-                && self.calls.is_empty()
-                && clock::mono_us() < until_us
-            {
-                tokio::task::yield_now().await;
-            }
             tokio::select! {
                 biased;
                 Some(input) = self.inputs.recv() => self.take(input),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// With fewer cores, hops between threads cost more than they spread.
-const CORES_FOR_NETWORK_THREADS: usize = 4;
+const CORES_FOR_NETWORK_THREADS: usize = 6;
 const DISK_THREADS: usize = 4;
 /// For clients' reads of history, and for resolving names.
 const BLOCKING_THREADS: usize = 24;
@@ -31,16 +31,12 @@ impl Threads {
         let mut network = Builder::new_current_thread();
         if cores >= CORES_FOR_NETWORK_THREADS {
             network = Builder::new_multi_thread();
-            network.worker_threads((cores / headwater_format::knob!("NET_SHARE", 2)).max(2));
+            network.worker_threads(cores / 2);
         }
         network.enable_all();
         Ok(Self {
             network: build(network, "network", BLOCKING_THREADS)?,
-            compute: build(
-                Builder::new_current_thread(),
-                "compute",
-                headwater_format::knob!("COMPUTE", 0).max(cores),
-            )?,
+            compute: build(Builder::new_current_thread(), "compute", cores)?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
         })
     }

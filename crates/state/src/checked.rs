@@ -1,8 +1,7 @@
 //! The part of validation that needs no state, so that it can run on any thread ahead of a round.
 
 use headwater_format::{
-    Claim, EntryId, Flaw, Invalid, RoundInputs, Transfer, TransferId, Venue, check_shape,
-    false_claims,
+    EntryId, Flaw, Invalid, RoundInputs, Transfer, TransferId, Venue, check_shape, false_claims,
 };
 
 /// A transfer's bytes, decoded and checked for shape and signatures.
@@ -47,13 +46,11 @@ impl Checked {
         }
     }
 
-    /// The signatures that must be true for [`Self::presumed`] to have been right.
-    pub fn claims(&self) -> impl Iterator<Item = Claim> {
-        self.transfer().into_iter().flat_map(|transfer| transfer.claims(self.id))
+    pub(crate) fn is_forged(&self) -> bool {
+        matches!(self.outcome, Outcome::Forged)
     }
 
-    /// Checks the shape alone, and presumes that the signatures are true.
-    pub fn presumed(bytes: &[u8]) -> Self {
+    fn by_shape_alone(bytes: &[u8]) -> Self {
         let Ok((id, transfer)) = Transfer::decode_with_id(bytes) else {
             let outcome = Outcome::Misshapen(Flaw::Undecodable.into());
             return Self { id: TransferId::default(), outcome };
@@ -75,9 +72,10 @@ impl Checked {
 
 /// Checks the transfers' shapes, and all their signatures in one batch.
 pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Checked> {
-    let mut checked: Vec<_> = transfers.into_iter().map(Checked::presumed).collect();
+    let mut checked: Vec<_> = transfers.into_iter().map(Checked::by_shape_alone).collect();
     let (positions, claims): (Vec<_>, Vec<_>) = (checked.iter().enumerate())
-        .flat_map(|(position, one)| one.claims().map(move |claim| (position, claim)))
+        .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
+        .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
         .unzip();
     for claim in false_claims(&claims) {
         checked[positions[claim]].mark_forged();
@@ -86,24 +84,13 @@ pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec
 }
 
 /// What [`check_transfers`] found when this round first ran, taken on the word of `inputs.forged`.
-/// Sound only for inputs whose digest this member has signed.
+/// Sound only for inputs that this member logged itself, or whose digest it has signed.
 pub fn recall_checks(inputs: &RoundInputs) -> Vec<Checked> {
-    let mut checked: Vec<_> = inputs.transfers().map(Checked::presumed).collect();
+    let mut checked: Vec<_> = inputs.transfers().map(Checked::by_shape_alone).collect();
     for &position in &inputs.forged {
         if let Some(forged) = checked.get_mut(position as usize) {
             forged.mark_forged();
         }
     }
     checked
-}
-
-/// Checks a round's transfers afresh. None unless exactly those in `inputs.forged` are forged.
-pub fn repeat_checks(inputs: &RoundInputs) -> Option<Vec<Checked>> {
-    let checked = check_transfers(inputs.transfers());
-    (forged_positions(&checked) == inputs.forged).then_some(checked)
-}
-
-pub(crate) fn forged_positions<'a>(checked: impl IntoIterator<Item = &'a Checked>) -> Vec<u32> {
-    let forged = (0..).zip(checked).filter(|(_, one)| matches!(one.outcome, Outcome::Forged));
-    forged.map(|(position, _)| position).collect()
 }

@@ -16,7 +16,7 @@ mod table;
 use headwater_format::{Address, DepositId, Entry, EntryId, Header, Manifest, Page, PublicKey};
 
 use crate::book::Book;
-pub use crate::checked::{Checked, check_transfers, recall_checks, repeat_checks};
+pub use crate::checked::{Checked, check_transfers, recall_checks};
 use crate::funding::Funding;
 use crate::image::Frozen;
 pub use crate::owner_tree::EarlierPages;

@@ -8,7 +8,7 @@ use headwater_format::{
 };
 
 use crate::State;
-use crate::checked::{Checked, Sound, forged_positions, recall_checks};
+use crate::checked::{Checked, Sound, recall_checks};
 
 /// Transfers whose memory is requested together, before any of them runs.
 const PREFETCH_TRANSFERS: usize = 32;
@@ -44,9 +44,9 @@ impl State {
         let old_height = self.header.ledger_height;
         let height = next_ledger_height(old_height, parts.iter().map(|part| &part.seal));
         events.retain(|event| old_height < event.height && event.height <= height);
-        let forged = forged_positions(checked.iter().copied());
+        let forged = (0..).zip(checked).filter(|(_, one)| one.is_forged()).map(|(at, _)| at);
         let number = self.header.number + 1;
-        let inputs = RoundInputs { number, parts, events, forged };
+        let inputs = RoundInputs { number, parts, events, forged: forged.collect() };
 
         let header = &mut self.header;
         header.previous = header.hash();

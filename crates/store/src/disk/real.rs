@@ -50,13 +50,7 @@ impl RealDisk {
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(new).truncate(new).mode(0o600);
-        let file = options.open(self.path.join(name))?;
-        let wanted = headwater_format::knob!("DIRECT", 0) > 0
-            && (name.starts_with("log-") || name == "spare");
-        let direct = wanted.then(|| {
-            OpenOptions::new().write(true).custom_flags(0o40000).open(self.path.join(name))
-        });
-        Ok(Arc::new(RealFile(file, direct.transpose()?)))
+        Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
     }
 }
 
@@ -95,7 +89,7 @@ impl Disk for RealDisk {
     }
 }
 
-struct RealFile(File, Option<File>);
+struct RealFile(File);
 
 impl DiskFile for RealFile {
     fn size(&self) -> io::Result<u64> {
@@ -107,15 +101,6 @@ impl DiskFile for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if let Some(direct) =
-            self.1.as_ref().filter(|_| (offset as usize | bytes.len()) % 4096 == 0)
-        {
-            let mut copy: Vec<u8> = Vec::with_capacity(bytes.len() + 4096);
-            let start = copy.as_ptr().align_offset(4096);
-            copy.resize(start, 0);
-            copy.extend_from_slice(bytes);
-            return direct.write_all_at(&copy[start..], offset);
-        }
         self.0.write_all_at(bytes, offset)
     }
 
