@@ -1,10 +1,11 @@
-//! The ledger's client. No call retries by itself, and all but the admin's are safe to repeat.
+//! The ledger's client. Only an offer that the ledger had no time for is sent again by itself. All
+//! calls but the admin's are safe to repeat.
 
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Rollback, Supply, TransferStatus,
 };
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -29,6 +30,7 @@ use crate::wire::{
 use crate::{ConfigChange, Info, RolledBack};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const BUSY_PAUSE: Duration = Duration::from_secs(1);
 /// A long poll that outlasts its wait by this much is on a dead connection.
 const POLL_GRACE: Duration = Duration::from_secs(5);
 
@@ -104,8 +106,17 @@ impl LedgerClient {
         if bytes.len() > MAX_TRANSFER_BYTES {
             return Err(OfferError::from(Invalid::TooLarge).into());
         }
-        let request = self.request(Method::POST, "offer").body(bytes);
-        Ok(self.binary::<Result<Offered, OfferError>>(request).await??)
+        let (bytes, began) = (Bytes::from(bytes), Instant::now());
+        loop {
+            let request = self.request(Method::POST, "offer").body(bytes.clone());
+            match self.binary::<Result<Offered, OfferError>>(request).await {
+                Err(LedgerError::Failed { status, .. })
+                    if status == StatusCode::TOO_MANY_REQUESTS
+                        && began.elapsed() < REQUEST_TIMEOUT => {}
+                answer => return Ok(answer??),
+            }
+            tokio::time::sleep(BUSY_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
+        }
     }
 
     pub async fn transfer(&self, id: TransferId) -> Answer<TransferStatus> {

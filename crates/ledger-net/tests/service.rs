@@ -7,7 +7,7 @@ use std::path::Path;
 use futures_util::future::try_join_all;
 use headwater_format::{
     Body, Entry, EntryId, Invalid, LedgerId, Operation, Output, Phase, SecretKey, Transfer,
-    ViewQuery,
+    ViewQuery, encode,
 };
 use headwater_http::TlsFiles;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -218,17 +218,22 @@ async fn offers_past_the_rate_are_refused_but_a_dispute_never_is() {
     let settle = Operation::Settle { head: head.id, last: Some(head.certify()) };
     let settle = ledger.funded(&payer(), 10_000, Some(settle)).await;
     let payment = ledger.funded(&payer(), 1, None).await;
+    let (http, url) = (reqwest::Client::builder().no_proxy().build().unwrap(), ledger.client.url());
+    let post = |transfer: &Transfer| http.post(format!("{url}/v1/offer")).body(encode(transfer));
     let refusal = loop {
-        if let Err(refusal) = ledger.client.offer(&payment).await {
-            break refusal;
+        let answer = post(&payment).send().await.unwrap();
+        if answer.status() != 200 {
+            break answer;
         }
     };
-    assert!(matches!(refusal, LedgerError::Failed { status: 429, .. }), "{refusal}");
-    assert!(refusal.to_string().contains("1 offers a second"), "{refusal}");
-    assert_eq!(ledger.client.offer(&settle).await.unwrap(), Offered::Queued);
+    assert_eq!(refusal.status(), 429);
+    assert!(refusal.text().await.unwrap().contains("1 offers a second"));
     for _ in 0..10 {
-        assert_eq!(ledger.client.offer(&settle).await.unwrap(), Offered::AlreadyQueued);
+        assert_eq!(post(&settle).send().await.unwrap().status(), 200);
     }
+    assert_eq!(ledger.client.transfer(settle.id()).await.unwrap(), TransferStatus::Queued);
+    // The client waits for its turn.
+    ledger.queue(1, None).await;
 }
 
 #[tokio::test]
