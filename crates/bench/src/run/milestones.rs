@@ -12,6 +12,8 @@ use super::clock::unix_ms;
 use super::ledger::patiently;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Every host reads every host's entry, so with many they ask less often.
+const POLL_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(8);
 /// Loading hundreds of full heads is slow.
 const PATIENCE: Duration = Duration::from_secs(3600);
 
@@ -70,13 +72,15 @@ impl Milestones {
     async fn poll<T>(&self, wanted: Milestone, test: impl Fn(Vec<u64>) -> Option<T>) -> Result<T> {
         let polling = async {
             loop {
-                if let Some(found) = test(self.amounts(wanted).await?) {
+                let amounts = self.amounts(wanted).await?;
+                let pause = POLL_INTERVAL.max(POLL_INTERVAL_PER_ENTRY * amounts.len() as u32);
+                if let Some(found) = test(amounts) {
                     return Ok(found);
                 }
                 if let Some(amount) = self.amounts(Milestone::Failed).await?.first() {
                     bail!("host {} failed; its output says why", amount - 1);
                 }
-                tokio::time::sleep(POLL_INTERVAL).await;
+                tokio::time::sleep(pause).await;
             }
         };
         let waited = tokio::time::timeout(PATIENCE, polling).await;

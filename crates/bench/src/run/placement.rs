@@ -38,7 +38,7 @@ pub struct Host {
 pub enum Spread {
     /// Members are dealt out in turn. All clients run on the first host.
     Members,
-    /// Each head runs on one host, with its clients.
+    /// Each head runs on one host, with its clients, unless it is a load for several.
     Heads,
 }
 
@@ -88,11 +88,16 @@ impl Placement {
         let mut heads: Vec<_> = weights.enumerate().collect();
         heads.sort_by_key(|&(_, weight)| Reverse(weight));
         let mut loads = vec![0; count];
+        let fair_share = heads.iter().map(|(_, weight)| weight).sum::<usize>() / workers.len();
         for (head, weight) in heads {
-            let host = workers.clone().min_by_key(|&host| loads[host]).unwrap_or(0);
-            loads[host] += weight;
-            members[head].fill(host);
-            clients[head] = host;
+            let parts = (weight / fair_share.max(1)).clamp(1, members[head].len());
+            let mut hosts: Vec<_> = workers.clone().collect();
+            hosts.sort_by_key(|&host| loads[host]);
+            hosts.truncate(parts);
+            // Each bears the whole weight, which keeps other heads away from a busy one.
+            hosts.iter().for_each(|&host| loads[host] += weight);
+            members[head].iter_mut().zip(hosts.iter().cycle()).for_each(|(at, host)| *at = *host);
+            clients[head] = hosts[hosts.len() - 1];
         }
         Ok(Self { members, clients })
     }
@@ -103,10 +108,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_busy_head_gets_a_host_to_itself() {
+    fn a_busy_head_gets_hosts_to_itself() {
         let text = include_str!("../../../../workloads/mass-close.toml");
         let cluster = Cluster {
-            hosts: (0..64).map(|index| format!("host{index}").parse().unwrap()).collect(),
+            hosts: (0..122).map(|index| format!("host{index}").parse().unwrap()).collect(),
             this_host: 0,
             spread: Spread::Heads,
             share_first_host: false,
@@ -116,7 +121,9 @@ mod tests {
         let Placement { members, clients } = placement.unwrap();
         let members_at = |host| members.iter().flatten().filter(|&&at| at == host).count();
         assert_eq!(members_at(LEDGER_HOST), 0);
-        assert!(clients[..4].iter().all(|&host| members_at(host) == 16));
-        assert!((0..64).all(|host| members_at(host) <= 55));
+        assert_eq!(clients[..4], [5, 10, 15, 20]);
+        assert!((1..=20).all(|host| (3..=4).contains(&members_at(host))));
+        assert!((21..122).all(|host| (25..=32).contains(&members_at(host))));
+        assert!((4..400).all(|head| members[head].iter().all(|&host| host == clients[head])));
     }
 }
