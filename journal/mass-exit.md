@@ -6,7 +6,7 @@ The guard and the ledger's core had passed the mass exit in one thread, with scr
 no sockets, scheduler or disk. So each case became a workload, in `workloads/mass-exit/`, and ran with 3,000 nodes and
 one ledger process on one 32-core machine that other builds and tests kept busy. `docs/mass-exit.md` has the results.
 
-No run broke an audit rule. What failed was around the rules.
+One run broke an audit rule, with too short a history. All else that failed was around the rules.
 
 ## The ledger's listen queue
 
@@ -41,7 +41,7 @@ raised priority was not repeated, so the two runs differ in that too.
 
 The price is latency. In `busy-neighbour.toml` the busy head's p50 was 25 to 167 ms by phase at the lowest priority, and
 8 to 43 ms with the ledger on a second loopback host, where members keep theirs. Those are single runs of different
-builds under different loads. To measure waits beside a crowd, use two hosts.
+builds under different loads. To measure waits beside a crowd, use several hosts, and give the busy head its own cores.
 
 A ledger on a machine of its own can still be starved, or run out of files. Members then retry with jitter, each about
 once in 8 seconds at this block time, and no window runs while no block is made.
@@ -62,8 +62,54 @@ machine left `lone-survivors.toml` with transfers open at the close, 269 of its 
 | Load a second state, for the pages alone | It doubles every member's memory, in every head at once. |
 | Send no page before its `Settle` is final | Blocks would be full from the first page to the last, but only because every page waited. |
 
-None was built. Such a head's pages start 11 blocks late, and members are paid no later. The cure without these costs
-is an owners tree that can undo its uncertified rounds.
+None of those was built. Instead the owners' tree keeps the leaves that each uncertified round overwrote, 44 bytes for
+each outside owner that the round touched, and drops them once the round is certified. The earlier pages are worked out
+from those and the present tree, so the state never goes back before the `Settle` is final. The guard checks each page
+against the ledger's header, so a wrong one cannot be sent.
+
+In the simulator such a head now pays its page two blocks after its `Settle`, and pays the other snapshot's page if a
+rollback lets a hidden certificate win. The next run of `pages.toml` had no empty block: 11 at least 98% full, and 6
+pages in the twelfth. Whether any of its heads had closed in mid-round was not recorded.
+
+## The largest run that one machine holds
+
+`mass-close.toml` with `--scale 0.06`, four times:
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| 1 | Stopped in the set-up, with 8 GB of memory left | All 400 heads loaded at once. In a trial, a member took 28 MiB just after its load and 20 a minute later. | The driver loads one head for each core at a time. The next run peaked at 66 GB. |
+| 2 | Paid in W + 3, but 7,285 transfers unsaved, and rule 5 broken | One disk under 3,000 members took 50 to 70 ms a sync. History was 32 MiB, to save disk. The busy heads stalled from 47 s on, by all signs while a checkpoint had yet to cut it. | Default history, and half the members' data in memory. |
+| 3 | Stopped in the set-up | The ledger's new 429 met the driver's first deposits, while 3,000 members opened their heads. Only nodes sent again. | The client library sends again. |
+| 4 | Passed, W + 3 | | |
+
+Run 2 showed a fault of the product too. With its history cut, a member could not prove that a `pending` transfer had
+never been saved, and answered `unknown` at the settlement. But an input that is unspent in the final state proves it,
+and the answer is now `rejected`. A chained transfer whose input never came to exist still needs the history.
+
+A full-size member was searched for cheap savings, and none was taken. Of its 190 MiB, 128 million bytes are the entries'
+records. Of its 220 MiB of disk, about 150 are the log of the transfers that made the entries. Having the allocator
+return freed memory at once saved 2.3 MiB of 19.6 at 120,000 entries, too little to pay for the extra page faults of a
+busy member.
+
+## Late blocks
+
+Blocks had been up to 9.2 s late on the shared disk. The guess was that the ledger's journal was at fault: it grows, so
+each sync needs a commit of the file system's journal, which the members' zero-filled logs avoid. Two writers of 100 KB
+each half second, on the disk that 3,000 loading and trading members kept saturated, showed otherwise:
+
+| Sync after | p50, ms | p99 | Worst |
+|---|---|---|---|
+| An append | 71 | 222 | 245 |
+| An overwrite of zeros | 53 | 197 | 221 |
+
+So the journal stayed as it was. With no second run beside it, the ledger was at most 24 ms late even on the shared disk.
+
+## Limits on offers
+
+Offers waited for their check in one line, bounded only by the 30,000 connections. A plain rate limit would be unsafe: a
+block counts toward a window unless it knowingly left out a dispute, and an offer that is refused unchecked is not
+known. Counting refused bids instead would let unsigned junk stop every window for free. So disputes have a line and
+threads of their own, and only other offers are refused. False disputes can still lengthen that line.
 
 ## Two tests that tested too little
 
@@ -77,10 +123,14 @@ is an owners tree that can undo its uncertified rounds.
 ## The driver's placement
 
 `--spread heads` weighed a head by its entries alone, so a host with a head of 20,000 transfers/s would also have got
-about 30 other members. It now weighs the rate too, and with 64 hosts each such head has one to itself.
+about 30 other members. It now weighs the rate too. Such a head takes about 17 cores, more than a usual host has, so one
+that weighs several hosts' shares is dealt out over that many.
 
 ## Idle memory
 
 An idle member of 16 had 20.05 MiB resident at worst, of which 3.5 MiB was its own and the rest code that all members
 share. Link-time optimisation with one code unit gave 18.8 MiB, for a build of 11 CPU-minutes. A later build without it
-measured 19.5, so the margin to 20 was within the noise. Release builds now use it.
+measured 19.5, so the margin to 20 was within the noise. Release builds now use it, and with jemalloc the figure is 17.9.
+
+A lone survivor of 16 took 0.5% of a core to dial its dead peers each second. Slowing to about 3 s after 60 failures gave
+0.22%, and 3 to 6 s gave 0.10%. The price is up to 6 s more at the end of a partition that lasted over a minute.
