@@ -11,7 +11,7 @@ use crate::history::Span;
 use crate::{Archive, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
-const LARGE_WRITE_BYTES: u32 = 512 << 10;
+const LARGE_WRITE_BYTES: u32 = 128 << 10;
 /// Pruned segments kept for reuse.
 const KEPT_FREE: usize = 2;
 
