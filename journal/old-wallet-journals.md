@@ -22,6 +22,16 @@ The choices were reasoned out. No rival was built.
 Two ideas were dropped as unsound. A file's inode or change time shows a copied journal, but not a disk rolled back to a
 snapshot. A beacon entry that moves every second misses the payments since it last moved.
 
+The promise checker then found three faults, by restoring journals under load:
+
+- The manual had the operator list only the gap that the message named. Members prune on meanwhile, and the next start skips
+  to wherever history then begins. In 5 of 6 runs an id just past the named gap was paid twice. The list now runs to the present.
+- An id was cancelled, forgotten before its mark, and paid. A backup with the cancellation then said `cancelled` for good.
+  A payment in history, or in the operator's list, now outranks the journal's own unpaid ending.
+- After a gap, a signed payment whose inputs were spent in it stayed `pending`, as no member could prove it dead, and its
+  change held up the queue. The bookmark now stays behind open payments, so one that the search does not find is dead.
+  A payment with no change has no mark of its own, so it still waits for a member's word.
+
 ## How it is tested
 
 `restore_tests.rs` runs the engine against a model of the head. One test draws restores, delayed transfers, cancellations,

@@ -28,12 +28,13 @@ enum Action {
     Init,
     /// Let the next start go on although no member keeps all the history that the journal may lack.
     ///
-    /// An id that was paid in that gap, and is not listed, can be paid again. Stop the wallet first.
+    /// The gap grows as members prune, so list all that was paid from its start until now. An id that
+    /// is not listed can be paid again. Stop the wallet first.
     AcceptGap {
-        /// What was paid in the gap: a payment id, a space and its transfer's id on each line.
+        /// What was paid since the gap began: a payment id, a space and its transfer's id on each line.
         #[arg(long, value_name = "FILE", required_unless_present = "none_paid")]
         paid: Option<PathBuf>,
-        /// Nothing was paid in it, as with a new account, or a journal that is surely the newest.
+        /// Nothing was paid since, as with a new account, or the newest journal with no payment pending.
         #[arg(long, conflicts_with = "paid")]
         none_paid: bool,
     },

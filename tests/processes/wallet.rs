@@ -318,6 +318,8 @@ async fn a_gap_in_history_stops_only_an_outdated_journal_until_its_operator_acce
         assert_fails(at, "wallet accept-gap --paid paid.txt", "line 1");
         std::fs::write(at.join("paid.txt"), format!("paid {}\n", text(&paid["transfer"]))).unwrap();
         assert_eq!(run(at, "wallet accept-gap --paid paid.txt")["paid"], 1);
+        std::fs::write(at.join("paid.txt"), format!("paid {}\n", text(&next["transfer"]))).unwrap();
+        assert_fails(at, "wallet accept-gap --paid paid.txt", "another transfer");
     })
     .await;
     assert_eq!(firm.pay("paid", 5).await["transfer"], paid["transfer"]);

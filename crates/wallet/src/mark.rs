@@ -49,7 +49,7 @@ impl Mark {
         [MAGIC, &encode(&(self, rand::random::<[u8; NONCE_BYTES]>()))].concat()
     }
 
-    fn read(reference: &[u8]) -> Option<Self> {
+    pub fn read(reference: &[u8]) -> Option<Self> {
         let (mark, _): (_, [u8; NONCE_BYTES]) = decode(reference.strip_prefix(MAGIC)?).ok()?;
         Some(mark)
     }

@@ -91,6 +91,12 @@ pub struct EndedRecord {
     pub ending: Ending,
 }
 
+impl EndedRecord {
+    pub fn is_paid(&self) -> bool {
+        matches!(self.ending, Ending::Saved { .. })
+    }
+}
+
 /// Journals store these by position, so new ones go last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Ending {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use headwater_client::api::{ApiError, Condition, ErrorCode, Unspent};
-use headwater_format::EntryId;
 use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{EntryId, Rejection};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tracing::{error, info};
@@ -15,7 +15,7 @@ use tracing::{error, info};
 use super::{Account, Engine, Listing};
 use crate::history::Search;
 use crate::journal::Bookmark;
-use crate::mark::IdHash;
+use crate::mark::{IdHash, Mark};
 use crate::payment::{EndedRecord, Ending};
 
 const BOOKMARK_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,7 +74,8 @@ impl Account {
             Progress::Searching { gap_until: Some(until), .. } => format!(
                 "account {name} may have paid ids that the journal lacks, from snapshot {from} on, \
                  and the members' history starts at {until}. Its operator must list a member that \
-                 keeps more, or run `headwater wallet accept-gap`: see docs/wallet.md"
+                 keeps more, or give `headwater wallet accept-gap` all that it paid from snapshot \
+                 {from} until now: see docs/wallet.md"
             ),
             _ => format!("account {name} is catching up with the head: send it again later"),
         };
@@ -147,9 +148,26 @@ impl Engine {
                     error!("{doubt}");
                 }
             }
-            Finding::End => self.become_current(index)?,
+            Finding::End => {
+                self.give_up_marked_transfers(index);
+                self.become_current(index)?;
+            }
         }
         Ok(())
+    }
+
+    /// After the fence each was saved or dead, and the search has found those that were saved. Of
+    /// the others, a member that has pruned the spending of their inputs would never say so.
+    fn give_up_marked_transfers(&mut self, index: usize) {
+        for (id, open) in self.open.iter().filter(|(_, open)| open.account == index) {
+            let last = open.record.transfer.as_ref().and_then(|it| it.body.outputs.last());
+            if let Some((tag, last)) = open.flight.zip(last)
+                && Mark::read(&last.reference) == Some(Mark::Paid(IdHash::of(id)))
+            {
+                // `become_current` lands those that were found before it reads this.
+                self.accounts[index].rejections.entry(tag).or_insert(Rejection::Expired);
+            }
+        }
     }
 
     pub(super) fn become_current(&mut self, index: usize) -> Result<()> {
@@ -186,17 +204,21 @@ impl Engine {
     }
 
     /// What is signed after this commit can only be saved above `saved`.
-    pub(super) fn move_bookmarks(&mut self, saved: u64) {
-        for account in &mut self.accounts {
+    /// A bookmark stays behind the open payments, so that a search also decides those.
+    pub(super) fn move_bookmarks(&mut self) {
+        for (index, account) in self.accounts.iter_mut().enumerate() {
             // A search must meet the earmark to know the payment that spends it.
             if let Progress::Done { bookmarked_at } = &mut account.progress
                 && account.earmark.is_none()
-                && account.bookmark.snapshot <= saved
                 && bookmarked_at.is_none_or(|at| at.elapsed() >= BOOKMARK_INTERVAL)
             {
                 *bookmarked_at = Some(Instant::now());
-                account.bookmark = Bookmark { snapshot: saved.saturating_add(1), may_skip: false };
-                self.journal.put_bookmark(&account.signer.address, account.bookmark);
+                let open = self.flights.values().filter_map(|flight| flight.search_after(index));
+                let snapshot = open.fold(self.saved, u64::min).saturating_add(1);
+                if snapshot > account.bookmark.snapshot {
+                    account.bookmark = Bookmark { snapshot, may_skip: false };
+                    self.journal.put_bookmark(&account.signer.address, account.bookmark);
+                }
             }
         }
     }

@@ -26,6 +26,8 @@ pub struct Flight {
     inputs: Vec<EntryId>,
     /// The outputs that come back to the account.
     change: Vec<Unspent>,
+    /// It can only be saved above this snapshot.
+    signed_after: u64,
     /// Its change was seen in the head.
     is_proven: bool,
     /// Not sent again while its cancellation has a chance.
@@ -33,6 +35,14 @@ pub struct Flight {
     /// Set while the member owes no answer.
     resend_at: Option<Instant>,
     pause: Duration,
+}
+
+impl Flight {
+    /// The snapshot after which a search of `account` would meet it, if it is a payment with change.
+    pub fn search_after(&self, account: usize) -> Option<u64> {
+        (self.account == account && self.payment.is_some() && !self.change.is_empty())
+            .then_some(self.signed_after)
+    }
 }
 
 impl Engine {
@@ -63,6 +73,7 @@ impl Engine {
             bytes: encode(transfer).into(),
             inputs: transfer.body.inputs.clone(),
             change,
+            signed_after: self.saved,
             is_proven: false,
             is_held: false,
             resend_at: None,

@@ -164,6 +164,8 @@ pub struct Engine {
     link: Option<Link>,
     /// None while it is too old to set a validity interval by.
     status: Option<Box<Status>>,
+    /// The saved snapshot in the last status.
+    saved: u64,
     searches: mpsc::UnboundedSender<Search>,
     counts: Counts,
     /// These wait for the commit.
@@ -204,6 +206,7 @@ impl Engine {
             last_number: payments.last().map_or(0, |(_, record)| record.arrival),
             link: None,
             status: None,
+            saved: 0,
             searches,
             counts: Counts::default(),
             unsent: Vec::new(),
@@ -265,7 +268,8 @@ impl Engine {
                 }
             }
             Event::Status(status) => {
-                self.move_bookmarks(status.saved);
+                self.saved = status.saved;
+                self.move_bookmarks();
                 self.status = Some(status);
                 self.send_refused_again();
                 self.list_stale_accounts();

@@ -29,6 +29,12 @@ impl Engine {
         }
         let told = |record: &EndedRecord| watch::channel(Report::ended(&id, record)).1;
         if let Some(record) = self.journal.ended(&id).context("cannot read the journal")? {
+            // Another copy of the journal, which never knew of this ending, may have paid the id.
+            if !record.is_paid()
+                && let Some(doubt) = self.doubt()
+            {
+                return Ok(Err(doubt));
+            }
             return Ok(request.check_retry(&id, record.order.as_ref()).map(|()| told(&record)));
         }
         let doubt = match &request {

@@ -61,6 +61,9 @@ impl Purse {
 
     pub fn trust(&mut self, last_tag: u64) {
         (self.is_trusted, self.unsure_until) = (true, self.next_listing());
+        // The change of a transfer that was saved long ago may be gone. The next listing shows.
+        self.free.clear();
+        self.free_total = 0;
         for (id, (_, since)) in &mut self.arrived {
             self.held.insert(*id);
             *since = last_tag;

@@ -274,6 +274,84 @@ fn money_from_outside_is_not_spent_without_outdating_older_journals() {
 }
 
 #[test]
+fn a_restored_cancellation_gives_way_to_a_payment_made_while_it_was_forgotten() {
+    let (mut wallet, mut head) = Wallet::funded();
+    assert_eq!(wallet.ask("forgotten", Request::Cancel).unwrap().status, Stage::Cancelled);
+    let backup = wallet.back_up();
+    assert_eq!(Wallet::start(empty_journal()).pay(&mut head, "forgotten", 10), Ok(Stage::Saved));
+
+    let mut wallet = Wallet::start(backup);
+    assert_eq!(wallet.order("forgotten", 10), Err(ErrorCode::NotReady));
+    wallet.settle(&mut head);
+    for _ in 0..2 {
+        assert_eq!(wallet.order("forgotten", 10), Ok(Stage::Saved));
+        wallet = Wallet::start(wallet.stop());
+    }
+    assert_eq!(head.payments("forgotten").len(), 1);
+}
+
+/// As `wallet accept-gap` does, with all that the head has paid.
+fn with_gap_accepted(folder: TempDir, head: &Head, ids: &[&str]) -> TempDir {
+    let mut journal = Journal::open(folder.path(), HEAD).unwrap();
+    for id in ids {
+        journal.put_paid(&format!("{id} {}", head.payments(id)[0].id())).unwrap();
+    }
+    let bookmark = journal.accounts(&[own().1]).unwrap()[0].bookmark;
+    journal.put_bookmark(&own().1, Bookmark { may_skip: true, ..bookmark });
+    journal.commit().unwrap();
+    folder
+}
+
+#[test]
+fn after_a_gap_a_transfer_that_died_in_it_is_signed_again() {
+    let (mut wallet, mut head) = Wallet::funded();
+    wallet.order("open", 10).unwrap();
+    Wallet::start(empty_journal()).settle(&mut head);
+    head.prune();
+    let mut wallet = Wallet::start(with_gap_accepted(wallet.stop(), &head, &[]));
+    for (id, amount) in [("open", 10), ("rest", 990)] {
+        assert_eq!(wallet.pay(&mut head, id, amount), Ok(Stage::Saved), "{id}");
+        assert_eq!(head.payments(id).len(), 1);
+    }
+}
+
+#[test]
+fn change_that_was_spent_in_a_gap_is_not_spent_again() {
+    let (mut wallet, mut head) = Wallet::funded();
+    wallet.order("open", 10).unwrap();
+    let backup = wallet.back_up();
+    assert_eq!(wallet.pay(&mut head, "open", 10), Ok(Stage::Saved));
+    Wallet::start(wallet.stop()).settle(&mut head);
+    head.prune();
+    let mut wallet = Wallet::start(with_gap_accepted(backup, &head, &["open"]));
+    assert_eq!(wallet.pay(&mut head, "new", 10), Ok(Stage::Saved));
+}
+
+#[test]
+fn a_transfer_that_was_saved_but_never_answered_is_not_taken_for_dead() {
+    let (mut wallet, mut head) = Wallet::funded();
+    wallet.order("open", 10).unwrap();
+    head.run(&wallet.unsent()[0].1);
+    wallet.read(&head);
+    head.prune();
+    // Its change goes too, so only the pruned snapshot could show the payment.
+    let mut other = Wallet::start(empty_journal());
+    other.settle(&mut head);
+    let mut wallet = Wallet::start(wallet.stop());
+    assert_eq!(wallet.pay(&mut head, "open", 10), Ok(Stage::Pending));
+    assert_eq!(head.payments("open").len(), 1);
+    assert_eq!(wallet.engine.accounts[0].standing(), Standing::HistoryGap);
+}
+
+#[test]
+fn an_operator_can_list_a_payment_whose_id_the_journal_has_as_cancelled() {
+    let (mut wallet, _) = Wallet::funded();
+    wallet.ask("forgotten", Request::Cancel).unwrap();
+    wallet.engine.journal.put_paid(&format!("forgotten {}", "ab".repeat(32))).unwrap();
+    assert_eq!(wallet.ask("forgotten", Request::Look).unwrap().status, Stage::Saved);
+}
+
+#[test]
 fn a_journal_from_before_marks_keeps_its_ids_and_is_believed_once() {
     let (mut wallet, mut head) = Wallet::funded();
     assert_eq!(wallet.pay(&mut head, "old", 10), Ok(Stage::Saved));

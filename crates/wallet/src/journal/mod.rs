@@ -109,13 +109,20 @@ impl Journal {
 
     /// Also sees what is not yet committed.
     pub(crate) fn ended(&self, id: &PaymentId) -> Result<Option<EndedRecord>> {
-        if let Some(record) = self.ended.get(id) {
-            return Ok(Some(record.clone()));
+        let own = match self.ended.get(id) {
+            Some(record) => Some(record.clone()),
+            None => {
+                self.tables.get(Table::Ended, id.as_bytes())?.map(|it| decode(&it)).transpose()?
+            }
+        };
+        if own.as_ref().is_some_and(EndedRecord::is_paid) {
+            return Ok(own);
         }
-        match self.tables.get(Table::Ended, id.as_bytes())? {
-            Some(record) => Ok(Some(decode(&record)?)),
-            None => self.found(IdHash::of(id)),
-        }
+        // A payment in history outranks the journal's word that there was none.
+        Ok(match self.found(IdHash::of(id))? {
+            Some(found) if found.is_paid() => Some(found),
+            found => own.or(found),
+        })
     }
 
     pub(crate) fn put_open(&mut self, id: &PaymentId, record: &OpenRecord) {

@@ -74,18 +74,18 @@ impl Journal {
         journal.commit().map(|()| count)
     }
 
-    fn put_paid(&mut self, line: &str) -> Result<()> {
+    pub(crate) fn put_paid(&mut self, line: &str) -> Result<()> {
         let words = line.trim().split_once(char::is_whitespace);
         let (id, transfer) = words.context("give a payment id, a space, and its transfer's id")?;
         let id: PaymentId = id.parse().map_err(anyhow::Error::msg)?;
         let transfer: TransferId = transfer.trim().parse().context("the transfer's id")?;
-        let Some(known) = self.ended(&id)? else {
+        let Some(known) = self.ended(&id)?.filter(EndedRecord::is_paid) else {
             let ending = Ending::Saved { transfer, snapshot: None };
             return self.put_found(IdHash::of(&id), &EndedRecord { order: None, ending });
         };
         ensure!(
             matches!(known.ending, Ending::Saved { transfer: by, .. } if by == transfer),
-            "{id} has already ended another way: check the line"
+            "{id} was paid by another transfer: check the line"
         );
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Journal {
 
     /// A note that an id is unpaid never replaces its payment.
     pub(crate) fn put_found(&mut self, id: IdHash, record: &EndedRecord) -> Result<()> {
-        if matches!(record.ending, Ending::Saved { .. }) || self.found(id)?.is_none() {
+        if record.is_paid() || self.found(id)?.is_none() {
             self.put(Key::Found(id), Some(record));
         }
         Ok(())
