@@ -8,6 +8,7 @@ import shutil
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .checks import judge
@@ -52,6 +53,12 @@ def parse() -> argparse.Namespace:
     running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
     running.add_argument("--ending", choices=ENDINGS, help="instead of the seed's")
     running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
+    running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
+    running.add_argument("--history-mib", type=int, help="instead of the seed's")
+    running.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
+    special = running.add_mutually_exclusive_group()
+    special.add_argument("--lose-journals", action="store_true", help="restore and delete the wallet's journal")
+    special.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
     commands.add_parser("symptoms", help="show what each fault of a kept run looked like").add_argument(
@@ -60,7 +67,21 @@ def parse() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.command == "run" and not arguments.binary.is_file():
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
+    if arguments.command == "run" and arguments.upgrade_from and not arguments.upgrade_from.is_file():
+        parser.error(f"{arguments.upgrade_from} is missing: build the release to upgrade from")
     return arguments
+
+
+def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
+    plan = plan_for(seed, arguments.seconds, arguments.ending, arguments.faults)
+    return replace(
+        plan,
+        members=arguments.members or plan.members,
+        history_mib=arguments.history_mib or plan.history_mib,
+        crowd_per_s=arguments.crowd_per_s,
+        loses_journals=arguments.lose_journals,
+        old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
+    )
 
 
 def main() -> bool:
@@ -71,7 +92,7 @@ def main() -> bool:
         print(json.dumps(symptoms(load(arguments.folder)), indent=1))
         return True
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
-    plans = [plan_for(seed, arguments.seconds, arguments.ending, arguments.faults) for seed in seeds]
+    plans = [plan_from(arguments, seed) for seed in seeds]
     with ProcessPoolExecutor(arguments.jobs) as pool:
         runs = {plan.seed: pool.submit(run_and_check, arguments.binary, plan, arguments.keep) for plan in plans}
     failed = [seed for seed, passed in runs.items() if not passed.result()]

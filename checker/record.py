@@ -14,16 +14,16 @@ from typing import Any
 from .client.codec import Json
 
 Record = dict[str, list[Json]]
-FILE_NAME = "record.jsonl.gz"
 
 
 class Recorder:
-    def __init__(self, folder: Path) -> None:
-        self._file = gzip.open(folder / FILE_NAME, "wt", compresslevel=1)  # noqa: SIM115
-        self._started = time.monotonic()
+    def __init__(self, folder: Path, name: str = "record", started: float | None = None) -> None:
+        """Each process writes a file of its own, and all count time from one start."""
+        self._file = gzip.open(folder / f"{name}.jsonl.gz", "wt", compresslevel=1)  # noqa: SIM115
+        self.started = time.monotonic() if started is None else started
 
     def now(self) -> float:
-        return time.monotonic() - self._started
+        return time.monotonic() - self.started
 
     def write(self, kind: str, /, **fields: Any) -> None:
         self._file.write(json.dumps({"kind": kind, "t": self.now(), **fields}, separators=(",", ":")) + "\n")
@@ -35,8 +35,11 @@ class Recorder:
 def load(folder: Path) -> Record:
     """The events of each kind, in the order of time."""
     record: Record = defaultdict(list)
-    with gzip.open(folder / FILE_NAME, "rt") as lines:
-        for line in lines:
-            event = json.loads(line)
-            record[event["kind"]].append(event)
+    for file in folder.glob("*.jsonl.gz"):
+        with gzip.open(file, "rt") as lines:
+            for line in lines:
+                event = json.loads(line)
+                record[event["kind"]].append(event)
+    for events in record.values():
+        events.sort(key=lambda event: event["t"])
     return record

@@ -17,6 +17,10 @@ COUNTED = (
     "deposit",
     "wallet_order",
     "rollback",
+    "like_deposits",
+    "journal_lost",
+    "gap_accepted",
+    "upgrade",
 )
 
 
@@ -25,9 +29,13 @@ def _outcome(answer: Json) -> str:
 
 
 def coverage(record: Record) -> Json:
+    per_second = Counter[int]()
+    for round_ in record["round"]:
+        per_second[round_["header"]["time_ms"] // 1000] += len(round_["transfers"])
     return {
         "events": {kind: len(record[kind]) for kind in COUNTED},
         "saved_transfers": sum(len(round_["transfers"]) for round_ in record["round"]),
+        "most_saved_in_a_second": max(per_second.values(), default=0),
         "faults": dict(Counter(fault["name"] for fault in record["fault"])),
         "answers": dict(Counter(_outcome(event["answer"]) for event in record["answer"])),
         "wallet": dict(Counter(_outcome(event["reply"].get("error", event["reply"])) for event in record["wallet"])),

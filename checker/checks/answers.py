@@ -151,6 +151,18 @@ def history_is_consulted(truth: Truth) -> Iterator[str]:
             yield f"{told}, though its history had snapshot {snapshot}, which saved it"
 
 
+def left_out_is_rejected(truth: Truth) -> Iterator[str]:
+    """An input that the final snapshot still holds is proof enough, with no history."""
+    for settled in truth.record["settled"]:
+        for told in all_told(truth):
+            if not told.sent or told.asked < settled["t"] or told.answer["outcome"] == "rejected":
+                continue
+            inputs = [truth.entries.get(each) for each in truth.bodies.get(told.id, {}).get("inputs", [])]
+            is_left_out = any(entry and entry.unspent_at(truth.last) for entry in inputs)
+            if is_left_out and told.sent["good_witness"] and not _wait_ran_out(told, told.sent["wait_ms"]):
+                yield f"{told}, though the head had settled with an input unspent"
+
+
 def chains_need_no_wait(truth: Truth) -> Iterator[str]:
     submissions = _submissions(truth)
     outcomes = {told.sent["tag"]: told.answer["outcome"] for told in all_told(truth) if told.sent}

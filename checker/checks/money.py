@@ -11,6 +11,7 @@ from .replay import Truth
 
 BLOCKS_PER_ROLLBACK = 11
 DEPOSIT_FEE = 1
+FINAL_DEPTH = 10
 
 
 def settles_on_all_told(truth: Truth) -> Iterator[str]:
@@ -38,7 +39,8 @@ def payouts_are_exact(truth: Truth) -> Iterator[str]:
         owed[out["address"]][int(out["amount"])] += 1
     for owner, total in (+truth.owner_totals).items():
         owed[address_of(owner)][total] += 1
-    for address in (owed.keys() | on_ledger.keys()) - {deposit["refund"] for deposit in truth.deposits.values()}:
+    depositors = {deposit["refund"] for deposit in [*truth.deposits.values(), *truth.record["like_deposits"]]}
+    for address in (owed.keys() | on_ledger.keys()) - depositors:
         if (paid := Counter(map(int, on_ledger.get(address, {}).values()))) != owed[address]:
             yield f"{address} is owed {dict(owed[address])}, but was paid {dict(paid)}"
     supply = {place: int(amount) for place, amount in truth.ledger["supply"].items()}
@@ -78,3 +80,26 @@ def deposits_end_once(truth: Truth) -> Iterator[str]:
             event["subject"] in truth.credited_in
         ):
             yield f"{where(event)}: {event['reply']} did not stay true"
+
+
+def like_deposits_succeed_once(truth: Truth) -> Iterator[str]:
+    """Each command's result is True, False, or None if it was given up while under way."""
+    if not truth.ledger:
+        return
+    for event in truth.record["like_deposits"]:
+        credited, results = sum(each in truth.credited_in for each in event["ids"]), event["results"]
+        if not results.count(True) <= credited <= results.count(True) + results.count(None):
+            yield f"like deposits {event['ids']}: {credited} credited, but the commands said {results}"
+        amount, back = int(event["entries"][0]["amount"]), truth.ledger["entries"].get(event["refund"])
+        if back is not None and sum(map(int, back.values())) not in (
+            (0,) if credited else (amount, amount + DEPOSIT_FEE)
+        ):
+            yield f"like deposits {event['ids']} of {amount}: {credited} credited, and {back} left on the ledger"
+
+
+def pages_need_no_finality(truth: Truth) -> Iterator[str]:
+    if truth.ledger and any(event["has_node"] for event in truth.record["settle_final"]):
+        settled = truth.ledger["head"]["settled_height"]
+        pages = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "fanout"]
+        if pages and pages[0] > settled + FINAL_DEPTH:
+            yield f"the head settled at height {settled} with a node running, and its first page came at {pages[0]}"

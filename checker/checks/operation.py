@@ -27,3 +27,11 @@ def twin_fences_first(truth: Truth) -> Iterator[str]:
     for event in truth.record["fenced"]:
         if event["reply"].get("condition") != "halted" or not event["reply"]["halted"]:
             yield f"member {event['node']} went on beside a later process with its key: {event['reply']}"
+
+
+def upgrade_keeps_data(truth: Truth) -> Iterator[str]:
+    for event in truth.record["upgrade"]:
+        for name, before in event["before"].items():
+            after = event["after"][name]
+            if after < before if name == "certificate" else after != before:
+                yield f"{event['process']} had the {name} {before}, and {after} after its upgrade"

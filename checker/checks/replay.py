@@ -70,6 +70,7 @@ class Truth:
         self.last = max(self.headers, default=0)
         self.sent = {event["tag"]: event for event in record["sent"]}
         self.deposits = {event["id"]: event for event in record["deposit"]}
+        self._like_deposits = {each: event for event in record["like_deposits"] for each in event["ids"]}
         self.bodies: dict[str, Json] = {event["id"]: event["body"] for event in record["built"]}
         self.built = set(self.bodies)
         self.saved_in: dict[str, int] = {}
@@ -137,7 +138,7 @@ class Truth:
 
     def _credit(self, number: int, deposit: str) -> None:
         self.credited_in[deposit] = number
-        for at, entry in enumerate(self.deposits[deposit]["entries"]):
+        for at, entry in enumerate((self.deposits.get(deposit) or self._like_deposits[deposit])["entries"]):
             self._make(number, deposit, "deposit", entry_id(MadeBy.DEPOSIT, deposit, at), entry)
             self._deposited += int(entry["amount"])
 

@@ -19,10 +19,14 @@ async def question_survivor(survivor: Node, traders: Traders, readers: Readers) 
 
     await until("the survivor saw the settlement", settled)
     final = (await survivor.insist("/v1/barrier"))["snapshot"]
+    cluster.recorder.write("settled", node=survivor.index)
     await readers.catch_up(final)
     await traders.submitter.drain(30)
     for transfer in traders.abandoned[-50:]:
         await traders.submitter.send(survivor, transfer)
+    # With no interval, a transfer's life is longer than any pruned history.
+    for coin in list(traders.coins)[:20]:
+        await traders.submitter.send(survivor, traders.build([coin], valid_from=None, valid_until=None))
     for _ in range(30):
         await readers.read_state(survivor, traders.addresses)
         await readers.look_up(survivor)

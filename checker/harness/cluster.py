@@ -20,6 +20,9 @@ BLOCK_MS = 250
 WINDOW_BLOCKS = 44
 STALL_LIMIT_BLOCKS = 1500
 DISPUTE_FEE = 10_000
+# One Python process cannot carry every link of a large head.
+PROXIED_MEMBERS = 5
+PROXIED_MEMBERS_OF_LARGE_HEAD = 3
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,9 @@ class Plan:
     ending: str
     faults: list[str]
     traders: int
+    crowd_per_s: int = 0
+    loses_journals: bool = False
+    old_binary: str | None = None
 
 
 class Node(Service):
@@ -53,8 +59,9 @@ class Cluster:
         self.wallet_copy = Service(folder / "wallet-copy", http, recorder)
         self.members = [Node(index, folder / f"member-{index}", http, recorder) for index in range(plan.members)]
         self.twin = Node(plan.members, folder / "twin", http, recorder)
+        self.proxied = self.members if plan.members <= PROXIED_MEMBERS else self.members[:PROXIED_MEMBERS_OF_LARGE_HEAD]
         self.links = {
-            (a.index, b.index): Proxy(b.peer_port.number) for a in self.members for b in self.members if a is not b
+            (a.index, b.index): Proxy(b.peer_port.number) for a in self.proxied for b in self.proxied if a is not b
         }
         self.ledger_links = [Proxy(self.ledger.port.number) for _ in self.members]
         self.servers: list[asyncio.Server] = []
@@ -66,7 +73,8 @@ class Cluster:
         """Whom clients try: every member, dead or alive, and the twin while it runs."""
         return [*self.members, self.twin] if self.twin.running else self.members
 
-    async def cli(self, folder: Path, *arguments: object) -> Json:
+    async def try_cli(self, folder: Path, *arguments: object) -> tuple[int, str, str]:
+        """The exit status, standard output and standard error."""
         process = await asyncio.create_subprocess_exec(
             self.binary,
             "--json",
@@ -83,8 +91,12 @@ class Cluster:
                 process.kill()
             await process.wait()
             raise
-        if process.returncode:
-            raise Stuck(f"headwater {arguments} failed: {errors.decode()}")
+        return process.returncode or 0, printed.decode(), errors.decode()
+
+    async def cli(self, folder: Path, *arguments: object) -> Json:
+        status, printed, errors = await self.try_cli(folder, *arguments)
+        if status:
+            raise Stuck(f"headwater {arguments} failed: {errors}")
         result: Json = json.loads(printed or "{}")
         return result
 
@@ -164,7 +176,10 @@ class Cluster:
         lines += ['data = "data"', "cores = 2", f"history_mib = {self.plan.history_mib}"]
         lines += [f'ledger = "http://127.0.0.1:{self.ledger_links[identity.index].port}"']
         lines += [f'listen = "{node.peer_port.address}"', "[peers]"]
-        lines += [f'{b} = "127.0.0.1:{link.port}"' for (a, b), link in self.links.items() if a == identity.index]
+        for peer in self.members:
+            if peer is not identity:
+                link = self.links.get((identity.index, peer.index))
+                lines.append(f'{peer.index} = "127.0.0.1:{link.port if link else peer.peer_port.number}"')
         lines += ["[api]", f'listen = "{node.port.address}"']
         lines += ["tokens = [", *(f'{{ file = "{home}/{s}.token", scope = "{s}" }},' for s in ("admin", "pay")), "]"]
         lines += ["[testing]", 'sync_delay_file = "sync-delay"']

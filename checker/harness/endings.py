@@ -134,6 +134,9 @@ class Ending:
             with contextlib.suppress(Stuck):
                 await until("a duty was offered", offered, 20)
             await asyncio.sleep(1)
+        elif head["settled_height"] is not None and self.survivor.running:
+            with contextlib.suppress(Stuck):
+                await until("a page was offered", offered, 0.7)
         await asyncio.sleep(0.03)
         await self._mine()
 
@@ -163,6 +166,7 @@ class Ending:
                 await self._next_block(head)
         else:
             raise Stuck("the head did not settle")
+        recorder.write("settle_final", has_node=self.survivor.running)
         if self.cluster.plan.ending == "stale_close_full_disk":
             await self.survivor.stop()
         await self.survivor.start()

@@ -11,12 +11,14 @@ from pathlib import Path
 from .cluster import Cluster, Node
 from .readers import Readers
 from .service import passes
+from .upgrade import Upgrade
 
 # These may overlap, on different members. The others come alone.
 MILD = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk", "full_disk", "tower_kill")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_while_running")
 ALONE = ("kill_all", "twin", "twin_from_copy", "twin_while_paused", "storm", "troubled_recovery", "lose_all_but_one")
 ALL_FAULTS = [*MILD, *LOSSY, *ALONE]
+OF_LINKS = ("partition", "one_link")
 
 
 def flip_a_bit(path: Path, rng: random.Random) -> int | None:
@@ -89,7 +91,7 @@ class Faults:
         await self._break_links([pair for pair in self.cluster.links if node.index in pair], node.index)
 
     async def one_link(self, node: Node) -> None:
-        peer = self.rng.choice([member.index for member in self.cluster.members if member is not node])
+        peer = self.rng.choice([member.index for member in self.cluster.proxied if member is not node])
         await self._break_links([(node.index, peer), (peer, node.index)], node.index)
 
     async def ledger_cut(self, node: Node) -> None:
@@ -257,25 +259,29 @@ class Faults:
 
     async def _strike(self, name: str, node: Node) -> None:
         t0 = self.recorder.now()
+        if name in OF_LINKS and node not in self.cluster.proxied:
+            node = self.rng.choice(self.cluster.proxied)
         with (self.cluster.folder / "faults.txt").open("a") as log:
             log.write(f"{t0:.3f} {name} at member {node.index}\n")
         fault: Callable[[Node], Awaitable[None]] = getattr(self, name)
         await fault(node)
         self.recorder.write("fault", t0=t0, name=name, node=node.index)
 
-    async def run(self, seconds: float) -> None:
+    async def run(self, seconds: float, upgrade: Upgrade) -> None:
         """Deals the plan's faults from a shuffled deck, each at least once. One member always keeps its data."""
         members, faults = self.cluster.members, self.cluster.plan.faults
         deck, dealt = list[str](), 0
         await self.back_up(self.rng.choice(members))
         end = self.recorder.now() + seconds
-        while self.recorder.now() < end or dealt < len(faults):
+        while self.recorder.now() < end or dealt < len(faults) or upgrade.waiting:
             dealt += 1
             t0 = self.recorder.now()
             await self.cluster.until_saving()
             await self.readers.catch_up(self.readers.newest_told)
             self.recorder.write("healthy", t0=t0)
             await asyncio.sleep(self.rng.uniform(0.3, 3))
+            if dealt > 1:
+                await upgrade.next_service()
             deck = deck or self.rng.sample(faults, len(faults))
             name, (victim, other) = deck.pop(), self.rng.sample(members, 2)
             if name == "old_disk" and not (victim.folder / "backup").exists():
@@ -300,7 +306,8 @@ async def shake_ledger(cluster: Cluster, rng: random.Random, calm: asyncio.Event
             case "flood":
                 await cluster.ledger.post("/v1/admin/flood", {"fee": rng.choice(["50", "20000"]), "blocks": 6})
             case "kill":
-                await cluster.ledger.stop()
-                await cluster.ledger.start()
+                async with cluster.ledger.turn:
+                    await cluster.ledger.stop()
+                    await cluster.ledger.start()
             case erased:
                 await roll_back(cluster, rng.choice([1, 3, 7, 10, 10]), erased)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections import deque
+from collections import defaultdict, deque
 
 import aiohttp
 
@@ -22,6 +22,7 @@ class Readers:
         self.old_ids: list[str] = ["22" * 32]
         self.feeds_at: dict[str, int] = {}
         self.newest_told = 0
+        self.spent: dict[str, list[Json]] = defaultdict(list)
 
     def _any_node(self) -> Node:
         return self.rng.choice(self.cluster.nodes())
@@ -34,7 +35,7 @@ class Readers:
     @property
     def keep_up(self) -> bool:
         """History is short, so trade waits while this is false."""
-        return self.newest_told - self.slowest < 150
+        return self.newest_told - self.slowest < (2000 if self.cluster.plan.crowd_per_s else 150)
 
     async def catch_up(self, number: int) -> None:
         async def there() -> bool:
@@ -61,6 +62,7 @@ class Readers:
             page = await self._feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]))
             if "error" not in page:
                 cursor = page["next"]
+                self.spent[subject] += [item for item in page["payments"] if item["kind"] == "spent"]
                 self.feeds_at[feed] = int(cursor.split(".")[0]) - 1
             await asyncio.sleep(0.03)
 

@@ -14,11 +14,15 @@ from ..client.codec import owner_of
 from ..record import Recorder
 from .aftermath import finish_payouts, question_survivor, record_deposits, record_ledger
 from .cluster import BLOCK_MS, Cluster, Plan
+from .crowd import Crowd
+from .depositors import make_like_deposits
 from .endings import ENDINGS, Ending
 from .faults import ALL_FAULTS, Faults, shake_ledger
+from .journals import Journals
 from .readers import Readers
 from .service import Stuck
 from .traders import Traders
+from .upgrade import Upgrade
 from .wallet import WalletCallers
 
 
@@ -32,7 +36,7 @@ def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[
     )
 
 
-async def _drive(cluster: Cluster, group: asyncio.TaskGroup) -> None:
+async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, group: asyncio.TaskGroup) -> None:
     plan, recorder = cluster.plan, cluster.recorder
 
     def rng(purpose: str) -> random.Random:
@@ -49,6 +53,8 @@ async def _drive(cluster: Cluster, group: asyncio.TaskGroup) -> None:
             traders.send_once_and_leave(),
             traders.keep_depositing(),
             traders.fill_history(),
+            make_like_deposits(traders, rng(f"depositors/{len(cluster.deposits)}")),
+            crowd.pace(traders),
             *(wallet.call() for _ in range(8)),
         )
 
@@ -69,19 +75,22 @@ async def _drive(cluster: Cluster, group: asyncio.TaskGroup) -> None:
     for node in [*cluster.members, cluster.twin]:
         reading += spawn(readers.probe(node, traders.addresses), readers.probe(node, None))
     reading += spawn(*map(readers.follow_snapshots, cluster.members))
-    await asyncio.gather(traders.start(), traders.fund([wallet.address]))
+    await asyncio.gather(traders.start(), traders.fund([wallet.address]), crowd.start(traders))
     load = start_load()
     await asyncio.sleep(1)
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
-    calm = asyncio.Event()
-    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet.crash(calm))
-    await Faults(cluster, readers, rng("faults")).run(plan.seconds)
+    calm, journals = asyncio.Event(), Journals(wallet, rng("journals"))
+    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet.crash(calm, journals.mishandle))
+    shaking += spawn(journals.operate(calm))
+    await Faults(cluster, readers, rng("faults")).run(plan.seconds, Upgrade(cluster, new_binary, rng("upgrade")))
     calm.set()
     await asyncio.gather(stop_load(), *shaking)
     await cluster.until_saving()
-    await traders.submitter.drain(60)
+    await asyncio.gather(traders.submitter.drain(60), crowd.drain())
+    await journals.until_current()
     await wallet.take_last_look()
+    await wallet.look_at_all_finished()
     await readers.catch_up(readers.newest_told)
     recorder.write("healthy", t0=recorder.now())
     recorder.write("quiet")
@@ -92,6 +101,7 @@ async def _drive(cluster: Cluster, group: asyncio.TaskGroup) -> None:
     await ending.run()
     await stop_load()
     await question_survivor(ending.survivor, traders, readers)
+    await crowd.drain()
     await wallet.take_last_look()
     for task in reading:
         task.cancel()
@@ -104,16 +114,21 @@ async def run(binary: Path, folder: Path, plan: Plan) -> None:
     """Leaves the record and every process's log in `folder`, which must be empty."""
     recorder = Recorder(folder)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
-        # A copy, so that a build meanwhile cannot change what restarts.
-        cluster = Cluster(Path(shutil.copy(binary, folder / "headwater")), folder, plan, http, recorder)
+        # Copies, so that a build meanwhile cannot change what restarts.
+        newest = Path(shutil.copy(binary, folder / "headwater"))
+        first = Path(shutil.copy(plan.old_binary, folder / "headwater-old")) if plan.old_binary else newest
+        cluster = Cluster(first, folder, plan, http, recorder)
+        crowd = Crowd(cluster)
         try:
             async with asyncio.TaskGroup() as group:
-                await _drive(cluster, group)
+                await _drive(cluster, crowd, str(newest), group)
         except* Stuck as stuck:
             statuses = [await cluster.status(member) for member in cluster.members]
             recorder.write("stuck", why=str(stuck.exceptions[0]), statuses=statuses)
         finally:
+            await crowd.stop()
             await record_deposits(cluster)
             await cluster.stop()
-            Path(cluster.binary).unlink()
+            for copy in {first, newest}:
+                copy.unlink()
     recorder.close()

@@ -56,14 +56,50 @@ def child_environment() -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if not name.startswith("HEADWATER_")}
 
 
-class Service:
+class Api:
+    """A client of one HTTP API. `index` is a node's number in the record."""
+
+    def __init__(self, url: str, http: aiohttp.ClientSession, token: str = "", index: int = -1) -> None:
+        self.url, self.http, self.token, self.index = url, http, token, index
+
+    @property
+    def authorization(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.token}"}
+
+    async def request(self, method: str, path: str, timeout_s: float = 12, **options: Any) -> Any:
+        """The reply's JSON. With no reply, an error with the code `no_reply`."""
+        limit = aiohttp.ClientTimeout(total=timeout_s)
+        try:
+            async with self.http.request(
+                method,
+                self.url + path,
+                headers=self.authorization | options.pop("headers", {}),
+                timeout=limit,
+                **options,
+            ) as reply:
+                if reply.content_type == "application/json":
+                    return await reply.json()
+                return {"status": reply.status, "bytes": (await reply.read()).hex()}
+        except NETWORK_ERRORS:
+            return {"error": {"code": "no_reply"}}
+
+    async def get(self, path: str, timeout_s: float = 12) -> Json:
+        reply: Json = await self.request("GET", path, timeout_s)
+        return reply
+
+    async def post(self, path: str, body: object) -> Json:
+        reply: Json = await self.request("POST", path, json=body)
+        return reply
+
+
+class Service(Api):
     def __init__(self, folder: Path, http: aiohttp.ClientSession, recorder: Recorder) -> None:
         folder.mkdir()
-        self.folder, self.http, self.recorder = folder, http, recorder
+        self.folder, self.recorder = folder, recorder
         self.port = Port()
-        self.url = f"http://{self.port.address}"
+        super().__init__(f"http://{self.port.address}", http)
         self.command: list[str] = []
-        self.token = ""
+        self.turn = asyncio.Lock()
         self.starts = 0
         self._process: asyncio.subprocess.Process | None = None
         self._watcher: asyncio.Task[None] | None = None
@@ -72,10 +108,6 @@ class Service:
     @property
     def running(self) -> bool:
         return self._process is not None and self._process.returncode is None
-
-    @property
-    def authorization(self) -> dict[str, str]:
-        return {"Authorization": f"Bearer {self.token}"}
 
     async def start(self, disk_full: bool = False) -> None:
         def prepare() -> None:
@@ -129,31 +161,6 @@ class Service:
         if self._process and self.running:
             self._disk_full = True
             resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
-
-    async def request(self, method: str, path: str, timeout_s: float = 12, **options: Any) -> Any:
-        """The reply's JSON. With no reply, an error with the code `no_reply`."""
-        limit = aiohttp.ClientTimeout(total=timeout_s)
-        try:
-            async with self.http.request(
-                method,
-                self.url + path,
-                headers=self.authorization | options.pop("headers", {}),
-                timeout=limit,
-                **options,
-            ) as reply:
-                if reply.content_type == "application/json":
-                    return await reply.json()
-                return {"status": reply.status, "bytes": (await reply.read()).hex()}
-        except NETWORK_ERRORS:
-            return {"error": {"code": "no_reply"}}
-
-    async def get(self, path: str, timeout_s: float = 12) -> Json:
-        reply: Json = await self.request("GET", path, timeout_s)
-        return reply
-
-    async def post(self, path: str, body: object) -> Json:
-        reply: Json = await self.request("POST", path, json=body)
-        return reply
 
     async def insist(self, path: str, body: object = None) -> Any:
         """Repeats a request until it gets a reply that is no error."""

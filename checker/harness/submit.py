@@ -4,14 +4,15 @@ import asyncio
 import contextlib
 import itertools
 import random
+from collections import defaultdict
 
 import aiohttp
 
 from ..client.codec import Json
 from ..client.stream import answers_in, submit_frame
 from ..client.transfers import Transfer
-from .cluster import Cluster, Node
-from .service import NETWORK_ERRORS
+from ..record import Recorder
+from .service import NETWORK_ERRORS, Api
 
 NO_ANSWER: Json = {"outcome": "none"}
 
@@ -25,20 +26,20 @@ class Stream:
 
 
 class Submitter:
-    def __init__(self, cluster: Cluster, rng: random.Random) -> None:
-        self.cluster, self.recorder, self.rng = cluster, cluster.recorder, rng
-        self._numbers = itertools.count()
+    def __init__(self, recorder: Recorder, rng: random.Random, first_tag: int = 0) -> None:
+        self.recorder, self.rng = recorder, rng
+        self._numbers = itertools.count(first_tag)
         self._streams: dict[int, Stream] = {}
-        self._dialling = [asyncio.Lock() for _ in range(cluster.plan.members + 1)]
+        self._dialling = defaultdict[int, asyncio.Lock](asyncio.Lock)
 
-    def _note(self, node: Node, transfer: Transfer, good_witness: bool, stream: int | None, wait_ms: int | None) -> int:
+    def _note(self, node: Api, transfer: Transfer, good_witness: bool, stream: int | None, wait_ms: int | None) -> int:
         tag = next(self._numbers)
         self.recorder.write(
             "sent", tag=tag, node=node.index, id=transfer.id, stream=stream, good_witness=good_witness, wait_ms=wait_ms
         )
         return tag
 
-    async def send(self, node: Node, transfer: Transfer, good_witness: bool = True) -> Json:
+    async def send(self, node: Api, transfer: Transfer, good_witness: bool = True) -> Json:
         if self.rng.random() < 0.7:
             return (await self.pipeline(node, [transfer], good_witness))[0]
         forms: list[Json] = [
@@ -55,7 +56,7 @@ class Submitter:
         self.recorder.write("answer", tag=tag, answer=answer)
         return answer
 
-    async def pipeline(self, node: Node, transfers: list[Transfer], good_witness: bool = True) -> list[Json]:
+    async def pipeline(self, node: Api, transfers: list[Transfer], good_witness: bool = True) -> list[Json]:
         """Sends them in order on one connection. An answer that comes too late for the caller is still recorded."""
         stream = await self._stream_to(node)
         if stream is None:
@@ -67,7 +68,7 @@ class Submitter:
         await asyncio.wait(futures, timeout=3)
         return [future.result() if future.done() else NO_ANSWER for future in futures]
 
-    async def _stream_to(self, node: Node) -> Stream | None:
+    async def _stream_to(self, node: Api) -> Stream | None:
         with contextlib.suppress(*NETWORK_ERRORS):
             async with asyncio.timeout(1), self._dialling[node.index]:
                 stream = self._streams.get(node.index)

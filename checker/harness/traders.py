@@ -28,7 +28,7 @@ class Coin:
 class Traders:
     def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random) -> None:
         self.cluster, self.readers, self.rng, self.recorder = cluster, readers, rng, cluster.recorder
-        self.submitter = Submitter(cluster, rng)
+        self.submitter = Submitter(cluster.recorder, rng)
         self.active = True
         self.coins: deque[Coin] = deque()
         self.spenders: dict[str, list[Key]] = {}
@@ -93,6 +93,11 @@ class Traders:
         await self.finish(
             [coin], self.build([coin], [*dust, output(coin.amount - len(dust), coin.address)], valid_until=None)
         )
+
+    async def top_up(self, address: str, amount: int) -> None:
+        if coin := await self._next_coin():
+            change = [output(coin.amount - amount, coin.address)] if coin.amount > amount else []
+            await self.finish([coin], self.build([coin], [output(min(amount, coin.amount), address), *change]))
 
     async def keep_depositing(self) -> None:
         while self.active:

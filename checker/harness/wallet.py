@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import random
 import shutil
+from collections.abc import Awaitable, Callable
 
 from ..client.codec import Json, address_of
 from .faults import flip_a_bit
@@ -19,6 +20,8 @@ class WalletCallers:
         self._numbers = itertools.count()
         self._open: set[str] = set()
         self._finished: list[Json] = []
+        self._saved: set[str] = set()
+        self.holds_back = False
 
     async def set_up(self) -> None:
         cluster, service = self.cluster, self.service
@@ -40,7 +43,8 @@ class WalletCallers:
             for url, member in zip(urls, cluster.members, strict=False):
                 lines += ["[[members]]", f'url = "{url}"', f'token_file = "{member.folder}/pay.token"']
             (wallet.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
-            wallet.token, wallet.command = token, [cluster.binary, "wallet", "serve"]
+            wallet.token = token
+        service.command = [cluster.binary, "wallet", "serve"]
         await cluster.cli(service.folder, "wallet", "init")
         await service.start()
 
@@ -57,6 +61,8 @@ class WalletCallers:
         self.recorder.write("wallet", t0=t0, id=payment, action=action, reply=reply)
         if reply.get("final"):
             self._open.discard(payment)
+        if reply.get("status") == "saved":
+            self._saved.add(payment)
         return reply
 
     async def _until_final(self, action: str, order: Json, delay_s: float = 0) -> None:
@@ -67,10 +73,10 @@ class WalletCallers:
                 return
             await asyncio.sleep(0.1)
 
-    def _order(self) -> Json:
+    def _order(self, amount: int | None = None) -> Json:
         withdrawal = self.rng.random() < 0.03
         payee = self.rng.choice(self.traders.payees_on_ledger if withdrawal else self.traders.addresses)
-        amount = 10**15 if self.rng.random() < 0.01 else self.rng.randint(1, 1000)
+        amount = amount or (10**15 if self.rng.random() < 0.01 else self.rng.randint(1, 1000))
         order = {"id": f"order-{next(self._numbers)}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
         self.recorder.write("wallet_order", **order)
         self._open.add(str(order["id"]))
@@ -79,11 +85,15 @@ class WalletCallers:
     async def call(self) -> None:
         while self.traders.active:
             await asyncio.sleep(self.rng.uniform(0, 0.2))
+            if self.holds_back:
+                continue
             match self.rng.choice(["pay", "pay", "twice", "race", "race", "leave", "again"]):
                 case "again" if self._finished:
                     order = self.rng.choice(self._finished)
                     await self._call(self.rng.choice(["pay", "cancel", "look"]), order)
-                    await self._call("alter", order | {"amount": str(int(order["amount"]) + 1)})
+                    # A lost journal may forget an unpaid id, which would then be free for other details.
+                    if order["id"] in self._saved or not self.cluster.plan.loses_journals:
+                        await self._call("alter", order | {"amount": str(int(order["amount"]) + 1)})
                 case "twice":
                     order = self._order()
                     await asyncio.gather(self._until_final("pay", order), self._until_final("pay", order))
@@ -96,20 +106,39 @@ class WalletCallers:
                 case _:
                     await self._until_final("pay", self._order())
 
-    async def crash(self, calm: asyncio.Event) -> None:
+    async def pay_everything(self) -> None:
+        """Leaves no change, unless another caller gets in between."""
+        if accounts := (await self.service.get("/v1/status")).get("accounts"):
+            order = self._order(int(accounts["desk"]["available"]))
+            if (await self._call("pay", order)).get("final"):
+                self._finished.append(order)
+
+    async def send_again(self) -> None:
+        """As callers would whose own records were restored too."""
+        orders = self._finished[-100:] + self.rng.sample(self._finished, min(100, len(self._finished)))
+        await asyncio.gather(*(self._call("pay", order) for order in orders))
+
+    async def look_at_all_finished(self) -> None:
+        for order in {order["id"]: order for order in self._finished}.values():
+            await self._call("look", order, 0)
+
+    async def crash(self, calm: asyncio.Event, meanwhile: Callable[[], Awaitable[None]]) -> None:
         """Some outages outlast the members' history."""
         while not await passes(calm, self.rng.uniform(2, 10)):
-            if self.rng.random() < 0.2:
-                self.service.fill_disk()
-                await asyncio.sleep(0.5)
-            await self.service.stop()
-            await self._try_a_damaged_journal()
-            await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
-            await self.service.start()
+            async with self.service.turn:
+                if self.rng.random() < 0.2:
+                    self.service.fill_disk()
+                    await asyncio.sleep(0.5)
+                await self.service.stop()
+                await self._try_a_damaged_journal()
+                await meanwhile()
+                await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
+                await self.service.start()
 
     async def _try_a_damaged_journal(self) -> None:
         """A wallet on a damaged copy of the journal may refuse to run, but may not forget an id."""
         copy = self.cluster.wallet_copy
+        copy.command = self.service.command
         journal = copy.folder / "journal"
         shutil.rmtree(journal, ignore_errors=True)
         await asyncio.to_thread(shutil.copytree, self.service.folder / "journal", journal)

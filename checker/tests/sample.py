@@ -30,6 +30,7 @@ MANIFEST: Json = {
 }
 HEAD = head_id(MANIFEST)
 DEPOSIT, LATE_DEPOSIT, BY_WALLET = "d0" * 32, "d1" * 32, "ee" * 32
+LIKE_DEPOSIT, LIKE_DEPOSITOR = "d2" * 32, Key(bytes(32)).address
 COINS = [entry_id(MadeBy.DEPOSIT, DEPOSIT, at) for at in range(3)]
 
 
@@ -162,10 +163,27 @@ def sample() -> Record:
     add("statement", 8, subject=ACME, reply={**ends, "movements": lines})
     add("deposit_progress", 8, subject=LATE_DEPOSIT, reply={"stage": "refunded", "final": True})
     add("fenced", 8, reply={"condition": "halted", "halted": "another process has its key"})
+    add(
+        "upgrade",
+        8,
+        process="member-0",
+        before={"history": [1], "certificate": 2},
+        after={"history": [1], "certificate": 3},
+    )
+    add(
+        "like_deposits",
+        8,
+        ids=[LIKE_DEPOSIT],
+        entries=[{"amount": "5", "address": BOLT}],
+        refund=LIKE_DEPOSITOR,
+        results=[False, None],
+    )
     add("drained", 9, streams=[0])
     add("quiet", 9)
     add("ending", 10)
     add("dispute", 10, height=100)
+    add("settle_final", 11, has_node=True)
+    add("settled", 11)
     add("exited", 11, process="member-1", status=-9, signalled=True, disk_full=False)
     add("deposit_states", 12, states={DEPOSIT: {"absorbed": {"number": 0}}, LATE_DEPOSIT: "recovered"})
     add(
@@ -173,13 +191,14 @@ def sample() -> Record:
         12,
         head={"certificate": final, "settled_height": 146},
         congested=[],
-        operations=[{"height": 101, "name": "close"}],
+        operations=[{"height": 101, "name": "close"}, {"height": 156, "name": "fanout"}],
         supply={"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"},
         entries={
             ACME: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 0): "100"},
             BOLT: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 1): "170"},
             PAYEE: {entry_id(MadeBy.WITHDRAWAL, HEAD, 0): "30"},
             DEPOSITOR: {},
+            LIKE_DEPOSITOR: {"refund": "5"},
             LATE_DEPOSITOR: {entry_id(MadeBy.REFUND, LATE_DEPOSIT, 0): "7"},
         },
     )
