@@ -77,7 +77,7 @@ pages in the twelfth. Whether any of its heads had closed in mid-round was not r
 
 | Run | Result | Cause | Change |
 |---|---|---|---|
-| 1 | Stopped in the set-up, with 8 GB of memory left | All 400 heads loaded at once. In a trial, a member took 28 MiB just after its load and 20 a minute later. | The driver loads one head for each core at a time. The next run peaked at 66 GB. |
+| 1 | Stopped in the set-up, with 8 GB of memory left | All 400 heads loaded at once. In a trial, a member took 28 MiB just after its load and 20 some 40 s later. | The driver loads one head for each core at a time. The next run peaked at 66 GB. |
 | 2 | Paid in W + 3, but 7,285 transfers unsaved, and rule 5 broken | One disk under 3,000 members took 50 to 70 ms a sync. History was 32 MiB, to save disk. The busy heads stalled from 47 s on, by all signs while a checkpoint had yet to cut it. | Default history, and half the members' data in memory. |
 | 3 | Stopped in the set-up | The ledger's new 429 met the driver's first deposits, while 3,000 members opened their heads. Only nodes sent again. | The client library sends again. |
 | 4 | Passed, W + 3 | | |
@@ -102,7 +102,8 @@ each half second, on the disk that 3,000 loading and trading members kept satura
 | An append | 71 | 222 | 245 |
 | An overwrite of zeros | 53 | 197 | 221 |
 
-So the journal stayed as it was. With no second run beside it, the ledger was at most 24 ms late even on the shared disk.
+So the journal stayed as it was. In `lone-survivors`, with no second large run beside it, the ledger was at most 24 ms
+late even on the shared disk.
 
 ## Limits on offers
 
