@@ -2,8 +2,9 @@
 
 ## The problem
 
-The target for `busy-head.toml` on one 32-core machine is a p99 of 12 ms. **It is missed.** On Zen 3 the
-[baseline](baseline.md) gave 85 ms, and the changes below give 45. Short runs on Zen 4 gave about 21.
+The target for `busy-head.toml` on one 32-core machine is a p99 of 12 ms. On Zen 3 the
+[baseline](baseline.md) gave 85 ms, and the first changes below gave 45, or about 21 on Zen 4.
+[A second pass](#the-second-pass) went after the tail.
 
 Pairs below are p50 / p99 in ms, from runs of 5 or 6 s with 200,000 to 400,000 entries. They are single runs on
 Zen 3, which has no AVX-512, unless marked. `scripts/trial.py` made them. The variants are environment settings in
@@ -65,8 +66,27 @@ Four more were kept on reasoning, with no gain shown beyond the noise:
 With glibc's allocator and 2 million entries, a member took 252 MiB when idle, and levelled near 370 within a minute
 at 20,000/s. Offered 80,000/s for 20 s, the head saved 39,800/s and the largest member reached 429 MiB.
 
-## What would lift the limit
+## The second pass
 
-None of this was measured. A disk for each member, or fewer syncs a round, should bring Zen 4 near its figure with data
-in memory. `O_DIRECT` took 0.78 ms (p99 1.4) in the 16-writer test, but needs indexes built from memory. Checking
-each vote as it arrives would shorten two stages. Without AVX-512, sixteen members need more than 32 cores.
+All on Zen 4, with the settings in `8bba9e8`. A round's stages had p99s of 3 to 4 ms at its two syncs, against 0.9 ms for
+16 writers with nothing else on the disk. So the tail was background writes. Every member wrote its checkpoint pieces
+after the same round, 2.5 MB at once, and zeroed 500 KB at a time.
+
+| Change | p99 in ms, in runs of 7 or 8 s | Kept |
+|---|---|---|
+| Before | 14.5, 14.2, 15.5 | |
+| [Another rule for starting rounds](round-pacing.md#when-the-next-round-starts), with [presumed signatures](presumed-signatures.md) | 11.5, 11.5, 12.8 | The first |
+| Members take turns at checkpoint pieces, and upkeep does less at a time | 10.6, 10.7, 11.0, 11.3 | Yes |
+| Those writes wait for the lull between two rounds' syncs | 10.6, 10.7, 10.3, 10.7; the p99.9 fell from 13.6 to 12.5 | Yes |
+| An idle member checks each vote as it comes | A lone transfer's p50: 4.0 and 3.8, against 4.1 and 4.1 | Yes |
+
+| Guess | Result |
+|---|---|
+| A member that spins for 1 ms before it sleeps saves the wake-ups | Votes were exchanged in 0.4 ms, not 0.6, but syncs took 1.6, not 1.0: p99 13.9 to 15.1. The spinning seems to take processors from the virtual disk. |
+| `O_DIRECT` shortens syncs | The slowest of 16 writers took 0.60 ms, against 0.62. In the node, 13.6 against 13.2. |
+| Zeroing is wasted without a journal | Without it that sync took 0.93 ms, and the p99 was 14.4 against 13.0. Reserving the space instead gave 0.90. |
+| Small checks should leave the member's thread too | 10.1 to 11.5, with a median 0.5 ms worse. |
+| Huge pages | 18.0 against 16.1, in a noisy pair. |
+
+A build without link-time optimisation had once given 30 / 62 ms. That was the build: the same commit with it gave
+8.4 / 15.5. Without AVX-512, sixteen members need more than 32 cores.

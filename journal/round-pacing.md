@@ -54,3 +54,41 @@ The common tick, with votes sent at once. It ties at one site, and has the lowes
 both rows. Its lead is clear only at the lower rate: at 20,000/s on sight came close, and had the better p99.
 Our guess is that all 16 members then have transfers at every tick, and so seal unprompted anyway.
 The sequencer costs a delay between sites and wins nowhere.
+
+## When the next round starts
+
+A window of two unsaved rounds left each member's thread 60% busy, and every stage waited for the slowest of 16 such
+threads. So we tried tying the next seal to a step of the round before. The settings are in `8bba9e8`. These are single
+runs of 7 s on Zen 4, with 400,000 entries, and they tell little apart but the CPU.
+
+| The next round starts when this one is | Rounds in 9 s | p50 / p99, ms | CPU, µs a transfer |
+|---|---|---|---|
+| (Any time, with two unsaved) | 2,690 | 7.3 / 13.0 | 55 |
+| Signed | 3,690 | 7.0 / 11.7 | 58 |
+| Certified | 2,490 | 7.0 / 12.5 | 55 |
+| **Held** | 2,260 | 6.6 / 11.5 | 51 |
+| Saved | 1,740 | 7.1 / 13.2 | 46 |
+
+In four runs each, taken in turn, *held* gave p99s of 10.3 to 10.7 at 50 to 52 µs, and the old window 9.9 to 12.0 at 54 to
+58 µs. We chose *held* for its steadier tail and lower cost: the seal and the hold leave in one write. We had expected
+*signed* to win clearly, as it merges two syncs and two batches of votes in every beat. The beats only got longer.
+
+## Between sites
+
+The window allowed for 1.5 round trips of a member's own slowest link. **That was a bug.** A member between two sites
+saves only after signatures have crossed the link between *them*, so its window was always full, and it sealed on sight.
+The last seal of a round came 11 to 13 ms after the first. With 2.5 round trips, it comes after 1 ms.
+
+That alone made the waits worse, because more rounds now ran. Three sites, 20,000/s, p50 / p99 in ms, single runs:
+
+| Tick, ms | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|
+| Old window | 103 / 132 | | 100 / 117 | | 100 / 107 |
+| New window | 107 / 122 | 104 / 114 | 101 / 111 | 100 / 109 | |
+
+So the tick is 5 ms once a peer is 15 ms away. The gain is the tick's; the wider window is kept because without it the
+result depends on which member happens to be throttled. A tick in proportion to the round trip would differ between
+members, and each predicts its peers with its own. Telling each other would need a new message.
+
+On separate machines with a tunnel of about 2 ms, fewer rounds were better too: 19 / 30 with a tick of 6 ms, 23 / 36 with
+2 ms, and 27 / 43 with eight rounds open. We did not tune to that, as its cost for each packet is unlike a real network's.
