@@ -86,6 +86,8 @@ Run 2 showed a fault of the product too. With its history cut, a member could no
 never been saved, and answered `unknown` at the settlement. But an input that is unspent in the final state proves it,
 and the answer is now `rejected`. A chained transfer whose input never came to exist still needs the history.
 
+The file then passed unscaled on 122 machines, at the first try.
+
 A full-size member was searched for cheap savings, and none was taken. Of its 190 MiB, 128 million bytes are the entries'
 records. Of its 220 MiB of disk, about 150 are the log of the transfers that made the entries. Having the allocator
 return freed memory at once saved 2.3 MiB of 19.6 at 120,000 entries, too little to pay for the extra page faults of a
