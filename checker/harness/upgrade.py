@@ -76,16 +76,22 @@ class Upgrade:
         await asyncio.sleep(1)
         status = await member.insist("/v1/status")
         # With no peer it cannot learn again that its very last rounds were saved.
-        first, last = status["history_from"], status["saved"] - 64
+        first, last, saved = status["history_from"], status["saved"] - 64, status["saved"]
+        # A start begins a new segment, so a history that is at its limit may lose its oldest one.
+        log_bytes = sum(file.stat().st_size for file in member.data.glob("log-*"))
+        if log_bytes > (self.cluster.plan.history_mib << 20) * 3 // 4:
+            first = (first + last) // 2
 
         async def holdings() -> Json:
             pages = [await member.get(f"/v1/history?after={at}&limit=20", 2) for at in range(first - 1, last - 20, 100)]
             rounds = [(each["header"], each["transfers"]) for page in pages for each in page.get("rounds", [])]
             status, kit = await member.insist("/v1/status"), await member.insist("/v1/exit-kit")
             number = min(kit["certificate"]["header"]["number"], saved)
-            return {"history": [status["history_from"], len(rounds), _digest(rounds)], "certificate": number}
+            return {
+                "history": [max(first, status["history_from"]), len(rounds), _digest(rounds)],
+                "certificate": number,
+            }
 
-        saved = status["saved"]
         await self._restart(member, holdings)
         for peer in peers:
             peer.signal(signal.SIGCONT)
