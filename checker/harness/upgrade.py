@@ -17,6 +17,18 @@ def _digest(value: object) -> str:
     return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()
 
 
+async def _page(member: Node, path: str, after: int, limit: int) -> bytes:
+    """A Borsh list, or nothing if it is refused or empty."""
+    binary = {"Accept": "application/octet-stream"}
+    reply = await member.request("GET", f"/v1/{path}?after={after}&limit={limit}", headers=binary)
+    page = bytes.fromhex(reply.get("bytes", ""))
+    return page if _count(page) else b""
+
+
+def _count(page: bytes) -> int:
+    return int.from_bytes(page[:4], "little")
+
+
 class Upgrade:
     def __init__(self, cluster: Cluster, new_binary: str, rng: random.Random) -> None:
         self.cluster, self.new_binary, self.rng = cluster, new_binary, rng
@@ -77,24 +89,33 @@ class Upgrade:
         status = await member.insist("/v1/status")
         # With no peer it cannot learn again that its very last rounds were saved.
         first, last, saved = status["history_from"], status["saved"] - 64, status["saved"]
-        # A start begins a new segment, so a history that is at its limit may lose its oldest one.
+        # A start begins a new segment, so a history that is at its limit may lose its oldest two.
         log_bytes = sum(file.stat().st_size for file in member.data.glob("log-*"))
         if log_bytes > (self.cluster.plan.history_mib << 20) * 3 // 4:
-            first = (first + last) // 2
+            first = await self._past_two_segments(member, first)
 
         async def holdings() -> Json:
-            pages = [await member.get(f"/v1/history?after={at}&limit=20", 2) for at in range(first - 1, last - 20, 100)]
-            rounds = [(each["header"], each["transfers"]) for page in pages for each in page.get("rounds", [])]
+            at, pages = first - 1, list[str]()
+            while at < last and (page := await _page(member, "history", at, min(1000, last - at))):
+                at += _count(page)
+                pages.append(hashlib.sha256(page).hexdigest())
             status, kit = await member.insist("/v1/status"), await member.insist("/v1/exit-kit")
             number = min(kit["certificate"]["header"]["number"], saved)
             return {
-                "history": [max(first, status["history_from"]), len(rounds), _digest(rounds)],
+                "history": [max(first, status["history_from"]), at, _digest(pages)],
                 "certificate": number,
             }
 
         await self._restart(member, holdings)
         for peer in peers:
             peer.signal(signal.SIGCONT)
+
+    async def _past_two_segments(self, member: Node, first: int) -> int:
+        """A segment is at most an eighth of the limit."""
+        left = (self.cluster.plan.history_mib << 20) // 4
+        while left > 0 and (page := await _page(member, "rounds", first - 1, 10)):
+            first, left = first + _count(page), left - len(page)
+        return first
 
     async def _ledger(self) -> None:
         ledger = self.cluster.ledger
