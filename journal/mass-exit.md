@@ -6,7 +6,7 @@ The guard and the ledger's core had passed the mass exit in one thread, with scr
 no sockets, scheduler or disk. So each case became a workload, in `workloads/mass-exit/`, and ran with 3,000 nodes and
 one ledger process on one 32-core machine that other builds and tests kept busy. `docs/mass-exit.md` has the results.
 
-One run broke an audit rule, with too short a history. All else that failed was around the rules.
+One run broke audit rules, with too short a history. All else that failed was around the rules.
 
 ## The ledger's listen queue
 
@@ -78,7 +78,7 @@ pages in the twelfth. Whether any of its heads had closed in mid-round was not r
 | Run | Result | Cause | Change |
 |---|---|---|---|
 | 1 | Stopped in the set-up, with 8 GB of memory left | All 400 heads loaded at once. In a trial, a member took 28 MiB just after its load and 20 some 40 s later. | The driver loads one head for each core at a time. The next run peaked at 66 GB. |
-| 2 | Paid in W + 3, but 7,285 transfers unsaved, and rule 5 broken | One disk under 3,000 members took 50 to 70 ms a sync. History was 32 MiB, to save disk. The busy heads stalled from 47 s on, by all signs while a checkpoint had yet to cut it. | Default history, and half the members' data in memory. |
+| 2 | Paid in W + 3, but 7,285 transfers unsaved, and rules 4 and 5 broken | One disk under 3,000 members took 50 to 70 ms a sync. History was 32 MiB, to save disk. The busy heads stalled from 47 s on, by all signs while a checkpoint had yet to cut it. | Default history, and half the members' data in memory. |
 | 3 | Stopped in the set-up | The ledger's new 429 met the driver's first deposits, while 3,000 members opened their heads. Only nodes sent again. | The client library sends again. |
 | 4 | Passed, W + 3 | | |
 
