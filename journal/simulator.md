@@ -137,3 +137,14 @@ The independent checker then caught what the simulator does not look at. For 50 
 claimed the history that the member had just dropped, because an upkeep job had looked before the rebase reached the disk.
 
 Seeds 0 to 99,999 then ran clean on `27b132b`.
+
+## After the change in pacing
+
+New pacing gave every seed a new story, and seeds 0 to 101,999 found two more, neither caused by it.
+
+- **62060, a real fault.** Rot took a member's newest certificate, and left the checkpoint of that round. A checkpoint
+  counts as proof that its round is certified, so the member ignored its peers' copy, and held a snapshot that it could
+  not have closed on. It now takes any certificate above its best, and holds nothing above that.
+- **54845, a wrong check.** A member with an empty disk had no honest peer in reach until the head had settled, and then
+  answered `unknown`, as it should. The check knew where a history starts, but not that it can end early. It now allows
+  for that, but only from 10 s after the final `Settle`.

@@ -209,7 +209,9 @@ impl Member {
     /// Takes in a certificate from outside. Returns false if it is news, and false.
     pub(crate) fn learn(&mut self, certificate: Arc<Certificate>) -> bool {
         let number = certificate.number();
-        if self.votes.is_certified(number) || self.votes.ahead.contains_key(&number) {
+        // Damage may have taken the newest certificate, and left a checkpoint of its round.
+        let is_known = self.votes.is_certified(number) && number <= self.votes.best_number();
+        if is_known || self.votes.ahead.contains_key(&number) {
             return true;
         }
         if certificate.verify(&self.manifest).is_err() {
@@ -222,7 +224,7 @@ impl Member {
             return true;
         }
         if self.raise_best(&certificate) {
-            self.append(Record::Best(certificate.clone()));
+            self.votes.learned_at = self.append(Record::Best(certificate.clone()));
             self.broadcast(Message::Certificates(vec![certificate.clone()]));
         }
         self.votes.executed.pop_front_if(|executed| executed.round.is_none());

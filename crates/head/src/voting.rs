@@ -51,6 +51,8 @@ pub(crate) struct Votes {
     /// Its certificates above `saved`, each with its place in the log.
     pub unsaved: VecDeque<(Arc<Certificate>, u64)>,
     pub best: Option<Arc<Certificate>>,
+    /// The place in the log of the last certificate that came from elsewhere and became the best.
+    pub learned_at: u64,
     pub first: Option<Arc<Certificate>>,
     /// The newest certificate whose approved list is known.
     pub approved: Option<(Arc<Certificate>, Vec<DepositId>)>,
@@ -81,6 +83,7 @@ impl Votes {
             certified: 0,
             unsaved: VecDeque::new(),
             best: summary.best.clone(),
+            learned_at: 0,
             first: summary.first.clone(),
             approved: None,
             tower: if has_tower { Tower::Unheard } else { Tower::None },
@@ -246,7 +249,12 @@ impl Member {
         if !self.may_vote() || !self.ledger.is_leased(self.now.mono_us) {
             return;
         }
-        let number = self.newest_durable(stored).unwrap_or(self.votes.saved.min(stored));
+        if self.durable < self.votes.learned_at {
+            return;
+        }
+        // Holds on this disk may show a snapshot as saved whose certificate damage has taken.
+        let enforceable = self.votes.saved.min(self.votes.best_number());
+        let number = self.newest_durable(stored).unwrap_or(enforceable.min(stored));
         let hold = match self.votes.own_hold {
             Some(hold) if hold.number >= number => hold,
             _ if number == 0 => return,

@@ -19,6 +19,7 @@ pub struct Books {
     pub highest: u64,
     /// The snapshot that it ended on.
     pub settled: Option<u64>,
+    pub settled_us: u64,
 }
 
 impl Head {
@@ -109,7 +110,7 @@ impl World {
             let (last, saved) = (books.highest, model.saved);
             require!(P1, last >= saved, "the head settled on {last}, though {saved} was saved");
             self.paths.reach_if(last > saved, "settled on a snapshot that was not yet saved");
-            books.settled = Some(last);
+            (books.settled, books.settled_us) = (Some(last), self.agenda.now_us());
             model.save(last)?;
         }
         Ok(())

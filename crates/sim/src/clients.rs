@@ -10,6 +10,9 @@ use crate::node::Task;
 use crate::traffic::{Errand, Wallets};
 use crate::world::World;
 
+/// From a final `Settle` until a member may answer without the final snapshot.
+const GIVE_UP_AFTER_US: u64 = 10_000_000;
+
 const PAGE_ENTRIES: usize = 100;
 
 impl World {
@@ -200,12 +203,17 @@ impl World {
     ) -> Verdict {
         let node = &self.nodes[node];
         let head = &mut self.heads[node.head];
-        let history_from = node.process.as_ref().map_or(u64::MAX, |up| up.archive.rounds().start);
+        let logged = node.process.as_ref().map_or(0..0, |up| up.archive.rounds());
+        // Only long after the end may a member give up on the rounds that it never got back.
+        let may_give_up = head.books.settled.is_some()
+            && self.agenda.now_us() >= head.books.settled_us + GIVE_UP_AFTER_US;
+        let is_short = may_give_up || node.process.is_none();
+        let history = logged.start..if is_short { logged.end } else { u64::MAX };
         let mut truth = Truth {
             manifest: &head.cast.manifest,
             model: &mut head.model,
             settled: head.books.settled,
-            history_from,
+            history,
             paths: &mut self.paths,
         };
         check(&mut head.history, &mut truth)

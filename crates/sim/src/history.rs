@@ -53,8 +53,8 @@ pub struct Truth<'a> {
     pub model: &'a mut Model,
     /// The snapshot that the head ended on, once that is final.
     pub settled: Option<u64>,
-    /// The oldest round in the answering member's history.
-    pub history_from: u64,
+    /// The rounds that the answering member must know of.
+    pub history: std::ops::Range<u64>,
     pub paths: &'a mut Paths,
 }
 
@@ -221,7 +221,7 @@ impl History {
 impl Truth<'_> {
     /// A transfer saved before the member was asked must be found, as far back as history goes.
     fn check_not_missed(&self, id: TransferId, saved_before: u64, answer: Answer) -> Verdict {
-        let kept = self.history_from..=saved_before;
+        let kept = self.history.start..self.history.end.min(saved_before + 1);
         let missed = self.model.saved_in.get(&id).filter(|snapshot| kept.contains(snapshot));
         require!(P3, missed.is_none(), "{id:?} got {answer:?}, though saved in {missed:?}");
         Ok(())

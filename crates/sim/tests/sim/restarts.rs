@@ -3,7 +3,7 @@
 use headwater_format::{Answer, Output, Phase, encode};
 use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
-use headwater_store::StoreConfig;
+use headwater_store::{Disk, StoreConfig};
 
 use crate::script::{Script, funded, with_liar};
 
@@ -287,4 +287,43 @@ fn a_wiped_member_catches_up_from_sources_that_take_many_seconds_to_reply() -> V
     assert_ne!(world.status_of(0)?.condition, Condition::Recovering);
     world.setup.sync_us = usual_us;
     world.require_progress(0)
+}
+
+#[test]
+fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held() -> Verdict {
+    let mut setup = Setup { members: 2, hiccup_us: 0, ..Setup::default() };
+    setup.terms.checkpoint_transfers = 300;
+    let mut world = World::funded(setup, 0)?;
+    world.run_blocks(2)?;
+
+    // A round large enough for a checkpoint is saved, and the peer stops before another can be.
+    let round = world.saved() + 1;
+    let crumbs = |amount| vec![Output::new(amount, world.address(1)); 250];
+    let splits: Vec<_> = (1..=10).map(crumbs).collect();
+    let rivals = splits.into_iter().map(|outputs| encode(&world.spend(outputs))).collect();
+    let tickets = world.submit(0, rivals);
+    world.await_outcome(tickets[0])?;
+    world.inject(Fault::Pause { node: 1 })?;
+    world.run_blocks(1)?;
+    let archive = world.nodes[0].archive().unwrap();
+    assert_eq!(archive.checkpoints().last().map(|it| it.number), Some(round));
+    assert_eq!(archive.certified(), Some(round));
+
+    let signature = archive.certificate(round).unwrap().unwrap().signatures[0].0;
+    let disk = &world.nodes[0].disk;
+    for name in disk.list().unwrap() {
+        let file = disk.open(&name).unwrap();
+        let bytes = file.read_vec(0, file.size().unwrap() as usize).unwrap();
+        for (offset, _) in (0..).zip(bytes.windows(64)).filter(|(_, it)| *it == signature) {
+            assert!(disk.rot_at(&name, offset));
+        }
+    }
+    world.back_up(0);
+    world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
+    world.run_us(100_000)?;
+    assert_eq!(world.status_of(0)?.certified, Some(round - 1));
+
+    world.heal_all()?;
+    world.trade(2)?;
+    world.exit(0)
 }
