@@ -204,8 +204,9 @@ impl World {
         let node = &self.nodes[node];
         let head = &mut self.heads[node.head];
         let logged = node.process.as_ref().map_or(0..0, |up| up.archive.rounds());
-        // Only long after the end may a member give up on the rounds that it never got back.
-        let may_give_up = head.books.settled.is_some()
+        // Only long after the end may a member give up on rounds that it lost and never got back.
+        let may_give_up = node.has_lost_data
+            && head.books.settled.is_some()
             && self.agenda.now_us() >= head.books.settled_us + GIVE_UP_AFTER_US;
         let is_short = may_give_up || node.process.is_none();
         let history = logged.start..if is_short { logged.end } else { u64::MAX };
