@@ -38,3 +38,24 @@ The same script with `--rate 20 --seconds 6 --set entries=20000 --set burst=1 --
 | `7b275fe` | 8.7, 8.3, 8.6 | 16.8, 13.0, 14.9 |
 
 An earlier 15-second run of the baseline, while the host withheld 7.9 cores, gave a p50 of 147 ms and a p99 of 284.
+
+## After the second pass
+
+Taken in turn on a 32-core machine without AVX-512, whose host was busy. The older commit had more withheld from it in
+most pairs, which flatters the newer. `scripts/trial.py --seconds 35`; p50 / p99 in ms, and the cores withheld.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Baseline | 59.9 / 121.0 (2.8) | 47.6 / 78.3 (0.9) | 41.2 / 66.2 (0.0) |
+| `d51f619` | 25.2 / 58.5 (1.5) | 17.3 / 30.2 (0.1) | 16.3 / 26.2 (0.0) |
+
+Against release 0.1.0 (`a3bb054`), in the same way:
+
+| | 0.1.0 | `d51f619` | |
+|---|---|---|---|
+| Busy head, p99 | 190 (6.9), 39 (0.2), 55 (0.6) | 73 (2.7), 36 (0.6), 30 (0.1) | The ranges overlap |
+| Three sites, p99 | 224 (2.9), 219 (4.7), 164 (1.2) | 143 (0.9), 135 (0.8), 137 (0.8) | |
+| 3 members offered 250,000/s: saved | 206,000, 209,000, 210,000 | 221,000, 247,000, 249,000 | |
+| A lone transfer, p50 | 10.0, 9.4, 9.8 | 9.5, 8.8, 9.4 | No change shown |
+
+On Zen 4, in a slow spell of its host, one pair of 10 s gave 15.4 / 26.9 for 0.1.0, and 12.6 / 20.0 after it.

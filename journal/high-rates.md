@@ -45,6 +45,13 @@ We looked for the limit in three places.
 So our best reading is that the tunnels limit these runs. We did not measure their capacity alone. On a 10 Gbit/s network
 that member would need a quarter of its link at 250,000/s.
 
+## Growth that was not a leak
+
+In a 30-minute soak with the usual shapes, memory rose from 240 to 815 MiB, and we feared a leak. But the checkpoints on
+disk had grown in step. A payer with few entries spends fewer inputs than its shape asks for, so the workload itself adds
+entries. The soak now has one input and one output in each transfer. That run also had one restart of 4.1 s, at about
+three times the entries.
+
 ## What would lift it
 
 None of this is built.

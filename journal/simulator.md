@@ -147,4 +147,7 @@ New pacing gave every seed a new story, and seeds 0 to 101,999 found two more, n
   not have closed on. It now takes any certificate above its best, and holds nothing above that.
 - **54845, a wrong check.** A member with an empty disk had no honest peer in reach until the head had settled, and then
   answered `unknown`, as it should. The check knew where a history starts, but not that it can end early. It now allows
-  for that, but only from 10 s after the final `Settle`.
+  for that, but only for a member that has lost data, from 10 s after the final `Settle`.
+
+At `a8d648b` all 102,000 pass. That commit still excused every member; with the narrower check, 40,000 to 64,999 were
+run again, and pass.
