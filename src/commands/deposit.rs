@@ -138,16 +138,15 @@ impl Purse {
         ensure!(is_open, "the head has closed");
         let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
         let mut transfer = self.sign(Operation::Deposit(deposit), info).await?;
-        // With no change there is no place for random bytes, so a like deposit has the same id. The
-        // ledger keeps one copy, and a witness by a key made for the purpose shows whose.
-        if transfer.body.outputs.is_empty() {
+        // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
+        if may_share_id(&transfer) {
             transfer.witnesses.push(Witness::new(&SecretKey::generate(), transfer.id()));
         }
         journal.record(&transfer)?;
         let refusal = match self.ledger.offer(&transfer).await {
             Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
-                if transfer.body.outputs.is_empty() =>
+                if may_share_id(&transfer) =>
             {
                 lost_to_like_deposit(transfer.id())
             }
@@ -166,7 +165,7 @@ impl Purse {
             let block = ledger.blocks(height).await.ok()?.into_iter().next()?;
             block.transactions.into_iter().find(|it| it.id == id)
         };
-        while transfer.body.outputs.is_empty() {
+        while may_share_id(transfer) {
             match kept_copy().await {
                 Some(kept) => return kept.transfer.witnesses == transfer.witnesses,
                 None => sleep(RETRY_PAUSE).await,
@@ -269,6 +268,11 @@ impl Purse {
             }
         })
     }
+}
+
+/// With no change there is no place for random bytes, so a like deposit has the same id.
+fn may_share_id(transfer: &Transfer) -> bool {
+    transfer.body.outputs.is_empty()
 }
 
 fn lost_to_like_deposit(id: DepositId) -> anyhow::Error {
