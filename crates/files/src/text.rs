@@ -18,14 +18,21 @@ pub enum Readers {
     Anyone,
 }
 
-/// Drops the byte order mark that some editors add.
+/// Takes UTF-8, and UTF-16 with a byte order mark, as Windows saves it.
 pub fn read_text(path: &Path) -> Result<String> {
-    let mut text = String::new();
+    read_text_up_to(path, MAX_FILE_BYTES)
+}
+
+/// As [`read_text`], for a file that can be long.
+pub fn read_text_up_to(path: &Path, max_bytes: u64) -> Result<String> {
+    let (name, mut bytes) = (path.display(), Vec::new());
     File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(text.len() as u64 <= MAX_FILE_BYTES, "{} is too large", path.display());
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+        .and_then(|file| file.take(max_bytes.saturating_add(1)).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {name}"))?;
+    ensure!(bytes.len() as u64 <= max_bytes, "{name} is too large: over {} MiB", max_bytes >> 20);
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!is_malformed, "{name} is not valid {}: save it as UTF-8 text", encoding.name());
+    Ok(text.into_owned())
 }
 
 /// Refuses a file that other users can read or change.
@@ -100,5 +107,35 @@ fn write(path: &Path, contents: &[u8], readers: Readers, may_replace: bool) -> R
             bail!("{} exists already, and is left as it is: choose another name", path.display())
         }
         result => result.with_context(|| format!("cannot write {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(bytes: impl AsRef<[u8]>, max_bytes: u64) -> Result<String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        read_text_up_to(file.path(), max_bytes)
+    }
+
+    #[test]
+    fn text_is_the_same_however_it_was_saved() {
+        let (text, marked) = ("é 1\r\n", "\u{feff}é 1\r\n");
+        let utf16 = |order: fn(u16) -> [u8; 2]| marked.encode_utf16().flat_map(order).collect();
+        let saved: [Vec<u8>; _] =
+            [text.into(), marked.into(), utf16(u16::to_le_bytes), utf16(u16::to_be_bytes)];
+        for bytes in saved {
+            assert_eq!(read(bytes, 100).unwrap(), text);
+        }
+        assert!(read(b"\xe9 1", 100).unwrap_err().to_string().contains("save it as UTF-8"));
+    }
+
+    #[test]
+    fn the_caller_sets_the_limit() {
+        let long = "a".repeat(MAX_FILE_BYTES as usize + 1);
+        assert!(read(&long, MAX_FILE_BYTES).unwrap_err().to_string().contains("too large"));
+        assert!(read(&long, MAX_FILE_BYTES + 1).unwrap() == long);
     }
 }

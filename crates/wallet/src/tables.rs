@@ -1,10 +1,12 @@
 //! The embedded store under the journal.
 
+use std::fs;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use xxhash_rust::xxh3::xxh3_128;
 
 const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
@@ -31,6 +33,7 @@ pub struct Tables {
 
 impl Tables {
     pub fn open(path: &Path) -> Result<Self> {
+        check_manifests(&path.join("keyspaces"))?;
         let builder =
             Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(LOG_BYTES);
         let database = builder.worker_threads(2).open()?;
@@ -69,4 +72,28 @@ impl Tables {
         }
         Ok(batch.commit()?)
     }
+}
+
+/// The store keeps a checksum of each table's manifest but never compares it, and panics on some
+/// damage there.
+fn check_manifests(keyspaces: &Path) -> Result<()> {
+    if !keyspaces.exists() {
+        return Ok(());
+    }
+    for folder in fs::read_dir(keyspaces)? {
+        let folder = folder?.path();
+        let current = folder.join("current");
+        if !current.exists() {
+            continue;
+        }
+        let pointer = fs::read(&current)?;
+        let (version, checksum) = (pointer.split_first_chunk())
+            .and_then(|(version, rest)| Some((*version, *rest.first_chunk()?)))
+            .with_context(|| format!("{} is cut short", current.display()))?;
+        let manifest = folder.join(format!("v{}", u64::from_le_bytes(version)));
+        let name = manifest.display();
+        let bytes = fs::read(&manifest).with_context(|| format!("cannot read {name}"))?;
+        ensure!(xxh3_128(&bytes) == u128::from_le_bytes(checksum), "{name} fails its checksum");
+    }
+    Ok(())
 }

@@ -69,14 +69,19 @@ impl Journal {
             }
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
         }
-        let damaged =
-            || format!("the journal in {name} is damaged; docs/wallet.md says what to do");
+        let damaged = || {
+            format!(
+                "the journal in {name} is damaged. Move it aside, and restore a backup or run \
+                 `headwater wallet init`: the wallet then catches up from the head"
+            )
+        };
         let tables = Tables::open(&folder.join(TABLES_FOLDER)).with_context(damaged)?;
         let mut commits: u64 = decode(&fs::read(&commits_path)?).with_context(damaged)?;
         // Without a word, the store starts a table afresh if it lacks a file, and takes some damage
         // in the middle of its log for a torn tail.
         for table in Table::ALL {
-            let identity = tables.get(table, IDENTITY_KEY)?.with_context(damaged)?;
+            let get = |key| tables.get(table, key).with_context(damaged);
+            let identity = get(IDENTITY_KEY)?.with_context(damaged)?;
             ensure!(
                 identity.first() == Some(&VERSION),
                 "{name} is from a newer headwater: upgrade"
@@ -85,8 +90,8 @@ impl Journal {
                 identity == encode(&(VERSION, head)),
                 "the journal in {name} is for another head: give each head its own"
             );
-            let kept = tables.get(table, COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
-            ensure!(kept >= commits, "{}: it has {kept} of its {commits} commits", damaged());
+            let kept = get(COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
+            ensure!(kept >= commits, "{}. It has {kept} of its {commits} commits", damaged());
             commits = kept;
         }
         let (opened, ended, rows) = Default::default();
@@ -195,6 +200,23 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_manifest_is_named_with_the_way_out() {
+        let (folder, head) = (tempfile::tempdir().unwrap(), HeadId([1; 32]));
+        Journal::create(folder.path(), head).unwrap();
+        let manifest = folder.path().join("tables/keyspaces/2/v0");
+        let whole = fs::read(&manifest).unwrap();
+        for bit in 0..whole.len() * 8 {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&manifest, flipped).unwrap();
+            let error = format!("{:#}", Journal::open(folder.path(), head).err().unwrap());
+            assert!(error.contains("2/v0") && error.contains("restore a backup"), "{error}");
+        }
+        fs::write(&manifest, whole).unwrap();
+        Journal::open(folder.path(), head).unwrap();
     }
 
     #[test]
