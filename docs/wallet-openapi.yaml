@@ -176,7 +176,7 @@ components:
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal:
-          description: Only a `current` account signs payments. A `history_gap` needs the operator.
+          description: Only a `current` account signs payments. With a `history_gap`, history cannot show all that it paid, and it needs the operator.
           enum: [catching_up, history_gap, current]
     ErrorBody:
       type: object

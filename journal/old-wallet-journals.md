@@ -17,7 +17,6 @@ The choices were reasoned out. No rival was built.
 | The bookmark follows the member's status. | Following the feed while running | A running wallet knows its own payments, and the feed reads the whole head's rounds. |
 | An id that ends unsigned is marked by a merge, after the answer. | Answering after the merge | `insufficient_funds` and a cancellation must work on an empty account and in a stall. The price is a short time in which a lost journal forgets such an ending. |
 | A gap stops the account until `accept-gap`. | Reading what is left | That would be a guess. A new journal in an old head is stopped too, as it looks just like a lost one. |
-| A journal from 0.1.0 is believed once. | Stopping it | Its payments have no marks, so history could not vouch for it either. |
 
 Two ideas were dropped as unsound. A file's inode or change time shows a copied journal, but not a disk rolled back to a
 snapshot. A beacon entry that moves every second misses the payments since it last moved.
@@ -30,11 +29,12 @@ The promise checker then found three faults, by restoring journals under load:
   A payment in history, or in the operator's list, now outranks the journal's own unpaid ending.
 - After a gap, a signed payment whose inputs were spent in it stayed `pending`, as no member could prove it dead, and its
   change held up the queue. The bookmark now stays behind open payments, so one that the search does not find is dead.
-  A payment with no change has no mark of its own, so it still waits for a member's word.
+
+[Later work](wallet-gaps.md) closed the holes that were left: stored acceptances, journals from 0.1.0, and payments with no change.
 
 ## How it is tested
 
-`restore_tests.rs` runs the engine against a model of the head. One test draws restores, delayed transfers, cancellations,
+`restore_tests` runs the engine against a model of the head. One test draws restores, delayed transfers, cancellations,
 incoming money and pruning from a seed. Two tests with real members restore, lose and outdate a journal.
 
 ## What it costs

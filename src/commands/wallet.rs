@@ -2,8 +2,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use headwater_files::read_text_up_to;
 use headwater_format::Address;
-use headwater_wallet::{Journal, Service, Setup};
+use headwater_wallet::{Journal, PaidList, Service, Setup, accept_gap};
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
 
@@ -11,6 +12,8 @@ use crate::output::Output;
 
 /// More gain nothing, and the allocator keeps freed memory for each.
 const HTTP_THREADS: usize = 4;
+/// Some ten million lines.
+const MAX_LIST_BYTES: u64 = 1 << 30;
 
 /// Run a firm's wallet as a service, which pays each payment id exactly once.
 #[derive(clap::Args)]
@@ -26,15 +29,15 @@ pub struct Args {
 enum Action {
     /// Make an empty journal. The wallet fills it in from the head's history.
     Init,
-    /// Let the next start go on although no member keeps all the history that the journal may lack.
+    /// Catch the journal up although history cannot show all that it may lack.
     ///
     /// The gap grows as members prune, so list all that was paid from its start until now. An id that
-    /// is not listed can be paid again. Stop the wallet first.
+    /// is not listed can be paid again. Stop the wallet first. This waits until the head is saving.
     AcceptGap {
         /// What was paid since the gap began: a payment id, a space and its transfer's id on each line.
         #[arg(long, value_name = "FILE", required_unless_present = "none_paid")]
         paid: Option<PathBuf>,
-        /// Nothing was paid since, as with a new account, or the newest journal with no payment pending.
+        /// The wallet paid nothing since, as with a new account, or the newest journal with no payment pending.
         #[arg(long, conflicts_with = "paid")]
         none_paid: bool,
     },
@@ -56,21 +59,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
         Action::AcceptGap { paid, .. } => {
             let read = |path: PathBuf| {
-                std::fs::read_to_string(&path)
-                    .with_context(|| format!("cannot read {}", path.display()))
+                let text = read_text_up_to(&path, MAX_LIST_BYTES)?;
+                PaidList::parse(&text).with_context(|| path.display().to_string())
             };
-            let paid =
-                Journal::accept_gap(&setup, &paid.map(read).transpose()?.unwrap_or_default())?;
+            let list = paid.map(read).transpose()?.unwrap_or_default();
+            start_logging(out);
+            out.progress("catching up, which needs the head to be saving or settled");
+            super::block_on(accept_gap(setup, &list))?;
+            let paid = list.count();
             out.result(
                 &json!({ "journal": journal, "paid": paid }),
-                format_args!("recorded {paid} paid ids; the next start passes over the gap"),
+                format_args!("recorded {paid} paid ids, and caught up: start the wallet now"),
             );
             Ok(())
         }
         Action::Serve => super::block_on_runtime(runtime()?, async {
-            out.start_logging();
-            // The journal's store narrates its upkeep.
-            log::set_max_level(log::LevelFilter::Warn);
+            start_logging(out);
             let shutdown = super::stop_signal()?;
             let service = Service::bind(setup).await?;
             out.result(
@@ -80,6 +84,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             service.run(shutdown).await
         }),
     }
+}
+
+fn start_logging(out: Output) {
+    out.start_logging();
+    // The journal's store narrates its upkeep.
+    log::set_max_level(log::LevelFilter::Warn);
 }
 
 fn runtime() -> Result<Runtime> {

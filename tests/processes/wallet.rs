@@ -258,6 +258,23 @@ fn lose_journal(at: &Path) {
     run(at, "wallet init");
 }
 
+async fn lose_history(net: &Net) {
+    // A member that is rebuilt from a checkpoint has no history before it.
+    let client = net.client(member(1)).unwrap();
+    let past = net.send(0, 0, 1).await;
+    while client.latest_snapshot().await.unwrap().header.checkpoint.number <= past {
+        net.send(0, 0, 1).await;
+    }
+    for index in [0, 1] {
+        net.member(member(index)).kill();
+        std::fs::remove_dir_all(net.data_folder(member(index))).unwrap();
+        net.member(member(index)).start().unwrap();
+        net.wait_for_status(member(index), |it| it.condition == Condition::Saving).await;
+        net.send(0, 0, 1).await;
+        net.wait_for_status(member(index), |it| it.history_from > past).await;
+    }
+}
+
 #[tokio::test]
 async fn retries_pay_nothing_again_after_the_journal_is_restored_or_lost() {
     let firm = Firm::start(FUNDS).await;
@@ -290,20 +307,7 @@ async fn a_gap_in_history_stops_only_an_outdated_journal_until_its_operator_acce
     let firm = Firm::start_in(spec, FUNDS).await;
     let (net, paid) = (&firm.net, firm.pay("paid", 5).await);
     firm.process.pause();
-    // A member that is rebuilt from a checkpoint has no history before it.
-    let client = net.client(member(1)).unwrap();
-    let past = net.send(0, 0, 1).await;
-    while client.latest_snapshot().await.unwrap().header.checkpoint.number <= past {
-        net.send(0, 0, 1).await;
-    }
-    for index in [0, 1] {
-        net.member(member(index)).kill();
-        std::fs::remove_dir_all(net.data_folder(member(index))).unwrap();
-        net.member(member(index)).start().unwrap();
-        net.wait_for_status(member(index), |it| it.condition == Condition::Saving).await;
-        net.send(0, 0, 1).await;
-        net.wait_for_status(member(index), |it| it.history_from > past).await;
-    }
+    lose_history(net).await;
     firm.crash().await;
     let next = firm.pay("next", 5).await;
     assert_eq!(next["status"], "saved");
@@ -314,17 +318,33 @@ async fn a_gap_in_history_stops_only_an_outdated_journal_until_its_operator_acce
     assert!(refused["code"] == "not_ready" && text(&refused["message"]).contains("accept-gap"));
     assert_fails(firm.at(), "wallet accept-gap --none-paid", "another wallet is running");
     firm.crash_and(|at| {
-        std::fs::write(at.join("paid.txt"), "paid\n").unwrap();
-        assert_fails(at, "wallet accept-gap --paid paid.txt", "line 1");
-        std::fs::write(at.join("paid.txt"), format!("paid {}\n", text(&paid["transfer"]))).unwrap();
-        assert_eq!(run(at, "wallet accept-gap --paid paid.txt")["paid"], 1);
-        std::fs::write(at.join("paid.txt"), format!("paid {}\n", text(&next["transfer"]))).unwrap();
-        assert_fails(at, "wallet accept-gap --paid paid.txt", "another transfer");
+        let accept = |list: &str| {
+            // As Windows PowerShell saves it.
+            let list = format!("\u{feff}{list}\r\n");
+            let bytes: Vec<_> = list.encode_utf16().flat_map(u16::to_le_bytes).collect();
+            std::fs::write(at.join("paid.txt"), bytes).unwrap();
+            try_run(at, "wallet accept-gap --paid paid.txt")
+        };
+        let (paid, next) = (text(&paid["transfer"]), text(&next["transfer"]));
+        assert!(accept("paid").unwrap_err().contains("line 1"));
+        assert!(accept(&format!("paid {paid}")).unwrap_err().contains("incomplete"));
+        assert_eq!(accept(&format!("paid {paid}\r\n- {next}")).unwrap()["paid"], 1);
+        assert!(
+            accept(&format!("paid {}", "ab".repeat(32))).unwrap_err().contains("another transfer")
+        );
+        copy_folder(at, "journal", "backup");
     })
     .await;
     assert_eq!(firm.pay("paid", 5).await["transfer"], paid["transfer"]);
     assert_eq!(firm.pay("next", 5).await, next);
     assert_eq!(firm.pay("new", 5).await["status"], "saved");
+
+    // The acceptance does not cover what was paid after it.
+    firm.process.pause();
+    lose_history(net).await;
+    firm.crash_and(|at| copy_folder(at, "backup", "journal")).await;
+    firm.status_when(|it| it["accounts"]["desk"]["journal"] == "history_gap").await;
+    assert_eq!(firm.submit("new", 5).await["error"]["code"], "not_ready");
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 15);
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use headwater_client::api::{ApiError, MAX_LIMIT, PaymentsQuery};
 use headwater_client::{Client, Error};
@@ -11,20 +11,32 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::engine::{Event, Finding};
-use crate::journal::Bookmark;
+use crate::engine::Event;
 use crate::link::status_in;
-use crate::mark::MarkReader;
+use crate::mark::{MarkReader, Spend};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// An account has at most one.
 pub struct Search {
     pub account: usize,
-    pub address: Address,
-    pub bookmark: Bookmark,
+    pub query: Query,
     /// The search ends when the other end is dropped.
     pub wanted: oneshot::Sender<()>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Query {
+    pub address: Address,
+    pub from: u64,
+    /// Whether to go on after a gap.
+    pub may_skip: bool,
+}
+
+pub enum Finding {
+    Spends(Vec<Spend>),
+    Gap { history_from: u64 },
+    End,
 }
 
 pub async fn serve_searches(
@@ -34,69 +46,78 @@ pub async fn serve_searches(
     events: mpsc::Sender<Event>,
 ) {
     let events = &events;
-    let search = async |Search { account, address, bookmark, mut wanted }| {
-        let (cursor, marks) = (bookmark.snapshot.to_string(), MarkReader::default());
-        let reader = Reader { head, events, account, address, cursor, marks };
+    let search = async |Search { account, query, mut wanted }| {
+        let tell = |finding| async move {
+            let _ = events.send(Event::Found { account, finding }).await;
+        };
         tokio::select! {
-            () = reader.run(members, bookmark.may_skip) => {}
+            () = read(members, head, query, tell) => {}
             () = wanted.closed() => {}
         }
     };
     stream::poll_fn(|context| searches.poll_recv(context)).for_each_concurrent(None, search).await;
 }
 
-struct Reader<'a> {
+/// Tries until it has told the end.
+pub async fn read<Told: Future<Output = ()>>(
+    members: &[Client],
     head: HeadId,
-    events: &'a mpsc::Sender<Event>,
-    account: usize,
+    Query { address, from, may_skip }: Query,
+    mut tell: impl FnMut(Finding) -> Told,
+) {
+    let mut reader =
+        Reader { head, address, cursor: from.to_string(), marks: MarkReader::default() };
+    let mut complaints = vec![String::new(); members.len()];
+    loop {
+        let mut starts = Vec::new();
+        for (member, complaint) in members.iter().zip(&mut complaints) {
+            let Err(error) = reader.read_to_end(member, &mut tell).await else {
+                return tell(Finding::End).await;
+            };
+            let why = format!("{error:#}");
+            match error.downcast_ref() {
+                Some(Error::Api(ApiError { history_from: Some(start), .. })) => starts.push(*start),
+                _ if *complaint == why => {}
+                _ => warn!(member = member.url(), why, "cannot read this member's history now"),
+            }
+            *complaint = why;
+        }
+        if let Some(history_from) = starts.into_iter().min() {
+            tell(Finding::Gap { history_from }).await;
+            if may_skip {
+                reader.cursor = history_from.to_string();
+                continue;
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+struct Reader {
+    head: HeadId,
     address: Address,
     cursor: String,
     marks: MarkReader,
 }
 
-impl Reader<'_> {
-    async fn run(mut self, members: &[Client], may_skip: bool) {
-        loop {
-            let mut starts = Vec::new();
-            for member in members {
-                let Err(error) = self.read_to_end(member).await else {
-                    return self.tell(Finding::End).await;
-                };
-                if let Some(Error::Api(ApiError { history_from, .. })) = error.downcast_ref() {
-                    starts.extend(*history_from);
-                }
-            }
-            match starts.into_iter().min() {
-                Some(start) if may_skip => {
-                    let (account, from) = (self.address, &self.cursor);
-                    warn!(%account, from, to = start, "skipping snapshots that no member keeps");
-                    self.cursor = start.to_string();
-                    continue;
-                }
-                Some(history_from) => self.tell(Finding::Gap { history_from }).await,
-                None => {}
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
-    async fn read_to_end(&mut self, member: &Client) -> Result<()> {
+impl Reader {
+    async fn read_to_end<Told: Future<Output = ()>>(
+        &mut self,
+        member: &Client,
+        tell: &mut impl FnMut(Finding) -> Told,
+    ) -> Result<()> {
         status_in(self.head, member).await?;
         loop {
             let from = Some(self.cursor.clone());
             let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None };
             let page = member.payments(&self.address, &query).await?;
-            let endings = page.payments.into_iter().filter_map(|it| self.marks.read(it)).collect();
-            self.tell(Finding::Endings(endings)).await;
+            let spends = page.payments.into_iter().filter_map(|it| self.marks.read(it)).collect();
+            tell(Finding::Spends(spends)).await;
             if page.caught_up {
                 return Ok(());
             }
-            anyhow::ensure!(page.next != self.cursor, "it cannot say that this is all");
+            ensure!(page.next != self.cursor, "it cannot say that this is all");
             self.cursor = page.next;
         }
-    }
-
-    async fn tell(&self, finding: Finding) {
-        let _ = self.events.send(Event::Found { account: self.account, finding }).await;
     }
 }

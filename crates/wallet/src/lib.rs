@@ -9,6 +9,7 @@ mod history;
 mod journal;
 mod link;
 mod mark;
+mod paid_list;
 mod payment;
 mod routes;
 mod service;
@@ -16,4 +17,5 @@ mod tables;
 
 pub use config::Setup;
 pub use journal::Journal;
-pub use service::Service;
+pub use paid_list::PaidList;
+pub use service::{Service, accept_gap};

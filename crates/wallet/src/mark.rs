@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_client::api::{Payment, PaymentKind};
-use headwater_format::{EntryId, Output, decode, encode, hash_of};
+use headwater_format::{EntryId, Output, TransferId, decode, encode, hash_of};
 
 use crate::payment::{EndedRecord, Ending, Order, PaymentId};
 
@@ -55,15 +55,39 @@ impl Mark {
     }
 }
 
+/// A transfer that spent from the account.
+pub struct Spend {
+    pub transfer: TransferId,
+    pub snapshot: u64,
+    /// What its mark says.
+    pub ending: Option<(IdHash, EndedRecord)>,
+    /// It pays out of the account, and no mark has been read yet. So 0.1.0 may have made it.
+    pub predates_marks: bool,
+}
+
+impl Spend {
+    pub fn paid_id(&self) -> Option<IdHash> {
+        self.ending.as_ref().filter(|(_, record)| record.is_paid()).map(|(id, _)| *id)
+    }
+}
+
 /// Turns one account's feed, read in order, back into the endings of its payments.
 #[derive(Default)]
 pub struct MarkReader {
     /// Those that are unspent so far.
     earmarks: HashMap<EntryId, (IdHash, [u8; 10])>,
+    has_read_mark: bool,
 }
 
 impl MarkReader {
-    pub fn read(&mut self, item: Payment) -> Option<(IdHash, EndedRecord)> {
+    pub fn read(&mut self, item: Payment) -> Option<Spend> {
+        let PaymentKind::Spent { outputs, .. } = &item.kind else { return None };
+        let pays_out = outputs.iter().any(|it| it.address != item.address || it.to_main_ledger);
+        let (transfer, snapshot, ending) = (item.id, item.snapshot, self.ending(item));
+        Some(Spend { transfer, snapshot, ending, predates_marks: pays_out && !self.has_read_mark })
+    }
+
+    fn ending(&mut self, item: Payment) -> Option<(IdHash, EndedRecord)> {
         let Payment { id: transfer, address: from, snapshot, kind, .. } = item;
         let PaymentKind::Spent { inputs, outputs } = kind else { return None };
         let (first, last) = (outputs.first()?, outputs.last()?);
@@ -78,7 +102,9 @@ impl MarkReader {
         {
             return Some((*id, paid));
         }
-        match Mark::read(&last.reference).filter(|_| last.address == from)? {
+        let mark = Mark::read(&last.reference).filter(|_| last.address == from)?;
+        self.has_read_mark = true;
+        match mark {
             Mark::Paid(id) => Some((id, paid)),
             Mark::Cancelled(id) => Some((id, unpaid(Ending::Cancelled))),
             Mark::TooLittle(id) => Some((id, unpaid(Ending::TooLittle))),

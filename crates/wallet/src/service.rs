@@ -1,6 +1,7 @@
 //! Starts the wallet's parts, and stops them.
 
 use std::collections::BTreeMap;
+use std::future::{pending, ready};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,10 +12,11 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::engine::Engine;
-use crate::history::{Search, serve_searches};
+use crate::config::Signer;
+use crate::engine::{Engine, Event, Task};
+use crate::history::{self, Query, Search, serve_searches};
 use crate::routes::{Desk, router};
-use crate::{Journal, Setup, link};
+use crate::{Journal, PaidList, Setup, link};
 
 const QUEUED_EVENTS: usize = 4096;
 /// Stopping is safe at any moment, so the journal's tidy close is not worth a long wait.
@@ -23,21 +25,17 @@ const STOP_PATIENCE: Duration = Duration::from_secs(1);
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
     server: Server,
-    engine: Engine,
     accounts: BTreeMap<String, Address>,
-    members: Vec<Client>,
-    head: HeadId,
-    searches: mpsc::UnboundedReceiver<Search>,
+    core: Core,
 }
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let accounts = setup.addresses();
         let Setup { journal, head, api, members, signers } = setup;
-        let (to_search, searches) = mpsc::unbounded_channel();
-        let engine = Engine::new(head, Journal::open(&journal, head)?, signers, to_search)?;
+        let core = Core::new(Task::Serve, Journal::open(&journal, head)?, head, members, signers)?;
         let server = Server::bind(&api).await.context("`api`")?;
-        Ok(Self { server, engine, accounts, members, head, searches })
+        Ok(Self { server, accounts, core })
     }
 
     pub fn url(&self) -> String {
@@ -46,17 +44,74 @@ impl Service {
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { server, engine, accounts, members, head, searches } = self;
+        let Self { server, accounts, core } = self;
+        core.run(|events| {
+            let router = router(server.access(), Desk { events, accounts });
+            server.run_router(router, shutdown)
+        })
+        .await
+    }
+}
+
+/// Catches every account up, and takes `paid` for whatever history cannot show. It waits for the head.
+///
+/// The acceptance is never stored, as a copy of the journal would go on using it.
+pub async fn accept_gap(setup: Setup, paid: &PaidList) -> Result<()> {
+    let (names, addresses): (Vec<_>, Vec<_>) = setup.addresses().into_iter().unzip();
+    let Setup { journal, head, members, signers, .. } = setup;
+    let mut journal = Journal::open(&journal, head)?;
+    for ((name, &address), rows) in names.iter().zip(&addresses).zip(journal.accounts(&addresses)?)
+    {
+        let (query, mut findings) =
+            (Query { address, from: rows.bookmark.snapshot, may_skip: true }, Vec::new());
+        let keep = |finding| {
+            findings.push(finding);
+            ready(())
+        };
+        history::read(&members, head, query, keep).await;
+        paid.check(&journal, rows.bookmark, &findings)
+            .with_context(|| format!("account {name}"))?;
+    }
+    paid.record(&mut journal)?;
+    Core::new(Task::AcceptGap, journal, head, members, signers)?.run(|_| pending()).await
+}
+
+/// The engine and its ways to the members.
+struct Core {
+    engine: Engine,
+    members: Vec<Client>,
+    head: HeadId,
+    searches: mpsc::UnboundedReceiver<Search>,
+}
+
+impl Core {
+    fn new(
+        task: Task,
+        journal: Journal,
+        head: HeadId,
+        members: Vec<Client>,
+        signers: Vec<Signer>,
+    ) -> Result<Self> {
+        let (to_search, searches) = mpsc::unbounded_channel();
+        let engine = Engine::new(task, head, journal, signers, to_search)?;
+        Ok(Self { engine, members, head, searches })
+    }
+
+    /// Until the engine or `callers` ends.
+    async fn run<Callers: Future<Output = ()>>(
+        self,
+        callers: impl FnOnce(mpsc::Sender<Event>) -> Callers,
+    ) -> Result<()> {
+        let Self { engine, members, head, searches } = self;
         let (events, queue) = mpsc::channel(QUEUED_EVENTS);
         let mut engine = spawn_blocking(move || engine.run(queue));
         let linking = link::keep_linked(&members, head, events.clone());
         let searching = serve_searches(&members, head, searches, events.clone());
-        let router = router(server.access(), Desk { events, accounts });
         tokio::select! {
             ended = &mut engine => return ended?,
             // The searches end when the engine does, whose result is then the one to give.
             _ = futures_util::future::join(linking, searching) => {}
-            () = server.run_router(router, shutdown) => {}
+            () = callers(events) => {}
         }
         timeout(STOP_PATIENCE, engine).await.map_or(Ok(()), |ended| ended?)
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use xxhash_rust::xxh3::xxh3_128;
 
 const CACHE_BYTES: u64 = 32 << 20;
@@ -54,11 +54,8 @@ impl Tables {
         Ok(self.keyspaces[table as usize].get(key)?.map(|value| value.to_vec()))
     }
 
-    pub fn all(&self, table: Table) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let rows = self.keyspaces[table as usize].iter().map(|row| row.into_inner());
-        Ok(rows
-            .map(|row| row.map(|(key, value)| (key.to_vec(), value.to_vec())))
-            .collect::<Result<_, _>>()?)
+    pub fn all(&self, table: Table) -> impl Iterator<Item = Result<(Slice, Slice)>> {
+        self.keyspaces[table as usize].iter().map(|row| Ok(row.into_inner()?))
     }
 
     /// All or nothing, and durable on return. No key may come twice.

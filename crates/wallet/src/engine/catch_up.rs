@@ -1,7 +1,7 @@
 //! A journal cannot show that it is the newest, so at every start each account catches up with the
 //! head before it signs a payment or says that an id is unpaid.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -10,32 +10,35 @@ use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{EntryId, Rejection};
 use serde::Serialize;
 use tokio::sync::oneshot;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
-use super::{Account, Engine, Listing};
-use crate::history::Search;
-use crate::journal::Bookmark;
-use crate::mark::{IdHash, Mark};
-use crate::payment::{EndedRecord, Ending};
+use super::{Account, Engine, Listing, Open, Task};
+use crate::history::{Finding, Query, Search};
+use crate::journal::{Bookmark, Unknown};
+use crate::mark::{IdHash, Mark, Spend};
+use crate::payment::{EndedRecord, Ending, PaymentId};
 
 const BOOKMARK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub enum Progress {
     /// A forgotten transfer may still be on its way. Once every entry from before this start is
     /// spent, it is saved or dead. `old` is None until a listing has shown them all.
-    Fencing {
-        old: Option<HashSet<EntryId>>,
-    },
+    Fencing { old: Option<HashSet<EntryId>> },
     /// Waits for a listing that begins after the fence.
     Checking,
     /// The entries are not as the journal left them, so history must say why.
-    Searching {
-        gap_until: Option<u64>,
-        _search: oneshot::Receiver<()>,
-    },
+    Searching { from: u64, obstacle: Option<Obstacle>, _search: oneshot::Receiver<()> },
     Done {
         bookmarked_at: Option<Instant>,
+        /// No member decides a payment. Catching up again will, or will call for the operator.
+        is_stuck: bool,
     },
+}
+
+/// Why a search needs the operator.
+pub enum Obstacle {
+    Pruned { history_from: u64 },
+    Unmarked(Unknown),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -46,13 +49,6 @@ pub enum Standing {
     Current,
 }
 
-/// News from a [`Search`].
-pub enum Finding {
-    Endings(Vec<(IdHash, EndedRecord)>),
-    Gap { history_from: u64 },
-    End,
-}
-
 impl Account {
     pub(super) fn is_current(&self) -> bool {
         self.standing() == Standing::Current
@@ -61,22 +57,39 @@ impl Account {
     pub(super) fn standing(&self) -> Standing {
         match self.progress {
             Progress::Done { .. } => Standing::Current,
-            Progress::Searching { gap_until: Some(_), .. } => Standing::HistoryGap,
+            Progress::Searching { obstacle: Some(_), .. } => Standing::HistoryGap,
             _ => Standing::CatchingUp,
         }
     }
 
+    /// Whether the journal holds what the next start needs to find it current.
+    pub(super) fn has_left_proof(&self) -> bool {
+        matches!(self.progress, Progress::Done { bookmarked_at: Some(_), .. })
+            && self.purse.is_sure(0)
+    }
+
     /// Why it cannot yet say that an id is unpaid.
     pub(super) fn doubt(&self) -> Option<ApiError> {
-        let (name, from) = (&self.signer.name, self.bookmark.snapshot);
-        let message = match self.progress {
+        let name = &self.signer.name;
+        let message = match &self.progress {
             Progress::Done { .. } => return None,
-            Progress::Searching { gap_until: Some(until), .. } => format!(
-                "account {name} may have paid ids that the journal lacks, from snapshot {from} on, \
-                 and the members' history starts at {until}. Its operator must list a member that \
-                 keeps more, or give `headwater wallet accept-gap` all that it paid from snapshot \
-                 {from} until now: see docs/wallet.md"
-            ),
+            Progress::Searching { from, obstacle: Some(obstacle), .. } => {
+                let (why, other_way) = match obstacle {
+                    Obstacle::Pruned { history_from } => (
+                        format!("the members' history starts at {history_from}"),
+                        "list a member that keeps more, or ",
+                    ),
+                    Obstacle::Unmarked(unknown) => (
+                        format!("history has payments by version 0.1.0 or another key ({unknown})"),
+                        "",
+                    ),
+                };
+                format!(
+                    "account {name} may have paid ids that the journal lacks, from snapshot {from} \
+                     on, and {why}. Its operator must {other_way}give `headwater wallet accept-gap` \
+                     all that it paid from snapshot {from} until now: see docs/wallet.md"
+                )
+            }
             _ => format!("account {name} is catching up with the head: send it again later"),
         };
         Some(ApiError::new(ErrorCode::NotReady, message))
@@ -86,10 +99,18 @@ impl Account {
 impl Engine {
     /// The purse has taken in this listing.
     pub(super) fn catch_up(&mut self, index: usize, listing: &Listing) -> Result<()> {
+        let has_undated = self.has_undated_payment(index);
         let account = &mut self.accounts[index];
+        let start = if has_undated { Bookmark::default() } else { account.bookmark }.snapshot;
         let unspent = || listing.entries.iter().map(|entry| entry.id).collect::<HashSet<_>>();
         match &mut account.progress {
-            Progress::Done { .. } => {}
+            Progress::Done { is_stuck: false, .. } => {}
+            // Only between listings: the fence needs one that shows every signed payment's inputs.
+            Progress::Done { is_stuck: true, .. } => {
+                account.progress = Progress::Fencing { old: None };
+                account.purse.distrust();
+                self.list(index);
+            }
             Progress::Fencing { old } => {
                 if listing.is_complete {
                     let unspent = unspent();
@@ -110,16 +131,35 @@ impl Engine {
                     self.fence(index, &due);
                 }
             }
-            _ if account.purse.held.are_all_in(&unspent()) => return self.become_current(index),
-            Progress::Checking => {
-                let ((wanted, _search), address) = (oneshot::channel(), account.signer.address);
-                let search = Search { account: index, address, bookmark: account.bookmark, wanted };
-                let _ = self.searches.send(search);
-                account.progress = Progress::Searching { gap_until: None, _search };
+            _ if !has_undated && account.purse.held.are_all_in(&unspent()) => {
+                return self.conclude(index);
             }
-            Progress::Searching { .. } => {}
+            Progress::Searching { from, .. } if *from == start => {}
+            Progress::Checking | Progress::Searching { .. } => {
+                let ((wanted, _search), address) = (oneshot::channel(), account.signer.address);
+                let query = Query { address, from: start, may_skip: self.task == Task::AcceptGap };
+                let _ = self.searches.send(Search { account: index, query, wanted });
+                account.progress = Progress::Searching { from: start, obstacle: None, _search };
+            }
         }
         Ok(())
+    }
+
+    /// The account's open payments that have a transfer, each with its tag.
+    fn signed_payments(&self, index: usize) -> impl Iterator<Item = (&PaymentId, &Open, u64)> {
+        let open = self.open.iter().filter(move |(_, open)| open.account == index);
+        open.filter_map(|(id, open)| Some((id, open, open.flight?)))
+    }
+
+    /// Whether one that no member has decided may have been saved before the bookmark.
+    fn has_undated_payment(&self, index: usize) -> bool {
+        let account = &self.accounts[index];
+        !account.bookmark.trails_all_payments
+            && self.signed_payments(index).any(|(id, open, tag)| {
+                let last = open.record.transfer.as_ref().and_then(|it| it.body.outputs.last());
+                let mark = last.and_then(|it| Mark::read(&it.reference));
+                mark != Some(Mark::Paid(IdHash::of(id))) && !account.rejections.contains_key(&tag)
+            })
     }
 
     /// It races the journal's own open transfers too. One that loses is signed again.
@@ -133,44 +173,62 @@ impl Engine {
 
     pub(super) fn on_finding(&mut self, index: usize, finding: Finding) -> Result<()> {
         let account = &mut self.accounts[index];
-        let Progress::Searching { gap_until, .. } = &mut account.progress else { return Ok(()) };
-        match finding {
-            Finding::Endings(endings) => {
-                *gap_until = None;
-                for (id, record) in endings {
-                    self.journal.put_found(id, &record)?;
+        if !matches!(account.progress, Progress::Searching { .. }) {
+            return Ok(());
+        }
+        let obstacle = match (finding, self.task) {
+            (Finding::Spends(spends), _) => {
+                self.learn(index, spends)?;
+                None
+            }
+            (Finding::Gap { history_from }, Task::Serve) => Some(Obstacle::Pruned { history_from }),
+            (Finding::Gap { history_from }, Task::AcceptGap) => {
+                let account = &account.signer.name;
+                warn!(account, history_from, "skipping snapshots that no member keeps");
+                None
+            }
+            (Finding::End, Task::AcceptGap) => return self.conclude(index),
+            (Finding::End, Task::Serve) => {
+                match self.journal.unknown_among(account.suspects.clone())? {
+                    Some(unknown) => Some(Obstacle::Unmarked(unknown)),
+                    None => return self.conclude(index),
                 }
             }
-            Finding::Gap { history_from } => {
-                if gap_until.replace(history_from).is_none()
-                    && let Some(doubt) = account.doubt()
-                {
-                    error!("{doubt}");
-                }
-            }
-            Finding::End => {
-                self.give_up_marked_transfers(index);
-                self.become_current(index)?;
+        };
+        let account = &mut self.accounts[index];
+        let is_stopped = obstacle.is_some();
+        if let Progress::Searching { obstacle: slot, .. } = &mut account.progress
+            && std::mem::replace(slot, obstacle).is_none()
+            && let Some(doubt) = account.doubt().filter(|_| is_stopped)
+        {
+            error!("{doubt}");
+        }
+        Ok(())
+    }
+
+    fn learn(&mut self, index: usize, spends: Vec<Spend>) -> Result<()> {
+        // The journal knows its own transfers, also those with no mark.
+        let own =
+            self.signed_payments(index).map(|(id, _, tag)| (self.flights[&tag].id, id.clone()));
+        let own: HashMap<_, _> = own.collect();
+        let account = &mut self.accounts[index];
+        for spend in spends {
+            let Spend { transfer, snapshot, .. } = spend;
+            if let Some(id) = own.get(&transfer) {
+                let ending = Ending::Saved { transfer, snapshot: Some(snapshot) };
+                let order = Some(self.open[id].record.order.clone());
+                self.journal.put_found(IdHash::of(id), &EndedRecord { order, ending })?;
+            } else if let Some((id, record)) = &spend.ending {
+                self.journal.put_found(*id, record)?;
+            } else if account.bookmark.suspects(&spend) {
+                account.suspects.insert(transfer, snapshot);
             }
         }
         Ok(())
     }
 
-    /// After the fence each was saved or dead, and the search has found those that were saved. Of
-    /// the others, a member that has pruned the spending of their inputs would never say so.
-    fn give_up_marked_transfers(&mut self, index: usize) {
-        for (id, open) in self.open.iter().filter(|(_, open)| open.account == index) {
-            let last = open.record.transfer.as_ref().and_then(|it| it.body.outputs.last());
-            if let Some((tag, last)) = open.flight.zip(last)
-                && Mark::read(&last.reference) == Some(Mark::Paid(IdHash::of(id)))
-            {
-                // `become_current` lands those that were found before it reads this.
-                self.accounts[index].rejections.entry(tag).or_insert(Rejection::Expired);
-            }
-        }
-    }
-
-    pub(super) fn become_current(&mut self, index: usize) -> Result<()> {
+    /// The journal now knows all that was saved, so it can decide the open payments.
+    fn conclude(&mut self, index: usize) -> Result<()> {
         let ids = self.open.iter().filter(|(_, open)| open.account == index);
         for id in ids.map(|(id, _)| id.clone()).collect::<Vec<_>>() {
             let Some(found) = self.journal.found(IdHash::of(&id))? else { continue };
@@ -186,12 +244,25 @@ impl Engine {
                 }
             }
         }
+        // After the fence each was saved or dead, and those that were saved have ended. Of the
+        // others, a member that has pruned the spending of their inputs would never say so.
+        let dead: Vec<_> = self.signed_payments(index).map(|(.., tag)| tag).collect();
         let account = &mut self.accounts[index];
+        for tag in dead {
+            account.rejections.entry(tag).or_insert(Rejection::Expired);
+        }
+        self.become_current(index);
+        Ok(())
+    }
+
+    pub(super) fn become_current(&mut self, index: usize) {
+        let account = &mut self.accounts[index];
+        account.suspects = HashMap::new();
         info!(account = account.signer.name, "caught up with the head");
         account.queue.retain(|id| self.open.contains_key(id));
-        account.progress = Progress::Done { bookmarked_at: None };
+        account.progress = Progress::Done { bookmarked_at: None, is_stuck: false };
         account.purse.trust(self.last_number);
-        account.bookmark.may_skip = false;
+        account.bookmark = Bookmark::sound(account.bookmark.snapshot);
         self.journal.put_bookmark(&account.signer.address, account.bookmark);
         // Losing to the fence is no conflict.
         let conflicts = self.counts.conflicts;
@@ -200,7 +271,6 @@ impl Engine {
         }
         self.counts.conflicts = conflicts;
         self.list(index);
-        Ok(())
     }
 
     /// What is signed after this commit can only be saved above `saved`.
@@ -208,7 +278,7 @@ impl Engine {
     pub(super) fn move_bookmarks(&mut self) {
         for (index, account) in self.accounts.iter_mut().enumerate() {
             // A search must meet the earmark to know the payment that spends it.
-            if let Progress::Done { bookmarked_at } = &mut account.progress
+            if let Progress::Done { bookmarked_at, .. } = &mut account.progress
                 && account.earmark.is_none()
                 && bookmarked_at.is_none_or(|at| at.elapsed() >= BOOKMARK_INTERVAL)
             {
@@ -216,7 +286,7 @@ impl Engine {
                 let open = self.flights.values().filter_map(|flight| flight.search_after(index));
                 let snapshot = open.fold(self.saved, u64::min).saturating_add(1);
                 if snapshot > account.bookmark.snapshot {
-                    account.bookmark = Bookmark { snapshot, may_skip: false };
+                    account.bookmark.snapshot = snapshot;
                     self.journal.put_bookmark(&account.signer.address, account.bookmark);
                 }
             }

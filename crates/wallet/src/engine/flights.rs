@@ -8,7 +8,7 @@ use headwater_format::{
     Answer, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, encode,
 };
 
-use super::Engine;
+use super::{Engine, Progress};
 use crate::mark::Mark;
 use crate::payment::{Ending, PaymentId};
 
@@ -21,7 +21,7 @@ pub struct Flight {
     payment: Option<PaymentId>,
     /// What a merge records for a payment that has ended.
     pub note: Option<Mark>,
-    id: TransferId,
+    pub id: TransferId,
     bytes: Bytes,
     inputs: Vec<EntryId>,
     /// The outputs that come back to the account.
@@ -38,10 +38,9 @@ pub struct Flight {
 }
 
 impl Flight {
-    /// The snapshot after which a search of `account` would meet it, if it is a payment with change.
+    /// The snapshot after which a search of `account` would meet it, if it is a payment.
     pub fn search_after(&self, account: usize) -> Option<u64> {
-        (self.account == account && self.payment.is_some() && !self.change.is_empty())
-            .then_some(self.signed_after)
+        (self.account == account && self.payment.is_some()).then_some(self.signed_after)
     }
 }
 
@@ -114,20 +113,25 @@ impl Engine {
 
     pub(super) fn on_answer(&mut self, tag: u64, answer: Answer) {
         let Some(flight) = self.flights.get_mut(&tag) else { return };
+        // A member whose history is too short would say so for ever.
+        let may_be_pruned = matches!(
+            answer,
+            Answer::Unknown | Answer::Refused(Refusal::Invalid(Invalid::InputMissing))
+        );
         match answer {
             Answer::Saved { snapshot } => return self.on_saved(tag, Some(snapshot)),
             Answer::Rejected(why) => return self.on_rejected(tag, why),
             Answer::Pending => {}
             // The member's history is too short to know, but its entries are proof enough.
             _ if flight.is_proven => return self.on_saved(tag, None),
-            // A member whose history is too short would say so for ever, and a listing can tell.
-            Answer::Unknown | Answer::Refused(Refusal::Invalid(Invalid::InputMissing))
-                if flight.payment.is_none() =>
-            {
-                return self.abandon(tag);
-            }
+            // A listing can tell.
+            _ if may_be_pruned && flight.payment.is_none() => return self.abandon(tag),
             // Neither says that it failed: a copy may be saved already, or yet be.
             Answer::Refused(_) | Answer::Unknown => {
+                if let Progress::Done { is_stuck, .. } = &mut self.accounts[flight.account].progress
+                {
+                    *is_stuck |= may_be_pruned && flight.pause == LONGEST_PAUSE;
+                }
                 flight.resend_at = Some(Instant::now() + flight.pause);
                 flight.pause = LONGEST_PAUSE.min(flight.pause * 2);
             }

@@ -18,17 +18,16 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use headwater_client::api::{ApiError, Condition, Status};
-use headwater_format::{Address, Answer, EntryId, HeadId, Rejection};
+use headwater_format::{Address, Answer, EntryId, HeadId, Rejection, TransferId};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use catch_up::Finding;
 pub use purse::Listing;
 
 use crate::Journal;
 use crate::config::Signer;
-use crate::history::Search;
+use crate::history::{Finding, Search};
 use crate::journal::{AccountRows, Bookmark};
 use crate::mark::Mark;
 use crate::payment::{OpenRecord, Order, PaymentId, Report};
@@ -40,6 +39,13 @@ use purse::Purse;
 const BATCH_EVENTS: usize = 1024;
 
 pub type Reply = Result<watch::Receiver<Report>, ApiError>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Task {
+    Serve,
+    /// To catch up past whatever history cannot show, sign no payment, and end.
+    AcceptGap,
+}
 
 #[derive(Clone)]
 pub enum Request {
@@ -137,6 +143,8 @@ struct Account {
     owed_notes: VecDeque<Mark>,
     progress: Progress,
     bookmark: Bookmark,
+    /// Payments in history whose ids it cannot show, each with its snapshot.
+    suspects: HashMap<TransferId, u64>,
     /// These wait until it has caught up: a forgotten transfer may have replaced the dead one.
     rejections: BTreeMap<u64, Rejection>,
 }
@@ -154,6 +162,7 @@ struct Open {
 }
 
 pub struct Engine {
+    task: Task,
     head: HeadId,
     journal: Journal,
     accounts: Vec<Account>,
@@ -177,6 +186,7 @@ pub struct Engine {
 impl Engine {
     /// Takes up the journal's open payments, and reserves their inputs.
     pub fn new(
+        task: Task,
         head: HeadId,
         mut journal: Journal,
         signers: Vec<Signer>,
@@ -194,10 +204,12 @@ impl Engine {
             owed_notes: owed_notes.into(),
             progress: Progress::Fencing { old: None },
             bookmark,
+            suspects: HashMap::new(),
             rejections: BTreeMap::new(),
         };
         let payments = journal.open_payments()?;
         let mut engine = Self {
+            task,
             head,
             journal,
             accounts: signers.into_iter().zip(rows).map(account).collect(),
@@ -219,13 +231,17 @@ impl Engine {
         Ok(engine)
     }
 
-    /// Blocks until every sender is gone. After an error, nothing uncommitted has left.
+    /// Blocks until its task is done or every sender is gone. After an error, nothing uncommitted has left.
     pub fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
         let mut batch = Vec::new();
-        while events.blocking_recv_many(&mut batch, BATCH_EVENTS) > 0 {
+        while !self.is_done() && events.blocking_recv_many(&mut batch, BATCH_EVENTS) > 0 {
             self.step(batch.drain(..)).context("the wallet stopped, and lost no payment")?;
         }
         Ok(())
+    }
+
+    fn is_done(&self) -> bool {
+        self.task == Task::AcceptGap && self.accounts.iter().all(Account::has_left_proof)
     }
 
     fn step(&mut self, events: impl IntoIterator<Item = Event>) -> Result<()> {
@@ -233,7 +249,9 @@ impl Engine {
             self.handle(event)?;
         }
         for account in 0..self.accounts.len() {
-            self.sign_for(account);
+            if self.task == Task::Serve {
+                self.sign_for(account);
+            }
             let Account { signer, purse, .. } = &mut self.accounts[account];
             purse.held.write(&signer.address, &mut self.journal);
         }

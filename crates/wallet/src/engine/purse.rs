@@ -70,6 +70,10 @@ impl Purse {
         }
     }
 
+    pub fn distrust(&mut self) {
+        self.is_trusted = false;
+    }
+
     /// What is left once all open transfers are saved.
     pub fn worth(&self) -> u128 {
         self.free_total + self.returning_total + self.arrived_total

@@ -57,13 +57,14 @@ impl Rig {
     fn start(folder: TempDir) -> Self {
         let ((key, address), journal) = (own(), Journal::open(folder.path(), HEAD).unwrap());
         let mut engine = Engine::new(
+            Task::Serve,
             HEAD,
             journal,
             vec![Signer { name: "a".into(), key, address }],
             mpsc::unbounded_channel().0,
         )
         .unwrap();
-        engine.become_current(0).unwrap();
+        engine.become_current(0);
         let ((transfers, sent), (listings, _)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         engine.step([Event::Linked(Link { url: String::new(), transfers, listings })]).unwrap();

@@ -1,6 +1,7 @@
 //! Every payment id that the wallet has ever taken. Losing one could pay it twice, so a journal that
 //! is missing, shared or cut short is refused, never started afresh.
 
+mod migration;
 mod recovery;
 
 use std::collections::HashMap;
@@ -12,13 +13,13 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, write_new};
 use headwater_format::{HeadId, decode, encode};
 
-pub(crate) use recovery::{AccountRows, Bookmark};
+pub(crate) use recovery::{AccountRows, Bookmark, Unknown};
 
 use crate::mark::IdHash;
 use crate::payment::{EndedRecord, OpenRecord, PaymentId};
 use crate::tables::{Table, Tables};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const TABLES_FOLDER: &str = "tables";
 /// Locked while a wallet runs. It holds the number of commits, written after each is durable.
 const COMMITS_FILE: &str = "commits";
@@ -46,9 +47,7 @@ impl Journal {
             .with_context(|| format!("cannot use {name}"))?;
         ensure!(files.next().is_none(), "{name} is not empty, and is left as it is");
         let identity = Table::ALL.map(|it| (it, IDENTITY_KEY, Some(encode(&(VERSION, head)))));
-        let (table, key) = Self::has_bookmarks_row();
-        let rows = identity.into_iter().chain([(table, &key[..], Some(Vec::new()))]);
-        Tables::open(&folder.join(TABLES_FOLDER))?.write(rows)?;
+        Tables::open(&folder.join(TABLES_FOLDER))?.write(identity)?;
         write_new(&folder.join(COMMITS_FILE), encode(&0u64), Readers::OwnerOnly)
     }
 
@@ -82,12 +81,10 @@ impl Journal {
         for table in Table::ALL {
             let get = |key| tables.get(table, key).with_context(damaged);
             let identity = get(IDENTITY_KEY)?.with_context(damaged)?;
+            let (version, its_head) = identity.split_first().with_context(damaged)?;
+            ensure!(*version <= VERSION, "{name} is from a newer headwater: upgrade");
             ensure!(
-                identity.first() == Some(&VERSION),
-                "{name} is from a newer headwater: upgrade"
-            );
-            ensure!(
-                identity == encode(&(VERSION, head)),
+                its_head == encode(&head),
                 "the journal in {name} is for another head: give each head its own"
             );
             let kept = get(COMMITS_KEY)?.map_or(Ok(0), |it| decode(&it))?;
@@ -101,12 +98,11 @@ impl Journal {
     /// In the order of their arrival.
     pub(crate) fn open_payments(&self) -> Result<Vec<(PaymentId, OpenRecord)>> {
         let mut payments = Vec::new();
-        for (id, record) in self.tables.all(Table::Open)? {
-            if id.starts_with(b"#") {
-                continue;
+        for row in self.tables.all(Table::Open) {
+            let (key, record) = row?;
+            if let Some(id) = payment_id(&key)? {
+                payments.push((id, decode::<OpenRecord>(&record)?));
             }
-            let id = str::from_utf8(&id)?.parse().map_err(anyhow::Error::msg)?;
-            payments.push((id, decode::<OpenRecord>(&record)?));
         }
         payments.sort_by_key(|(_, record)| record.arrival);
         Ok(payments)
@@ -161,6 +157,14 @@ impl Journal {
         self.ended.clear();
         Ok(self.commits_file.write_all_at(&encode(&self.commits), 0)?)
     }
+}
+
+/// None for the journal's own rows.
+fn payment_id(key: &[u8]) -> Result<Option<PaymentId>> {
+    if key.starts_with(b"#") {
+        return Ok(None);
+    }
+    str::from_utf8(key)?.parse().map(Some).map_err(anyhow::Error::msg)
 }
 
 #[cfg(test)]

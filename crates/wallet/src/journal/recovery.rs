@@ -1,15 +1,15 @@
 //! The rows that let a journal catch up with the head. Their keys start with `#`, as no payment id does.
 
 use std::collections::HashMap;
+use std::fmt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, EntryId, TransferId, decode, encode};
 
-use super::Journal;
-use crate::Setup;
-use crate::mark::{IdHash, Mark, short_hash};
-use crate::payment::{EndedRecord, Ending, PaymentId};
+use super::{Journal, payment_id};
+use crate::mark::{IdHash, Mark, Spend, short_hash};
+use crate::payment::{EndedRecord, Ending};
 use crate::tables::Table;
 
 const PREFIX: &[u8] = b"#+";
@@ -18,8 +18,8 @@ type AccountKey = [u8; 12];
 
 /// Journals store these by position, so new ones go last.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Key {
-    /// Missing only in a journal from before payments had marks.
+pub(super) enum Key {
+    /// Tells a journal of 0.2.0 from one of 0.1.0.
     HasBookmarks,
     Bookmark(AccountKey),
     Held(AccountKey, EntryId),
@@ -28,6 +28,10 @@ enum Key {
 }
 
 impl Key {
+    fn read(key: &[u8]) -> Result<Option<Self>> {
+        Ok(key.strip_prefix(PREFIX).map(decode).transpose()?)
+    }
+
     fn row(&self) -> (Table, Vec<u8>) {
         let table = if matches!(self, Self::Found(_)) { Table::Ended } else { Table::Open };
         (table, [PREFIX, &encode(self)].concat())
@@ -39,13 +43,41 @@ impl Key {
 pub struct Bookmark {
     /// The journal knows every payment that was saved before this one.
     pub snapshot: u64,
-    /// The next search may pass over history that no member keeps.
-    pub may_skip: bool,
+    /// No wallet that makes no marks has paid since. A payment with none is then another key's.
+    pub trusts_marks: bool,
+    /// No open payment was saved before it. Up to 0.2.0, that held only for those with a mark.
+    pub trails_all_payments: bool,
+}
+
+impl Bookmark {
+    /// For an account that has caught up.
+    pub fn sound(snapshot: u64) -> Self {
+        Self { snapshot, trusts_marks: true, trails_all_payments: true }
+    }
+
+    /// Whether this may be a payment whose id history cannot show.
+    pub fn suspects(self, spend: &Spend) -> bool {
+        !self.trusts_marks && spend.predates_marks && spend.snapshot >= self.snapshot
+    }
 }
 
 impl Default for Bookmark {
     fn default() -> Self {
-        Self { snapshot: 1, may_skip: false }
+        Self { snapshot: 1, trusts_marks: false, trails_all_payments: false }
+    }
+}
+
+/// Payments in history that the journal has no id for.
+pub struct Unknown {
+    count: usize,
+    first: TransferId,
+    snapshot: u64,
+}
+
+impl fmt::Display for Unknown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { count, first, snapshot } = self;
+        write!(f, "{count} in all; the first is transfer {first}, in snapshot {snapshot}")
     }
 }
 
@@ -57,72 +89,74 @@ pub struct AccountRows {
 }
 
 impl Journal {
-    /// Lets the next start pass over history that no member keeps. `paid` lists what was paid in it:
-    /// a payment id and its transfer on each line. Returns how many it lists.
-    pub fn accept_gap(setup: &Setup, paid: &str) -> Result<usize> {
-        let mut journal = Self::open(&setup.journal, setup.head)?;
-        let lines = (1..).zip(paid.lines()).filter(|(_, line)| !line.trim().is_empty());
-        let mut count = 0;
-        for (number, line) in lines {
-            journal.put_paid(line).with_context(|| format!("line {number} of the paid ids"))?;
-            count += 1;
-        }
-        let addresses: Vec<_> = setup.addresses().into_values().collect();
-        for (address, rows) in addresses.iter().zip(journal.accounts(&addresses)?) {
-            journal.put_bookmark(address, Bookmark { may_skip: true, ..rows.bookmark });
-        }
-        journal.commit().map(|()| count)
-    }
-
-    pub(crate) fn put_paid(&mut self, line: &str) -> Result<()> {
-        let words = line.trim().split_once(char::is_whitespace);
-        let (id, transfer) = words.context("give a payment id, a space, and its transfer's id")?;
-        let id: PaymentId = id.parse().map_err(anyhow::Error::msg)?;
-        let transfer: TransferId = transfer.trim().parse().context("the transfer's id")?;
-        let Some(known) = self.ended(&id)?.filter(EndedRecord::is_paid) else {
-            let ending = Ending::Saved { transfer, snapshot: None };
-            return self.put_found(IdHash::of(&id), &EndedRecord { order: None, ending });
-        };
-        ensure!(
-            matches!(known.ending, Ending::Saved { transfer: by, .. } if by == transfer),
-            "{id} was paid by another transfer: check the line"
-        );
-        Ok(())
-    }
-
-    /// The committed rows of each of `addresses`.
+    /// The committed rows of each of `addresses`. An older journal is migrated first.
     pub(crate) fn accounts(&mut self, addresses: &[Address]) -> Result<Vec<AccountRows>> {
-        let (mut accounts, mut has_bookmarks) = (HashMap::<_, AccountRows>::new(), false);
-        for (key, value) in self.tables.all(Table::Open)? {
-            match key.strip_prefix(PREFIX).map(decode).transpose()? {
-                Some(Key::HasBookmarks) => has_bookmarks = true,
-                Some(Key::Bookmark(of)) => {
-                    accounts.entry(of).or_default().bookmark = decode(&value)?
-                }
-                Some(Key::Held(of, id)) => {
+        self.migrate(addresses)?;
+        let mut accounts = HashMap::<_, AccountRows>::new();
+        for (key, value) in self.recovery_rows()? {
+            match key {
+                Key::Bookmark(of) => accounts.entry(of).or_default().bookmark = decode(&value)?,
+                Key::Held(of, id) => {
                     accounts.entry(of).or_default().held.insert(id, decode(&value)?);
                 }
-                Some(Key::OwedNote(of, mark)) => {
-                    accounts.entry(of).or_default().owed_notes.push(mark);
-                }
-                Some(Key::Found(_)) | None => {}
+                Key::OwedNote(of, mark) => accounts.entry(of).or_default().owed_notes.push(mark),
+                Key::HasBookmarks | Key::Found(_) => {}
             }
         }
         let rows = addresses.iter().map(|it| accounts.remove(&account_key(it)).unwrap_or_default());
-        let mut rows: Vec<_> = rows.collect();
-        // Its payments have no marks, so history could not vouch for it: it is believed, once.
-        if !has_bookmarks {
-            self.put(Key::HasBookmarks, Some(()));
-            for (address, rows) in addresses.iter().zip(&mut rows) {
-                rows.bookmark.may_skip = true;
-                self.put_bookmark(address, rows.bookmark);
-            }
+        Ok(rows.collect())
+    }
+
+    /// All but the endings that were found.
+    pub(super) fn recovery_rows(&self) -> Result<Vec<(Key, Vec<u8>)>> {
+        let mut rows = Vec::new();
+        for row in self.tables.all(Table::Open) {
+            let (key, value) = row?;
+            rows.extend(Key::read(&key)?.map(|key| (key, value.to_vec())));
         }
         Ok(rows)
     }
 
-    pub(super) fn has_bookmarks_row() -> (Table, Vec<u8>) {
-        Key::HasBookmarks.row()
+    /// Reads every committed ending, which is slow.
+    pub(super) fn for_each_ending(&self, mut visit: impl FnMut(IdHash, Ending)) -> Result<()> {
+        for row in self.tables.all(Table::Ended) {
+            let (key, record) = row?;
+            let id = match (Key::read(&key)?, payment_id(&key)?) {
+                (Some(Key::Found(id)), _) => id,
+                (_, Some(id)) => IdHash::of(&id),
+                _ => continue,
+            };
+            visit(id, decode::<EndedRecord>(&record)?.ending);
+        }
+        Ok(())
+    }
+
+    /// Each committed payment that is saved or signed: its id, unless that may be only an operator's
+    /// word, and its transfer.
+    pub(crate) fn for_each_transfer(
+        &self,
+        mut visit: impl FnMut(Option<IdHash>, TransferId),
+    ) -> Result<()> {
+        for (id, record) in self.open_payments()? {
+            record.transfer.inspect(|transfer| visit(Some(IdHash::of(&id)), transfer.id()));
+        }
+        self.for_each_ending(|id, ending| {
+            if let Ending::Saved { transfer, snapshot } = ending {
+                visit(snapshot.map(|_| id), transfer);
+            }
+        })
+    }
+
+    /// None if it knows all these transfers. Each comes with its snapshot.
+    pub(crate) fn unknown_among(
+        &self,
+        mut transfers: HashMap<TransferId, u64>,
+    ) -> Result<Option<Unknown>> {
+        if !transfers.is_empty() {
+            self.for_each_transfer(|_, known| _ = transfers.remove(&known))?;
+        }
+        let (count, first) = (transfers.len(), transfers.into_iter().min_by_key(|it| it.1));
+        Ok(first.map(|(first, snapshot)| Unknown { count, first, snapshot }))
     }
 
     /// An ending that history showed. Also sees what is not yet committed.
@@ -161,21 +195,11 @@ impl Journal {
         self.put(Key::OwedNote(account_key(account), mark), is_owed.then_some(()));
     }
 
-    fn put(&mut self, key: Key, value: Option<impl BorshSerialize>) {
+    pub(super) fn put(&mut self, key: Key, value: Option<impl BorshSerialize>) {
         self.rows.insert(key.row(), value.map(|it| encode(&it)));
     }
 }
 
-fn account_key(address: &Address) -> AccountKey {
+pub(super) fn account_key(address: &Address) -> AccountKey {
     short_hash("wallet account", address)
-}
-
-#[cfg(test)]
-impl Journal {
-    /// Leaves the rows that version 0.1.0 wrote.
-    pub(crate) fn drop_recovery_rows(&mut self) {
-        let rows = self.tables.all(Table::Open).unwrap();
-        let keys = rows.iter().map(|(key, _)| &key[..]).filter(|key| key.starts_with(PREFIX));
-        self.tables.write(keys.map(|key| (Table::Open, key, None))).unwrap();
-    }
 }

@@ -1,5 +1,8 @@
 //! Old and empty journals, against a model of the head that runs transfers when the test says.
 
+mod gaps;
+mod upgrades;
+
 use std::fs;
 use std::path::Path;
 
@@ -10,6 +13,8 @@ use tempfile::TempDir;
 
 use super::tests::{HEAD, own, payee, status};
 use super::*;
+use crate::PaidList;
+use crate::history::Query;
 use crate::mark::MarkReader;
 use crate::payment::Stage;
 
@@ -42,10 +47,12 @@ impl Head {
         Answer::Saved { snapshot: self.saved.len() as u64 }
     }
 
-    fn search(&self, bookmark: Bookmark) -> Vec<Finding> {
-        let start = bookmark.snapshot as usize - 1;
-        if start < self.pruned && !bookmark.may_skip {
-            return vec![Finding::Gap { history_from: self.pruned as u64 + 1 }];
+    fn search(&self, query: Query) -> Vec<Finding> {
+        let start = query.from as usize - 1;
+        let gap =
+            (start < self.pruned).then(|| Finding::Gap { history_from: self.pruned as u64 + 1 });
+        if gap.is_some() && !query.may_skip {
+            return Vec::from_iter(gap);
         }
         let feed = (1..).zip(&self.saved).skip(start.max(self.pruned)).map(|(snapshot, it)| {
             let (inputs, outputs) = (it.body.inputs.clone(), it.body.outputs.clone());
@@ -53,12 +60,19 @@ impl Head {
             Payment { cursor, snapshot, time_ms: 0, id: it.id(), address: own().1, amount: 1, kind }
         });
         let mut marks = MarkReader::default();
-        vec![Finding::Endings(feed.filter_map(|item| marks.read(item)).collect()), Finding::End]
+        let spends = Finding::Spends(feed.filter_map(|item| marks.read(item)).collect());
+        gap.into_iter().chain([spends, Finding::End]).collect()
     }
 
     /// Each payment's reference is its id.
     fn payments(&self, id: &str) -> Vec<&Transfer> {
         self.saved.iter().filter(|it| it.body.outputs[0].reference == id.as_bytes()).collect()
+    }
+
+    /// As an operator would write it.
+    fn list(&self, ids: &[&str]) -> PaidList {
+        let lines = ids.iter().map(|id| format!("{id} {}\n", self.payments(id)[0].id()));
+        PaidList::parse(&lines.collect::<String>()).unwrap()
     }
 
     fn receive(&mut self, amount: u64) {
@@ -84,6 +98,12 @@ fn empty_journal() -> TempDir {
     folder
 }
 
+fn copy_of(original: &TempDir) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    copy(original.path(), folder.path());
+    folder
+}
+
 fn copy(from: &Path, to: &Path) {
     for item in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let target = to.join(item.file_name());
@@ -98,12 +118,16 @@ fn copy(from: &Path, to: &Path) {
 
 impl Wallet {
     fn start(folder: TempDir) -> Self {
+        Self::start_to(Task::Serve, folder)
+    }
+
+    fn start_to(task: Task, folder: TempDir) -> Self {
         let ((key, address), journal) = (own(), Journal::open(folder.path(), HEAD).unwrap());
         let (to_search, searches) = mpsc::unbounded_channel();
         let ((transfers, sent), (to_list, listings)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let signers = vec![Signer { name: "a".into(), key, address }];
-        let mut engine = Engine::new(HEAD, journal, signers, to_search).unwrap();
+        let mut engine = Engine::new(task, HEAD, journal, signers, to_search).unwrap();
         let link = Link { url: String::new(), transfers, listings: to_list };
         engine.step([Event::Linked(link)]).unwrap();
         Self { engine, sent, listings, searches, folder }
@@ -118,9 +142,11 @@ impl Wallet {
     }
 
     fn back_up(&self) -> TempDir {
-        let folder = tempfile::tempdir().unwrap();
-        copy(self.folder.path(), folder.path());
-        folder
+        copy_of(&self.folder)
+    }
+
+    fn standing(&self) -> Standing {
+        self.engine.accounts[0].standing()
     }
 
     fn stop(self) -> TempDir {
@@ -136,7 +162,7 @@ impl Wallet {
     fn read(&mut self, head: &Head) {
         let account = &mut self.engine.accounts[0];
         account.listed_at = None;
-        if let Progress::Done { bookmarked_at } = &mut account.progress {
+        if let Progress::Done { bookmarked_at, .. } = &mut account.progress {
             *bookmarked_at = None;
         }
         self.engine.step([status(head.saved.len() as u64)]).unwrap();
@@ -145,7 +171,7 @@ impl Wallet {
             self.engine.step([Event::Listed { account: 0, listing }]).unwrap();
         }
         if let Ok(search) = self.searches.try_recv() {
-            let found = head.search(search.bookmark).into_iter();
+            let found = head.search(search.query).into_iter();
             self.engine.step(found.map(|finding| Event::Found { account: 0, finding })).unwrap();
         }
     }
@@ -173,11 +199,44 @@ impl Wallet {
         self.ask(id, Request::Pay(Order { from: own().1, output })).map(|report| report.status)
     }
 
+    /// The payment "all", which leaves no change. It is signed, and never reaches the head.
+    fn sign_all(&mut self, head: &mut Head) -> Transfer {
+        self.order("all", 1000).unwrap();
+        self.deliver(head);
+        let (_, transfer) = self.unsent().remove(0);
+        assert_eq!(transfer.body.outputs[0].reference, b"all");
+        transfer
+    }
+
     fn pay(&mut self, head: &mut Head, id: &str, amount: u64) -> Result<Stage, ErrorCode> {
         self.order(id, amount)?;
         self.settle(head);
         self.order(id, amount)
     }
+}
+
+/// As `wallet accept-gap` does before it catches up.
+fn record(folder: &TempDir, head: &Head, list: &PaidList) -> Result<()> {
+    let mut journal = Journal::open(folder.path(), HEAD)?;
+    let bookmark = journal.accounts(&[own().1])?[0].bookmark;
+    let query = Query { address: own().1, from: bookmark.snapshot, may_skip: true };
+    list.check(&journal, bookmark, &head.search(query))?;
+    list.record(&mut journal)
+}
+
+/// As `wallet accept-gap` does, with `--none-paid` if there are no ids.
+fn with_gap_accepted(folder: TempDir, head: &mut Head, ids: &[&str]) -> TempDir {
+    record(&folder, head, &if ids.is_empty() { PaidList::default() } else { head.list(ids) })
+        .unwrap();
+    let mut wallet = Wallet::start_to(Task::AcceptGap, folder);
+    for _ in 0..20 {
+        wallet.read(head);
+        if wallet.engine.is_done() {
+            return wallet.stop();
+        }
+        wallet.deliver(head);
+    }
+    panic!("it never caught up");
 }
 
 #[test]
@@ -249,7 +308,7 @@ fn with_history_gone_the_newest_journal_goes_on_and_an_older_one_refuses() {
         let mut wallet = Wallet::start(folder);
         assert_eq!(wallet.pay(&mut head, "first", 2000), Ok(Stage::Pending));
         assert_eq!(wallet.order("third", 10), Err(ErrorCode::NotReady));
-        assert_eq!(wallet.engine.accounts[0].standing(), Standing::HistoryGap);
+        assert_eq!(wallet.standing(), Standing::HistoryGap);
         // Its own fence must not pass for proof at the next start.
         let mut wallet = Wallet::start(wallet.stop());
         assert_eq!(wallet.pay(&mut head, "first", 2000), Ok(Stage::Pending));
@@ -290,83 +349,11 @@ fn a_restored_cancellation_gives_way_to_a_payment_made_while_it_was_forgotten() 
     assert_eq!(head.payments("forgotten").len(), 1);
 }
 
-/// As `wallet accept-gap` does, with all that the head has paid.
-fn with_gap_accepted(folder: TempDir, head: &Head, ids: &[&str]) -> TempDir {
-    let mut journal = Journal::open(folder.path(), HEAD).unwrap();
-    for id in ids {
-        journal.put_paid(&format!("{id} {}", head.payments(id)[0].id())).unwrap();
-    }
-    let bookmark = journal.accounts(&[own().1]).unwrap()[0].bookmark;
-    journal.put_bookmark(&own().1, Bookmark { may_skip: true, ..bookmark });
-    journal.commit().unwrap();
-    folder
-}
-
-#[test]
-fn after_a_gap_a_transfer_that_died_in_it_is_signed_again() {
-    let (mut wallet, mut head) = Wallet::funded();
-    wallet.order("open", 10).unwrap();
-    Wallet::start(empty_journal()).settle(&mut head);
-    head.prune();
-    let mut wallet = Wallet::start(with_gap_accepted(wallet.stop(), &head, &[]));
-    for (id, amount) in [("open", 10), ("rest", 990)] {
-        assert_eq!(wallet.pay(&mut head, id, amount), Ok(Stage::Saved), "{id}");
-        assert_eq!(head.payments(id).len(), 1);
-    }
-}
-
-#[test]
-fn change_that_was_spent_in_a_gap_is_not_spent_again() {
-    let (mut wallet, mut head) = Wallet::funded();
-    wallet.order("open", 10).unwrap();
-    let backup = wallet.back_up();
-    assert_eq!(wallet.pay(&mut head, "open", 10), Ok(Stage::Saved));
-    Wallet::start(wallet.stop()).settle(&mut head);
-    head.prune();
-    let mut wallet = Wallet::start(with_gap_accepted(backup, &head, &["open"]));
-    assert_eq!(wallet.pay(&mut head, "new", 10), Ok(Stage::Saved));
-}
-
-#[test]
-fn a_transfer_that_was_saved_but_never_answered_is_not_taken_for_dead() {
-    let (mut wallet, mut head) = Wallet::funded();
-    wallet.order("open", 10).unwrap();
-    head.run(&wallet.unsent()[0].1);
-    wallet.read(&head);
-    head.prune();
-    // Its change goes too, so only the pruned snapshot could show the payment.
-    let mut other = Wallet::start(empty_journal());
-    other.settle(&mut head);
-    let mut wallet = Wallet::start(wallet.stop());
-    assert_eq!(wallet.pay(&mut head, "open", 10), Ok(Stage::Pending));
-    assert_eq!(head.payments("open").len(), 1);
-    assert_eq!(wallet.engine.accounts[0].standing(), Standing::HistoryGap);
-}
-
-#[test]
-fn an_operator_can_list_a_payment_whose_id_the_journal_has_as_cancelled() {
-    let (mut wallet, _) = Wallet::funded();
-    wallet.ask("forgotten", Request::Cancel).unwrap();
-    wallet.engine.journal.put_paid(&format!("forgotten {}", "ab".repeat(32))).unwrap();
-    assert_eq!(wallet.ask("forgotten", Request::Look).unwrap().status, Stage::Saved);
-}
-
-#[test]
-fn a_journal_from_before_marks_keeps_its_ids_and_is_believed_once() {
-    let (mut wallet, mut head) = Wallet::funded();
-    assert_eq!(wallet.pay(&mut head, "old", 10), Ok(Stage::Saved));
-    wallet.order("open", 10).unwrap();
-    wallet.engine.journal.drop_recovery_rows();
-    head.prune();
-    let mut wallet = Wallet::start(wallet.stop());
-    for id in ["old", "open"] {
-        assert_eq!(wallet.pay(&mut head, id, 10), Ok(Stage::Saved));
-        assert_eq!(head.payments(id).len(), 1);
-    }
-    let backup = wallet.back_up();
-    assert_eq!(wallet.pay(&mut head, "new", 10), Ok(Stage::Saved));
-    head.prune();
-    assert_eq!(Wallet::start(backup).pay(&mut head, "new", 10), Ok(Stage::Pending));
+/// An operator accepts the gap with a true list, and starts the wallet.
+fn operated(wallet: Wallet, head: &mut Head, orders: &[(String, u64)]) -> Wallet {
+    let ids = orders.iter().map(|(id, _)| id.as_str());
+    let paid: Vec<_> = ids.filter(|id| !head.payments(id).is_empty()).collect();
+    Wallet::start(with_gap_accepted(wallet.stop(), head, &paid))
 }
 
 #[test]
@@ -375,9 +362,15 @@ fn no_mix_of_restores_delays_and_pruning_pays_twice_or_reports_falsely() {
         let (mut dice, (mut wallet, mut head)) = (StdRng::seed_from_u64(seed), Wallet::funded());
         let (mut backups, mut delayed, mut orders) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..400 {
+            if wallet.standing() == Standing::HistoryGap && dice.random_ratio(1, 10) {
+                wallet = operated(wallet, &mut head, &orders);
+                backups.push(wallet.back_up());
+            }
             match dice.random_range(0..100) {
                 0..25 => wallet.read(&head),
-                25..50 => wallet.deliver(&mut head),
+                25..44 => wallet.deliver(&mut head),
+                44..46 => delayed.extend(wallet.unsent().into_iter().map(|(_, transfer)| transfer)),
+                46..50 => wallet.engine.send_all_again(),
                 50..60 => {
                     let all = head.entries.iter().map(|entry| entry.amount).sum::<u64>().max(1);
                     let amount =
@@ -409,13 +402,20 @@ fn no_mix_of_restores_delays_and_pruning_pays_twice_or_reports_falsely() {
                     wallet = Wallet::start(restored.unwrap_or(newest));
                 }
                 99 if seed % 2 == 1 => head.prune(),
+                86..96 if seed % 4 == 1 => head.prune(),
                 _ => {}
             }
         }
-        (0..orders.len()).for_each(|_| wallet.settle(&mut head));
+        for _ in 0..orders.len() {
+            wallet.engine.send_all_again();
+            wallet.settle(&mut head);
+            if wallet.standing() == Standing::HistoryGap {
+                wallet = operated(wallet, &mut head, &orders);
+            }
+        }
         for (id, _) in &orders {
             assert!(head.payments(id).len() <= 1, "seed {seed} paid {id} twice");
         }
-        assert!(head.pruned > 0 || wallet.engine.open.is_empty(), "seed {seed} left some pending");
+        assert!(wallet.engine.open.is_empty(), "seed {seed} left some pending");
     }
 }
