@@ -13,6 +13,7 @@ from pathlib import Path
 
 from .checks import judge
 from .harness.cluster import Plan
+from .harness.drills import DRILLS, PRUNED_HISTORY_MIB, UPGRADE_DRILLS
 from .harness.endings import ENDINGS
 from .harness.faults import ALL_FAULTS
 from .harness.run import plan_for, run
@@ -59,6 +60,7 @@ def parse() -> argparse.Namespace:
     special = running.add_mutually_exclusive_group()
     special.add_argument("--lose-journals", action="store_true", help="restore and delete the wallet's journal")
     special.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
+    running.add_argument("--drill", choices=DRILLS + UPGRADE_DRILLS, help="a wallet's trouble, instead of the faults")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
     commands.add_parser("symptoms", help="show what each fault of a kept run looked like").add_argument(
@@ -69,6 +71,13 @@ def parse() -> argparse.Namespace:
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
     if arguments.command == "run" and arguments.upgrade_from and not arguments.upgrade_from.is_file():
         parser.error(f"{arguments.upgrade_from} is missing: build the release to upgrade from")
+    if arguments.command == "run" and arguments.drill:
+        if arguments.lose_journals:
+            parser.error("a drill loses journals by its own script: leave out --lose-journals")
+        if (arguments.drill in UPGRADE_DRILLS) != bool(arguments.upgrade_from):
+            parser.error(f"give --upgrade-from with the drills {', '.join(UPGRADE_DRILLS)}, and with no other")
+        if arguments.drill != "old_backups" and (arguments.history_mib or 0) > PRUNED_HISTORY_MIB:
+            parser.error("this drill needs history to be pruned: leave out --history-mib")
     return arguments
 
 
@@ -77,10 +86,11 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
     return replace(
         plan,
         members=arguments.members or plan.members,
-        history_mib=arguments.history_mib or plan.history_mib,
+        history_mib=arguments.history_mib or (PRUNED_HISTORY_MIB if arguments.drill else plan.history_mib),
         crowd_per_s=arguments.crowd_per_s,
         loses_journals=arguments.lose_journals,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
+        drill=arguments.drill,
     )
 
 

@@ -19,7 +19,9 @@ COUNTED = (
     "rollback",
     "like_deposits",
     "journal_lost",
+    "journal_damaged",
     "gap_accepted",
+    "acceptance_killed",
     "upgrade",
 )
 

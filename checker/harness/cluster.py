@@ -38,6 +38,7 @@ class Plan:
     crowd_per_s: int = 0
     loses_journals: bool = False
     old_binary: str | None = None
+    drill: str | None = None
 
 
 class Node(Service):
@@ -64,6 +65,7 @@ class Cluster:
             (a.index, b.index): Proxy(b.peer_port.number) for a in self.proxied for b in self.proxied if a is not b
         }
         self.ledger_links = [Proxy(self.ledger.port.number) for _ in self.members]
+        self.wallet_links = [Proxy(member.port.number) for member in self.members if plan.drill]
         self.servers: list[asyncio.Server] = []
         self.manifest: Json = {}
         self.head = ""
@@ -73,10 +75,10 @@ class Cluster:
         """Whom clients try: every member, dead or alive, and the twin while it runs."""
         return [*self.members, self.twin] if self.twin.running else self.members
 
-    async def try_cli(self, folder: Path, *arguments: object) -> tuple[int, str, str]:
+    async def try_cli(self, folder: Path, *arguments: object, binary: str | None = None) -> tuple[int, str, str]:
         """The exit status, standard output and standard error."""
         process = await asyncio.create_subprocess_exec(
-            self.binary,
+            binary or self.binary,
             "--json",
             *map(str, arguments),
             cwd=folder,
@@ -93,8 +95,8 @@ class Cluster:
             raise
         return process.returncode or 0, printed.decode(), errors.decode()
 
-    async def cli(self, folder: Path, *arguments: object) -> Json:
-        status, printed, errors = await self.try_cli(folder, *arguments)
+    async def cli(self, folder: Path, *arguments: object, binary: str | None = None) -> Json:
+        status, printed, errors = await self.try_cli(folder, *arguments, binary=binary)
         if status:
             raise Stuck(f"headwater {arguments} failed: {errors}")
         result: Json = json.loads(printed or "{}")
@@ -115,7 +117,8 @@ class Cluster:
         await self.ledger.request("POST", "/v1/offer", data=transfer.encode())
 
     async def start(self) -> None:
-        self.servers = [await proxy.start() for proxy in [*self.links.values(), *self.ledger_links]]
+        proxies = [*self.links.values(), *self.ledger_links, *self.wallet_links]
+        self.servers = [await proxy.start() for proxy in proxies]
         self.ledger.command = [self.binary, "ledger", "--data", "data", "--listen", self.ledger.port.address]
         self.ledger.command += ["--block-ms", str(BLOCK_MS)]
         await self.ledger.start()

@@ -16,6 +16,7 @@ from .aftermath import finish_payouts, question_survivor, record_deposits, recor
 from .cluster import BLOCK_MS, Cluster, Plan
 from .crowd import Crowd
 from .depositors import make_like_deposits
+from .drills import Drills
 from .endings import ENDINGS, Ending
 from .faults import ALL_FAULTS, Faults, shake_ledger
 from .journals import Journals
@@ -36,7 +37,7 @@ def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[
     )
 
 
-async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, group: asyncio.TaskGroup) -> None:
+async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, first_binary: str, group: asyncio.TaskGroup) -> None:
     plan, recorder = cluster.plan, cluster.recorder
 
     def rng(purpose: str) -> random.Random:
@@ -67,23 +68,28 @@ async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, group: asyncio
     readers = Readers(cluster, rng("readers"))
     traders = Traders(cluster, readers, rng("traders"))
     wallet = WalletCallers(traders, rng("wallet"))
-    await wallet.set_up()
-    reading = spawn(readers.keep_history(), readers.sample_feed(), readers.follow_feed("addresses", wallet.address))
+    await wallet.set_up(first_binary)
+    reading = spawn(readers.keep_history(), readers.sample_feed())
+    reading += spawn(*(readers.follow_feed("addresses", address) for address in wallet.accounts.values()))
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
     for node in [*cluster.members, cluster.twin]:
         reading += spawn(readers.probe(node, traders.addresses), readers.probe(node, None))
     reading += spawn(*map(readers.follow_snapshots, cluster.members))
-    await asyncio.gather(traders.start(), traders.fund([wallet.address]), crowd.start(traders))
+    await asyncio.gather(traders.start(), traders.fund(list(wallet.accounts.values())), crowd.start(traders))
     load = start_load()
     await asyncio.sleep(1)
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
     calm, journals = asyncio.Event(), Journals(wallet, rng("journals"))
-    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet.crash(calm, journals.mishandle))
-    shaking += spawn(journals.operate(calm))
-    await Faults(cluster, readers, rng("faults")).run(plan.seconds, Upgrade(cluster, new_binary, rng("upgrade")))
+    if plan.drill:
+        shaking = []
+        await Drills(journals, rng("drill")).run(plan.drill)
+    else:
+        shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet.crash(calm, journals.mishandle))
+        shaking += spawn(journals.operate(calm))
+        await Faults(cluster, readers, rng("faults")).run(plan.seconds, Upgrade(cluster, new_binary, rng("upgrade")))
     calm.set()
     await asyncio.gather(stop_load(), *shaking)
     await cluster.until_saving()
@@ -117,11 +123,11 @@ async def run(binary: Path, folder: Path, plan: Plan) -> None:
         # Copies, so that a build meanwhile cannot change what restarts.
         newest = Path(shutil.copy(binary, folder / "headwater"))
         first = Path(shutil.copy(plan.old_binary, folder / "headwater-old")) if plan.old_binary else newest
-        cluster = Cluster(first, folder, plan, http, recorder)
+        cluster = Cluster(newest if plan.drill else first, folder, plan, http, recorder)
         crowd = Crowd(cluster)
         try:
             async with asyncio.TaskGroup() as group:
-                await _drive(cluster, crowd, str(newest), group)
+                await _drive(cluster, crowd, str(newest), str(first), group)
         except* Stuck as stuck:
             statuses = [await cluster.status(member) for member in cluster.members]
             recorder.write("stuck", why=str(stuck.exceptions[0]), statuses=statuses)

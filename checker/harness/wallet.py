@@ -16,22 +16,26 @@ class WalletCallers:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.service = self.cluster.wallet
-        self.address = ""
+        self.paying = ["desk", "side"] if self.cluster.plan.drill == "one_of_two" else ["desk"]
+        self.accounts: dict[str, str] = {}
         self._numbers = itertools.count()
         self._open: set[str] = set()
         self._finished: list[Json] = []
         self._saved: set[str] = set()
         self.holds_back = False
+        self.may_forget = self.cluster.plan.loses_journals
 
-    async def set_up(self) -> None:
+    async def set_up(self, binary: str) -> None:
         cluster, service = self.cluster, self.service
         owner = cluster.members[0].keys["funds"].public
-        self.address = address_of(owner, (await cluster.keygen(service.folder / "desk.key")).public)
+        for name in self.paying:
+            self.accounts[name] = address_of(owner, (await cluster.keygen(service.folder / f"{name}.key")).public)
+        members = [f"http://127.0.0.1:{link.port}" for link in cluster.wallet_links] or [m.url for m in cluster.members]
         token = self.rng.randbytes(24).hex()
         (service.folder / "token").touch(0o600)
         (service.folder / "token").write_text(token)
         # The copy's only member is a port of ours where nothing listens, so it can pay nobody.
-        for wallet, urls in ((service, [m.url for m in cluster.members]), (cluster.wallet_copy, [cluster.exit.url])):
+        for wallet, urls in ((service, members), (cluster.wallet_copy, [cluster.exit.url])):
             lines = [
                 'journal = "journal"',
                 'manifest = "../manifest.json"',
@@ -39,14 +43,22 @@ class WalletCallers:
                 f'listen = "{wallet.port.address}"',
             ]
             lines += ['tokens = [{ file = "../wallet/token", scope = "pay" }]']
-            lines += ["[accounts.desk]", 'key = "../wallet/desk.key"', f'owner = "{owner}"']
+            for name in self.accounts:
+                lines += [f"[accounts.{name}]", f'key = "../wallet/{name}.key"', f'owner = "{owner}"']
             for url, member in zip(urls, cluster.members, strict=False):
                 lines += ["[[members]]", f'url = "{url}"', f'token_file = "{member.folder}/pay.token"']
             (wallet.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
             wallet.token = token
-        service.command = [cluster.binary, "wallet", "serve"]
-        await cluster.cli(service.folder, "wallet", "init")
+        service.command = [binary, "wallet", "serve"]
+        await self.cli("init")
         await service.start()
+
+    async def cli(self, *arguments: str) -> Json:
+        """With the wallet's own release."""
+        return await self.cluster.cli(self.service.folder, "wallet", *arguments, binary=self.service.command[0])
+
+    async def try_cli(self, *arguments: str) -> tuple[int, str, str]:
+        return await self.cluster.try_cli(self.service.folder, "wallet", *arguments, binary=self.service.command[0])
 
     async def _call(self, action: str, order: Json, wait_ms: int = 1500) -> Json:
         payment, t0 = order["id"], self.recorder.now()
@@ -56,6 +68,8 @@ class WalletCallers:
             reply = await self.service.post(f"/v1/payments/{payment}/cancel?wait_ms={wait_ms}", None)
         else:
             body = {"id": payment, "to": order["to"], "amount": order["amount"], "reference": payment}
+            if len(self.accounts) > 1:
+                body["account"] = order["account"]
             path = "withdrawals" if order["withdrawal"] else "payments"
             reply = await self.service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
         self.recorder.write("wallet", t0=t0, id=payment, action=action, reply=reply)
@@ -73,11 +87,13 @@ class WalletCallers:
                 return
             await asyncio.sleep(0.1)
 
-    def _order(self, amount: int | None = None) -> Json:
+    def _order(self, amount: int | None = None, account: str | None = None) -> Json:
         withdrawal = self.rng.random() < 0.03
         payee = self.rng.choice(self.traders.payees_on_ledger if withdrawal else self.traders.addresses)
         amount = amount or (10**15 if self.rng.random() < 0.01 else self.rng.randint(1, 1000))
-        order = {"id": f"order-{next(self._numbers)}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
+        number = next(self._numbers)
+        order = {"id": f"order-{number}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
+        order["account"] = account or self.paying[number % len(self.paying)]
         self.recorder.write("wallet_order", **order)
         self._open.add(str(order["id"]))
         return order
@@ -92,7 +108,7 @@ class WalletCallers:
                     order = self.rng.choice(self._finished)
                     await self._call(self.rng.choice(["pay", "cancel", "look"]), order)
                     # A lost journal may forget an unpaid id, which would then be free for other details.
-                    if order["id"] in self._saved or not self.cluster.plan.loses_journals:
+                    if order["id"] in self._saved or not self.may_forget:
                         await self._call("alter", order | {"amount": str(int(order["amount"]) + 1)})
                 case "twice":
                     order = self._order()
@@ -113,6 +129,30 @@ class WalletCallers:
             if (await self._call("pay", order)).get("final"):
                 self._finished.append(order)
 
+    async def order_everything(self) -> Json:
+        """Waits for no outcome."""
+        order = self._order(int((await self.service.insist("/v1/status"))["accounts"]["desk"]["available"]))
+        await self._call("pay", order, 0)
+        self._finished.append(order)
+        return order
+
+    async def pay_from(self, account: str) -> None:
+        order = self._order(self.rng.randint(1, 1000), account)
+
+        async def saved() -> bool:
+            return (await self._call("pay", order)).get("status") == "saved"
+
+        await until(f"the account {account} had paid", saved)
+        self._finished.append(order)
+
+    async def look(self, order: Json) -> Json:
+        return await self._call("look", order, 0)
+
+    async def until_idle(self) -> None:
+        await asyncio.sleep(1)
+        for payment in sorted(self._open):
+            await self._call("look", {"id": payment}, 10_000)
+
     async def send_again(self) -> None:
         """As callers would whose own records were restored too."""
         orders = self._finished[-100:] + self.rng.sample(self._finished, min(100, len(self._finished)))
@@ -130,20 +170,20 @@ class WalletCallers:
                     self.service.fill_disk()
                     await asyncio.sleep(0.5)
                 await self.service.stop()
-                await self._try_a_damaged_journal()
+                await self.try_a_damaged_journal()
                 await meanwhile()
                 await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
                 await self.service.start()
 
-    async def _try_a_damaged_journal(self) -> None:
-        """A wallet on a damaged copy of the journal may refuse to run, but may not forget an id."""
+    async def try_a_damaged_journal(self, removal_chance: float = 0.5) -> bool:
+        """Whether a wallet runs on a damaged copy of the journal. It may refuse to, but may not forget an id."""
         copy = self.cluster.wallet_copy
         copy.command = self.service.command
         journal = copy.folder / "journal"
         shutil.rmtree(journal, ignore_errors=True)
         await asyncio.to_thread(shutil.copytree, self.service.folder / "journal", journal)
         file = self.rng.choice(sorted(path for path in journal.rglob("*") if path.is_file()))
-        if removed := self.rng.random() < 0.5:
+        if removed := self.rng.random() < removal_chance:
             file.unlink()
         else:
             flip_a_bit(file, self.rng)
@@ -162,7 +202,10 @@ class WalletCallers:
             )
             reply = await copy.get(f"/v1/payments/{order['id']}")
             self.recorder.write("wallet", t0=t0, id=order["id"], action=action, reply=reply)
+        runs = copy.running
+        self.recorder.write("journal_damaged", file=str(file.relative_to(journal)), runs=runs)
         await copy.stop()
+        return runs
 
     async def take_last_look(self) -> None:
         await self.service.insist("/v1/status")

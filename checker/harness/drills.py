@@ -1,0 +1,233 @@
+"""Scripted troubles of the wallet, which take the place of a run's faults. Its callers and the traders go on."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from ..client.codec import Json
+from .journals import Journals
+from .service import Stuck, until
+
+DRILLS = ("acceptance_backup", "killed_acceptance", "one_of_two", "whole_balance", "bit_rot")
+UPGRADE_DRILLS = ("old_backups", "old_whole_balance", "old_late_payment")
+# With more than this, a drill does not wait for pruning.
+PRUNED_HISTORY_MIB = 16
+
+
+class Drills:
+    def __init__(self, journals: Journals, rng: random.Random) -> None:
+        self.journals, self.callers, self.service, self.rng = journals, journals.callers, journals.service, rng
+        self.cluster, self.readers = journals.cluster, journals.callers.traders.readers
+
+    async def run(self, name: str) -> None:
+        await asyncio.sleep(1)
+        await getattr(self, name)()
+
+    async def _until_pruned(self) -> None:
+        """All that is saved now."""
+        saved = (await self.cluster.members[0].insist("/v1/barrier"))["snapshot"]
+
+        async def pruned() -> bool:
+            statuses = [await self.cluster.status(member) for member in self.cluster.members]
+            return all(status.get("history_from", 0) > saved for status in statuses)
+
+        if self.cluster.plan.history_mib <= PRUNED_HISTORY_MIB:
+            await until(f"snapshot {saved} was pruned", pruned)
+
+    async def _until_standing(self, **wanted: str) -> None:
+        async def there() -> bool:
+            return await self.journals.standings() == wanted
+
+        await until(f"the wallet's accounts were {wanted}", there)
+
+    @contextlib.asynccontextmanager
+    async def _down(self) -> AsyncIterator[None]:
+        await self.service.stop()
+        yield
+        await self.service.start()
+
+    @contextlib.asynccontextmanager
+    async def _stalled(self) -> AsyncIterator[None]:
+        self.cluster.members[-1].signal(signal.SIGSTOP)
+        yield
+        self.cluster.members[-1].signal(signal.SIGCONT)
+
+    async def _recover(self) -> None:
+        await self.journals.until_current()
+        await asyncio.sleep(1)
+
+    async def _recover_from(self, backup: Path | None) -> None:
+        async with self._down():
+            await self.journals.restore(backup)
+        await self._recover()
+
+    async def _meet_gap(self) -> int:
+        """Gives its first snapshot."""
+        async with self._down():
+            backup = await self.journals.back_up()
+        await asyncio.sleep(1)
+        await self._until_pruned()
+        async with self._down():
+            await self.journals.restore(backup)
+        await self._until_standing(desk="history_gap")
+        return await self.journals.gap_start() or 1
+
+    async def acceptance_backup(self) -> None:
+        """A backup from just after `accept-gap` is restored while history covers it, and once it does not."""
+        await self._meet_gap()
+        await self._recover()
+        backup = self.journals.backups[-1]
+        await self._recover_from(backup)
+        await self._until_pruned()
+        async with self._down():
+            await self.journals.restore(backup)
+        await self._until_standing(desk="history_gap")
+        await self._recover()
+
+    async def killed_acceptance(self) -> None:
+        """`accept-gap` is killed during a stall and then ever later. What some kills left is restored afterwards."""
+        first = await self._meet_gap()
+        async with self._down():
+            paid = await self.journals.list_paid(first, ["desk"])
+            async with self._stalled():
+                await self.journals.try_to_accept(2)
+            left, within_s = [await self.journals.back_up()], 0.01
+            while not await self.journals.try_to_accept(within_s) and within_s < 5:
+                left.append(await self.journals.back_up())
+                within_s *= self.rng.uniform(1.1, 1.4)
+            await self.journals.accept(first, paid)
+        await self._recover()
+        await self._until_pruned()
+        for backup in (left[-1], self.rng.choice(left)):
+            await self._recover_from(backup)
+
+    async def one_of_two(self) -> None:
+        """Only one account pays after a backup. The other must go on paying while that one is stopped."""
+        self.callers.paying = ["desk"]
+        # The richest account marks the cancellations of unknown ids, and so is not idle.
+        await self.callers.traders.fund([self.callers.accounts["desk"]])
+        await asyncio.sleep(2)
+        # A start would merge the idle account's entries too, so this backup is a snapshot of the disk.
+        self.service.signal(signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        backup = await self.journals.back_up()
+        self.service.signal(signal.SIGCONT)
+        await asyncio.sleep(1)
+        await self._until_pruned()
+        async with self._down():
+            await self.journals.restore(backup)
+        await self._until_standing(desk="history_gap", side="current")
+        for _ in range(20):
+            await self.callers.pay_from("side")
+        self.callers.paying = ["desk", "side"]
+        await self._recover()
+        await self._recover_from(self.journals.backups[-1])
+
+    async def _cut_off_paying_all(self) -> Json:
+        """An even seed lets the transfer reach a member, and an odd one does not."""
+        self.callers.holds_back = True
+        await self.callers.until_idle()
+        delays = [member.folder / "sync-delay" for member in self.cluster.members]
+        for file in delays:
+            file.write_text("200")
+        await asyncio.sleep(1.5)
+        order = await self.callers.order_everything()
+        if self.cluster.plan.seed % 2:
+            await asyncio.sleep(0.1)
+            for link in self.cluster.wallet_links:
+                link.hold("up")
+
+        async def signed() -> bool:
+            return "waits for free entries" not in (await self.callers.look(order))["message"]
+
+        await until("the payment of the whole balance was signed", signed)
+        await asyncio.sleep(0.05)
+        for link in self.cluster.wallet_links:
+            link.cut()
+        for file in delays:
+            file.write_text("0")
+        await asyncio.sleep(2)
+        await self._until_pruned()
+        if (report := await self.callers.look(order))["final"]:
+            raise Stuck(f"the drill cut the wallet off too late: {report}")
+        return order
+
+    async def _reconnect(self, order: Json) -> None:
+        for link in self.cluster.wallet_links:
+            link.heal()
+
+        async def decided() -> bool:
+            await self.journals.until_current()
+            return (await self.callers.look(order)).get("status") == "saved"
+
+        await until("the payment of the whole balance was saved", decided)
+        await self.callers.traders.top_up(self.callers.accounts["desk"], 1_000_000)
+        self.callers.holds_back = False
+        await self._recover()
+
+    async def whole_balance(self) -> None:
+        """A running wallet is cut off from a payment with no change, until its outcome is pruned."""
+        await self._reconnect(await self._cut_off_paying_all())
+
+    async def bit_rot(self) -> None:
+        """A damaged copy of the journal that the wallet takes becomes the real one, which may forget nothing."""
+        for _ in range(15):
+            async with self._down():
+                for _ in range(3):
+                    if await self.callers.try_a_damaged_journal(removal_chance=0):
+                        shutil.rmtree(self.service.folder / "journal")
+                        shutil.move(self.cluster.wallet_copy.folder / "journal", self.service.folder)
+            await self._until_standing(desk="current")
+            await self.callers.send_again()
+            await asyncio.sleep(0.3)
+
+    def _upgrade(self) -> None:
+        """The wallet is stopped."""
+        self.service.command[0] = self.cluster.binary
+        self.cluster.recorder.write("upgrade", process="wallet", before={}, after={})
+
+    async def old_backups(self) -> None:
+        """An old release is killed with payments open, and upgraded. Its backups and an empty journal follow."""
+        backups = list[Path | None]()
+        for _ in range(2):
+            async with self._down():
+                backups.append(await self.journals.back_up())
+            await asyncio.sleep(self.rng.uniform(1, 2))
+        async with self._stalled():
+            await asyncio.sleep(self.rng.choice([0, 0.3]))
+            await self.service.stop()
+        backups.append(await self.journals.back_up())
+        if self.cluster.plan.seed % 2:
+            await self._until_pruned()
+        self._upgrade()
+        await self.service.start()
+        await self._recover()
+        for backup in self.rng.sample([*backups, None], 4):
+            await self._recover_from(backup)
+
+    async def old_whole_balance(self) -> None:
+        """As `whole_balance`, but an old release signs the payment."""
+        order = await self._cut_off_paying_all()
+        async with self._down():
+            self._upgrade()
+        await self._reconnect(order)
+
+    async def old_late_payment(self) -> None:
+        """An old release's journal is lost in a stall. Its last payments are saved after the operator's list."""
+        async with self._stalled():
+            await asyncio.sleep(1)
+            await self.service.stop()
+            self._upgrade()
+            await self.journals.restore(None)
+            await self.journals.list_paid(1, ["desk"])
+            accepting = asyncio.create_task(self.callers.try_cli("accept-gap", "--paid", "paid.txt"))
+            await asyncio.sleep(self.rng.choice([0, 1, 3]))
+        await until("accept-gap had ended", lambda: asyncio.sleep(0, accepting.done()))
+        status, _, errors = accepting.result()
+        self.cluster.recorder.write("gap_refused" if status else "gap_accepted", errors=errors)
+        await self.service.start()
+        await self._recover()
