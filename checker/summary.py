@@ -22,6 +22,7 @@ COUNTED = (
     "journal_damaged",
     "gap_accepted",
     "acceptance_killed",
+    "wrong_list",
     "upgrade",
 )
 

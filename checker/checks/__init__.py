@@ -43,6 +43,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     wallet.wallet_pays_once,
     wallet.wallet_reports_are_true,
     wallet.wallet_finishes,
+    wallet.wallet_refuses_wrong_lists,
 ]
 
 

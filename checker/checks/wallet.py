@@ -100,3 +100,9 @@ def wallet_finishes(truth: Truth) -> Iterator[str]:
     for event in truth.record["wallet"]:
         if event["action"] == "last_look" and event["reply"].get("status") == "pending":
             yield f"{event['id']} was still pending at {event['t']:.1f} s, with no fault left: {event['reply']}"
+
+
+def wallet_refuses_wrong_lists(truth: Truth) -> Iterator[str]:
+    for event in truth.record["wrong_list"]:
+        if event["status"] != 1 and truth.saved_in[event["transfer"]] >= event["history_from"]:
+            yield f"accept-gap ended with status {event['status']} on a list with {event['flaw']}"

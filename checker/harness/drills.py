@@ -12,7 +12,15 @@ from ..client.codec import Json
 from .journals import Journals
 from .service import Stuck, until
 
-DRILLS = ("acceptance_backup", "killed_acceptance", "one_of_two", "whole_balance", "bit_rot")
+DRILLS = (
+    "acceptance_backup",
+    "killed_acceptance",
+    "wrong_lists",
+    "one_of_two",
+    "other_account",
+    "whole_balance",
+    "bit_rot",
+)
 UPGRADE_DRILLS = ("old_backups", "old_whole_balance", "old_late_payment")
 # With more than this, a drill does not wait for pruning.
 PRUNED_HISTORY_MIB = 16
@@ -51,10 +59,22 @@ class Drills:
         await self.service.start()
 
     @contextlib.asynccontextmanager
-    async def _stalled(self) -> AsyncIterator[None]:
-        self.cluster.members[-1].signal(signal.SIGSTOP)
+    async def _stalled(self, with_reads: bool = False) -> AsyncIterator[None]:
+        """A member answers reads in a stall only if it has signed no round that is unsaved."""
+        reader, paused = self.cluster.members[0], self.cluster.members[-1]
+
+        async def stall() -> bool:
+            paused.signal(signal.SIGSTOP)
+            if with_reads:
+                await asyncio.sleep(0.1)
+                if "error" in await reader.get("/v1/barrier", 0.2):
+                    paused.signal(signal.SIGCONT)
+                    return False
+            return True
+
+        await until("a member answered reads in a stall", stall)
         yield
-        self.cluster.members[-1].signal(signal.SIGCONT)
+        paused.signal(signal.SIGCONT)
 
     async def _recover(self) -> None:
         await self.journals.until_current()
@@ -105,8 +125,31 @@ class Drills:
         for backup in (left[-1], self.rng.choice(left)):
             await self._recover_from(backup)
 
-    async def one_of_two(self) -> None:
-        """Only one account pays after a backup. The other must go on paying while that one is stopped."""
+    async def wrong_lists(self) -> None:
+        """Lists that are wrong about the newest payment come before the true one. None may leave a trace."""
+        first = await self._meet_gap()
+        async with self._down():
+            await self.journals.list_paid(first, ["desk"])
+            *rest, before, last = (self.service.folder / "paid.txt").read_text().splitlines()
+            (earlier_id, earlier), (payment, transfer) = before.split(), last.split()
+            rest.append(f"never-paid {self.rng.randbytes(32).hex()}")
+            for flaw, lines in {
+                "a payment left out": [before],
+                "two ids swapped": [f"{earlier_id} {transfer}", f"{payment} {earlier}"],
+                "a transfer with two ids": [before, last, f"another {transfer}"],
+                "an id with two transfers": [before, last, f"{payment} {self.rng.randbytes(32).hex()}"],
+            }.items():
+                (self.service.folder / "wrong.txt").write_text("\n".join(rest + lines))
+                status, _, errors = await self.callers.try_cli("accept-gap", "--paid", "wrong.txt")
+                starts = [(await member.insist("/v1/status"))["history_from"] for member in self.cluster.members]
+                self.cluster.recorder.write(
+                    "wrong_list", flaw=flaw, transfer=transfer, history_from=min(starts), status=status, errors=errors
+                )
+        await self._recover()
+        await self.callers.look({"id": "never-paid"})
+
+    async def _stop_one_of_two(self) -> None:
+        """Only one account pays after a backup, so only that one meets a gap."""
         self.callers.paying = ["desk"]
         # The richest account marks the cancellations of unknown ids, and so is not idle.
         await self.callers.traders.fund([self.callers.accounts["desk"]])
@@ -121,6 +164,16 @@ class Drills:
         async with self._down():
             await self.journals.restore(backup)
         await self._until_standing(desk="history_gap", side="current")
+
+    async def other_account(self) -> None:
+        """Ids that the stopped account has paid are ordered again from the other."""
+        await self._stop_one_of_two()
+        await self.callers.order_again_from("side")
+        await self._recover()
+
+    async def one_of_two(self) -> None:
+        """One account must go on paying while the other is stopped."""
+        await self._stop_one_of_two()
         for _ in range(20):
             await self.callers.pay_from("side")
         self.callers.paying = ["desk", "side"]
@@ -132,8 +185,9 @@ class Drills:
         self.callers.holds_back = True
         await self.callers.until_idle()
         delays = [member.folder / "sync-delay" for member in self.cluster.members]
+        # A round must stay under a second, or the wallet leaves its member for one that it cannot reach.
         for file in delays:
-            file.write_text("200")
+            file.write_text("100")
         await asyncio.sleep(1.5)
         order = await self.callers.order_everything()
         if self.cluster.plan.seed % 2:
@@ -218,7 +272,7 @@ class Drills:
 
     async def old_late_payment(self) -> None:
         """An old release's journal is lost in a stall. Its last payments are saved after the operator's list."""
-        async with self._stalled():
+        async with self._stalled(with_reads=True):
             await asyncio.sleep(1)
             await self.service.stop()
             self._upgrade()

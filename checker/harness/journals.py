@@ -45,7 +45,7 @@ class Journals:
             await self.restore(earlier[-1] if how == "last_backup" else self.rng.choice(earlier))
 
     async def standings(self) -> dict[str, str]:
-        """Of each account. None while the wallet is down."""
+        """Of each account. Empty while the wallet is down."""
         accounts = (await self.service.get("/v1/status")).get("accounts", {})
         return {name: account.get("journal", "predates_marks") for name, account in accounts.items()}
 
@@ -70,8 +70,9 @@ class Journals:
 
     async def try_to_accept(self, within_s: float) -> bool:
         """Kills `accept-gap` if it takes longer. The wallet is stopped."""
+        paid = ["--paid", "paid.txt"] if (self.service.folder / "paid.txt").read_text() else ["--none-paid"]
         try:
-            await asyncio.wait_for(self.callers.cli("accept-gap", "--paid", "paid.txt"), within_s)
+            await asyncio.wait_for(self.callers.cli("accept-gap", *paid), within_s)
         except TimeoutError:
             self.cluster.recorder.write("acceptance_killed", after_s=within_s)
             return False

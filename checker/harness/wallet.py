@@ -16,7 +16,7 @@ class WalletCallers:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.service = self.cluster.wallet
-        self.paying = ["desk", "side"] if self.cluster.plan.drill == "one_of_two" else ["desk"]
+        self.paying = ["desk", "side"] if self.cluster.plan.drill in ("one_of_two", "other_account") else ["desk"]
         self.accounts: dict[str, str] = {}
         self._numbers = itertools.count()
         self._open: set[str] = set()
@@ -144,6 +144,10 @@ class WalletCallers:
 
         await until(f"the account {account} had paid", saved)
         self._finished.append(order)
+
+    async def order_again_from(self, account: str) -> None:
+        for order in [order for order in self._finished if order["id"] in self._saved][-3:]:
+            await self._call("alter", order | {"account": account})
 
     async def look(self, order: Json) -> Json:
         return await self._call("look", order, 0)

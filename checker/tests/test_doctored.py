@@ -149,6 +149,11 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ),
     ("wallet_reports_are_true", "other details taken", {"wallet/1/action": "alter"}),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
+    (
+        "wallet_refuses_wrong_lists",
+        "a wrong list taken",
+        {"wrong_list": [{"flaw": "a payment left out", "transfer": BY_WALLET, "history_from": 1, "status": 0}]},
+    ),
 ]
 
 
