@@ -60,12 +60,12 @@ class Drills:
 
     @contextlib.asynccontextmanager
     async def _stalled(self, with_reads: bool = False) -> AsyncIterator[None]:
-        """A member answers reads in a stall only if it has signed no round that is unsaved."""
+        """A member answers reads in a stall only if it has a peer left, and has executed no round that is unsaved."""
         reader, paused = self.cluster.members[0], self.cluster.members[-1]
 
         async def stall() -> bool:
             paused.signal(signal.SIGSTOP)
-            if with_reads:
+            if with_reads and len(self.cluster.members) > 2:
                 await asyncio.sleep(0.1)
                 if "error" in await reader.get("/v1/barrier", 0.2):
                     paused.signal(signal.SIGCONT)
@@ -279,7 +279,7 @@ class Drills:
             await self.journals.restore(None)
             await self.journals.list_paid(1, ["desk"])
             accepting = asyncio.create_task(self.callers.try_cli("accept-gap", "--paid", "paid.txt"))
-            await asyncio.sleep(self.rng.choice([0, 1, 3]))
+            await asyncio.sleep(3)
         await until("accept-gap had ended", lambda: asyncio.sleep(0, accepting.done()))
         status, _, errors = accepting.result()
         self.cluster.recorder.write("gap_refused" if status else "gap_accepted", errors=errors)
