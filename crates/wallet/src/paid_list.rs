@@ -26,7 +26,8 @@ impl PaidList {
     /// Each line has a payment id and its transfer's id.
     pub fn parse(text: &str) -> Result<Self> {
         let mut list = Self { ids: HashMap::new(), is_itemized: true };
-        for (number, line) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
+        let lines = text.lines().flat_map(|line| line.split('\r'));
+        for (number, line) in (1..).zip(lines).filter(|(_, it)| !it.trim().is_empty()) {
             list.add(line).with_context(|| {
                 format!("line {number}, {:?}", line.chars().take(200).collect::<String>())
             })?;
@@ -117,4 +118,19 @@ impl PaidList {
 
 fn other_id(id: &PaymentId, transfer: TransferId) -> anyhow::Error {
     anyhow!("transfer {transfer} is for another id than {id}: check its line")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_end_in_any_of_the_three_ways() {
+        for end in ["\n", "\r\n", "\r"] {
+            let text = format!("a {}{end}b {}{end}", "aa".repeat(32), "bb".repeat(32));
+            assert_eq!(PaidList::parse(&text).unwrap().count(), 2);
+            let error = PaidList::parse(&format!("{text}c{end}")).err().unwrap();
+            assert!(error.to_string().contains("line 3"), "{error}");
+        }
+    }
 }

@@ -231,7 +231,7 @@ impl Engine {
     fn conclude(&mut self, index: usize) -> Result<()> {
         let ids = self.open.iter().filter(|(_, open)| open.account == index);
         for id in ids.map(|(id, _)| id.clone()).collect::<Vec<_>>() {
-            let Some(found) = self.journal.found(IdHash::of(&id))? else { continue };
+            let Some(mut found) = self.journal.found(IdHash::of(&id))? else { continue };
             let open = &self.open[&id];
             let own = open.record.transfer.as_ref().map(|transfer| transfer.id());
             match (found.ending, open.flight) {
@@ -239,8 +239,13 @@ impl Engine {
                     self.on_saved(tag, snapshot);
                 }
                 (_, flight) => {
+                    // The open order may be a later one with other details, so it never stands for
+                    // another transfer. Only one that was signed is known to have held the id.
+                    if flight.is_some() && !found.is_paid() {
+                        found.order = Some(open.record.order.clone());
+                    }
                     [flight, open.rival].into_iter().flatten().for_each(|tag| self.abandon(tag));
-                    self.end_as(&id, found.order, found.ending);
+                    self.end_as(&id, found);
                 }
             }
         }

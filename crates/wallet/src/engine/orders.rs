@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 use super::{Engine, Open, Reply, Request, Standing};
 use crate::mark::{IdHash, Mark};
-use crate::payment::{EndedRecord, Ending, OpenRecord, Order, PaymentId, Report};
+use crate::payment::{EndedRecord, Ending, OpenRecord, PaymentId, Report};
 
 const MAX_OPEN_PAYMENTS: usize = 65_536;
 /// For each account. An empty one can write no note.
@@ -155,18 +155,18 @@ impl Engine {
     }
 
     pub(super) fn end(&mut self, id: &PaymentId, ending: Ending) {
-        self.end_as(id, None, ending);
+        let order = self.open.get(id).map(|open| open.record.order.clone());
+        self.end_as(id, EndedRecord { order, ending });
     }
 
-    /// Its flights must have landed. `earlier` is the order that history shows for the id, if any.
-    pub(super) fn end_as(&mut self, id: &PaymentId, earlier: Option<Order>, ending: Ending) {
+    /// Its flights must have landed.
+    pub(super) fn end_as(&mut self, id: &PaymentId, record: EndedRecord) {
         let Some(open) = self.open.remove(id) else { return };
-        match ending {
+        match record.ending {
             Ending::Saved { .. } => self.counts.saved += 1,
             Ending::Cancelled => self.counts.cancelled += 1,
             Ending::TooLittle | Ending::Rejected(_) => self.counts.failed += 1,
         }
-        let record = EndedRecord { order: earlier.or(Some(open.record.order)), ending };
         self.reports.push((open.report, Report::ended(id, &record)));
         self.journal.put_ended(id, record);
     }

@@ -116,10 +116,10 @@ impl Journal {
                 self.tables.get(Table::Ended, id.as_bytes())?.map(|it| decode(&it)).transpose()?
             }
         };
-        if own.as_ref().is_some_and(EndedRecord::is_paid) {
+        if own.as_ref().is_some_and(|it| it.is_paid() && it.order.is_some()) {
             return Ok(own);
         }
-        // A payment in history outranks the journal's word that there was none.
+        // A payment in history outranks the journal's word that there was none, and may show its order.
         Ok(match self.found(IdHash::of(id))? {
             Some(found) if found.is_paid() => Some(found),
             found => own.or(found),

@@ -156,3 +156,16 @@ fn a_running_wallet_calls_for_its_operator_if_no_member_can_decide_a_payment() {
     }
     assert_eq!(wallet.standing(), Standing::HistoryGap);
 }
+
+#[test]
+fn a_listed_id_does_not_take_the_details_of_a_later_order() {
+    let (mut wallet, mut head) = Wallet::funded();
+    assert_eq!(wallet.pay(&mut head, "listed", 27), Ok(Stage::Saved));
+    head.prune();
+    let mut wallet = Wallet::start(empty_journal());
+    assert_eq!(wallet.pay(&mut head, "listed", 28), Ok(Stage::Pending));
+    let mut wallet = Wallet::start(with_gap_accepted(wallet.stop(), &mut head, &["listed"]));
+    let report = wallet.ask("listed", Request::Look).unwrap();
+    assert_eq!((report.transfer, report.order), (Some(head.payments("listed")[0].id()), None));
+    assert_eq!(wallet.order("listed", 27), Ok(Stage::Saved));
+}

@@ -349,6 +349,16 @@ fn a_restored_cancellation_gives_way_to_a_payment_made_while_it_was_forgotten() 
     assert_eq!(head.payments("forgotten").len(), 1);
 }
 
+#[test]
+fn an_id_that_history_shows_as_failed_does_not_take_the_details_of_a_later_order() {
+    let (mut wallet, mut head) = Wallet::funded();
+    assert_eq!(wallet.pay(&mut head, "large", 2700), Ok(Stage::Failed));
+    let mut wallet = Wallet::start(empty_journal());
+    assert_eq!(wallet.pay(&mut head, "large", 28), Ok(Stage::Failed));
+    assert_eq!(wallet.ask("large", Request::Look).unwrap().amount, None);
+    assert_eq!(wallet.order("large", 2700), Ok(Stage::Failed));
+}
+
 /// An operator accepts the gap with a true list, and starts the wallet.
 fn operated(wallet: Wallet, head: &mut Head, orders: &[(String, u64)]) -> Wallet {
     let ids = orders.iter().map(|(id, _)| id.as_str());
