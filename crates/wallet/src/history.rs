@@ -35,8 +35,13 @@ pub struct Query {
 
 pub enum Finding {
     Spends(Vec<Spend>),
-    Gap { history_from: u64 },
-    End,
+    Gap {
+        history_from: u64,
+    },
+    /// The search has passed this snapshot.
+    End {
+        saved: u64,
+    },
 }
 
 pub async fn serve_searches(
@@ -71,8 +76,9 @@ pub async fn read<Told: Future<Output = ()>>(
     loop {
         let mut starts = Vec::new();
         for (member, complaint) in members.iter().zip(&mut complaints) {
-            let Err(error) = reader.read_to_end(member, &mut tell).await else {
-                return tell(Finding::End).await;
+            let error = match reader.read_to_end(member, &mut tell).await {
+                Ok(saved) => return tell(Finding::End { saved }).await,
+                Err(error) => error,
             };
             let why = format!("{error:#}");
             match error.downcast_ref() {
@@ -101,12 +107,13 @@ struct Reader {
 }
 
 impl Reader {
+    /// Gives a snapshot that the end is not before.
     async fn read_to_end<Told: Future<Output = ()>>(
         &mut self,
         member: &Client,
         tell: &mut impl FnMut(Finding) -> Told,
-    ) -> Result<()> {
-        status_in(self.head, member).await?;
+    ) -> Result<u64> {
+        let saved = status_in(self.head, member).await?.saved;
         loop {
             let from = Some(self.cursor.clone());
             let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None };
@@ -114,7 +121,7 @@ impl Reader {
             let spends = page.payments.into_iter().filter_map(|it| self.marks.read(it)).collect();
             tell(Finding::Spends(spends)).await;
             if page.caught_up {
-                return Ok(());
+                return Ok(saved);
             }
             ensure!(page.next != self.cursor, "it cannot say that this is all");
             self.cursor = page.next;

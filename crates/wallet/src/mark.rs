@@ -63,6 +63,8 @@ pub struct Spend {
     pub ending: Option<(IdHash, EndedRecord)>,
     /// It pays out of the account, and no mark has been read yet. So 0.1.0 may have made it.
     pub predates_marks: bool,
+    /// It pays out with no change. If its earmark is pruned, nothing shows its id.
+    pub lacks_change: bool,
 }
 
 impl Spend {
@@ -83,8 +85,10 @@ impl MarkReader {
     pub fn read(&mut self, item: Payment) -> Option<Spend> {
         let PaymentKind::Spent { outputs, .. } = &item.kind else { return None };
         let pays_out = outputs.iter().any(|it| it.address != item.address || it.to_main_ledger);
+        let lacks_change = pays_out && outputs.len() == 1;
         let (transfer, snapshot, ending) = (item.id, item.snapshot, self.ending(item));
-        Some(Spend { transfer, snapshot, ending, predates_marks: pays_out && !self.has_read_mark })
+        let predates_marks = pays_out && !self.has_read_mark;
+        Some(Spend { transfer, snapshot, ending, predates_marks, lacks_change })
     }
 
     fn ending(&mut self, item: Payment) -> Option<(IdHash, EndedRecord)> {

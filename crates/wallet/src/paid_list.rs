@@ -63,18 +63,17 @@ impl PaidList {
         let has_gap = findings.iter().any(|it| matches!(it, Finding::Gap { .. }));
         let pages = findings.iter().filter_map(|finding| match finding {
             Finding::Spends(page) => Some(page),
-            Finding::Gap { .. } | Finding::End => None,
+            Finding::Gap { .. } | Finding::End { .. } => None,
         });
         let mut unlisted = HashMap::new();
         for spend in pages.flatten() {
             let (transfer, paid) = (spend.transfer, spend.paid_id());
+            let may_hide_id = bookmark.suspects(spend) || (has_gap && spend.lacks_change);
             match self.ids.get(&transfer) {
                 Some(Some(id)) if paid.is_some_and(|it| it != IdHash::of(id)) => {
                     bail!(other_id(id, transfer))
                 }
-                None if (has_gap && paid.is_some())
-                    || (self.is_itemized && bookmark.suspects(spend)) =>
-                {
+                None if (has_gap && paid.is_some()) || (self.is_itemized && may_hide_id) => {
                     unlisted.insert(transfer, spend.snapshot);
                 }
                 _ => {}

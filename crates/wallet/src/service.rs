@@ -57,13 +57,13 @@ impl Service {
 ///
 /// The acceptance is never stored, as a copy of the journal would go on using it.
 pub async fn accept_gap(setup: Setup, paid: &PaidList) -> Result<()> {
-    let (names, addresses): (Vec<_>, Vec<_>) = setup.addresses().into_iter().unzip();
     let Setup { journal, head, members, signers, .. } = setup;
     let mut journal = Journal::open(&journal, head)?;
-    for ((name, &address), rows) in names.iter().zip(&addresses).zip(journal.accounts(&addresses)?)
-    {
-        let (query, mut findings) =
-            (Query { address, from: rows.bookmark.snapshot, may_skip: true }, Vec::new());
+    let addresses: Vec<_> = signers.iter().map(|signer| signer.address).collect();
+    let mut checked = Vec::new();
+    for (Signer { name, address, .. }, rows) in signers.iter().zip(journal.accounts(&addresses)?) {
+        let query = Query { address: *address, from: rows.bookmark.snapshot, may_skip: true };
+        let mut findings = Vec::new();
         let keep = |finding| {
             findings.push(finding);
             ready(())
@@ -71,9 +71,14 @@ pub async fn accept_gap(setup: Setup, paid: &PaidList) -> Result<()> {
         history::read(&members, head, query, keep).await;
         paid.check(&journal, rows.bookmark, &findings)
             .with_context(|| format!("account {name}"))?;
+        checked.push(findings);
     }
     paid.record(&mut journal)?;
-    Core::new(Task::AcceptGap, journal, head, members, signers)?.run(|_| pending()).await
+    let mut core = Core::new(Task::AcceptGap, journal, head, members, signers)?;
+    for (account, findings) in checked.into_iter().enumerate() {
+        core.engine.accept_checked(account, findings)?;
+    }
+    core.run(|_| pending()).await
 }
 
 /// The engine and its ways to the members.

@@ -4,10 +4,10 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use headwater_client::api::{ApiError, Condition, ErrorCode, Unspent};
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{EntryId, Rejection};
+use headwater_format::{EntryId, Rejection, TransferId};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
@@ -33,6 +33,14 @@ pub enum Progress {
         /// No member decides a payment. Catching up again will, or will call for the operator.
         is_stuck: bool,
     },
+}
+
+/// The history that an operator's list was held against. That was before the fence, and the list
+/// says nothing of what was saved later.
+#[derive(Default)]
+pub struct Checked {
+    through_snapshot: u64,
+    transfers: HashSet<TransferId>,
 }
 
 /// Why a search needs the operator.
@@ -171,6 +179,22 @@ impl Engine {
         self.status = Some(status);
     }
 
+    /// Takes in the search that the operator's list has passed, as members may yet prune it.
+    pub fn accept_checked(&mut self, index: usize, findings: Vec<Finding>) -> Result<()> {
+        for finding in findings {
+            let checked = &mut self.accounts[index].checked;
+            match finding {
+                Finding::Spends(spends) => {
+                    checked.transfers.extend(spends.iter().map(|spend| spend.transfer));
+                    self.learn(index, spends)?;
+                }
+                Finding::Gap { .. } => {}
+                Finding::End { saved } => checked.through_snapshot = saved,
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn on_finding(&mut self, index: usize, finding: Finding) -> Result<()> {
         let account = &mut self.accounts[index];
         if !matches!(account.progress, Progress::Searching { .. }) {
@@ -183,15 +207,24 @@ impl Engine {
             }
             (Finding::Gap { history_from }, Task::Serve) => Some(Obstacle::Pruned { history_from }),
             (Finding::Gap { history_from }, Task::AcceptGap) => {
-                let account = &account.signer.name;
+                let (account, checked) = (&account.signer.name, account.checked.through_snapshot);
+                ensure!(
+                    history_from <= checked.saturating_add(1),
+                    "members have pruned snapshots since the list was checked. Add what account \
+                     {account} paid after snapshot {checked}, if anything, and run this again"
+                );
                 warn!(account, history_from, "skipping snapshots that no member keeps");
                 None
             }
-            (Finding::End, Task::AcceptGap) => return self.conclude(index),
-            (Finding::End, Task::Serve) => {
-                match self.journal.unknown_among(account.suspects.clone())? {
-                    Some(unknown) => Some(Obstacle::Unmarked(unknown)),
-                    None => return self.conclude(index),
+            (Finding::End { .. }, task) => {
+                match (self.journal.unknown_among(account.suspects.clone())?, task) {
+                    (None, _) => return self.conclude(index),
+                    (Some(unknown), Task::Serve) => Some(Obstacle::Unmarked(unknown)),
+                    (Some(unknown), Task::AcceptGap) => bail!(
+                        "the list is incomplete: payments by account {} were saved after it was \
+                         checked ({unknown}). Add them, and run this again with --paid",
+                        account.signer.name
+                    ),
                 }
             }
         };
@@ -220,7 +253,10 @@ impl Engine {
                 self.journal.put_found(IdHash::of(id), &EndedRecord { order, ending })?;
             } else if let Some((id, record)) = &spend.ending {
                 self.journal.put_found(*id, record)?;
-            } else if account.bookmark.suspects(&spend) {
+            } else if (account.bookmark.suspects(&spend)
+                || (self.task == Task::AcceptGap && spend.lacks_change))
+                && !account.checked.transfers.contains(&transfer)
+            {
                 account.suspects.insert(transfer, snapshot);
             }
         }

@@ -31,7 +31,7 @@ use crate::history::{Finding, Search};
 use crate::journal::{AccountRows, Bookmark};
 use crate::mark::Mark;
 use crate::payment::{OpenRecord, Order, PaymentId, Report};
-use catch_up::{Progress, Standing};
+use catch_up::{Checked, Progress, Standing};
 use flights::Flight;
 use held::Held;
 use purse::Purse;
@@ -43,7 +43,7 @@ pub type Reply = Result<watch::Receiver<Report>, ApiError>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Task {
     Serve,
-    /// To catch up past whatever history cannot show, sign no payment, and end.
+    /// To catch up past what the operator's list covers, sign no payment, and end.
     AcceptGap,
 }
 
@@ -145,6 +145,7 @@ struct Account {
     bookmark: Bookmark,
     /// Payments in history whose ids it cannot show, each with its snapshot.
     suspects: HashMap<TransferId, u64>,
+    checked: Checked,
     /// These wait until it has caught up: a forgotten transfer may have replaced the dead one.
     rejections: BTreeMap<u64, Rejection>,
 }
@@ -205,6 +206,7 @@ impl Engine {
             progress: Progress::Fencing { old: None },
             bookmark,
             suspects: HashMap::new(),
+            checked: Checked::default(),
             rejections: BTreeMap::new(),
         };
         let payments = journal.open_payments()?;
@@ -235,7 +237,10 @@ impl Engine {
     pub fn run(mut self, mut events: mpsc::Receiver<Event>) -> Result<()> {
         let mut batch = Vec::new();
         while !self.is_done() && events.blocking_recv_many(&mut batch, BATCH_EVENTS) > 0 {
-            self.step(batch.drain(..)).context("the wallet stopped, and lost no payment")?;
+            self.step(batch.drain(..)).context(match self.task {
+                Task::Serve => "the wallet stopped, and lost no payment",
+                Task::AcceptGap => "the gap is not accepted",
+            })?;
         }
         Ok(())
     }

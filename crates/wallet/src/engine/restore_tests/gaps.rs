@@ -169,3 +169,43 @@ fn a_listed_id_does_not_take_the_details_of_a_later_order() {
     assert_eq!((report.transfer, report.order), (Some(head.payments("listed")[0].id()), None));
     assert_eq!(wallet.order("listed", 27), Ok(Stage::Saved));
 }
+
+#[test]
+fn snapshots_that_are_saved_and_pruned_after_the_list_was_checked_are_not_skipped() {
+    let (mut wallet, mut head) = Wallet::funded();
+    let backup = wallet.back_up();
+    wallet.order("late", 10).unwrap();
+    let (_, late) = wallet.unsent().remove(0);
+    let (folder, result) = try_to_accept(backup, &mut head, &[], |head| {
+        head.run(&late);
+        head.prune();
+    });
+    assert!(result.unwrap_err().to_string().contains("pruned"));
+    assert_eq!(Wallet::start(folder).pay(&mut head, "late", 10), Ok(Stage::Pending));
+}
+
+#[test]
+fn marks_that_are_pruned_after_the_list_was_checked_are_kept() {
+    let (mut wallet, mut head) = Wallet::funded();
+    wallet.pay(&mut head, "marked", 10).unwrap();
+    let (folder, result) = try_to_accept(empty_journal(), &mut head, &[], Head::prune);
+    result.unwrap();
+    assert_eq!(Wallet::start(folder).pay(&mut head, "marked", 10), Ok(Stage::Saved));
+    assert_eq!(head.payments("marked").len(), 1);
+}
+
+#[test]
+fn a_late_payment_whose_earmark_is_pruned_must_be_listed() {
+    let (mut wallet, mut head) = Wallet::funded();
+    let backup = wallet.back_up();
+    let late = wallet.sign_all(&mut head);
+    head.prune();
+    let (folder, result) = try_to_accept(backup, &mut head, &[], |head| _ = head.run(&late));
+    assert!(result.unwrap_err().to_string().contains("incomplete"));
+    let error = record(&folder, &head, &head.list(&[])).unwrap_err();
+    assert!(error.to_string().contains("incomplete"), "{error}");
+    head.receive(5000);
+    let mut wallet = Wallet::start(with_gap_accepted(folder, &mut head, &["all"]));
+    assert_eq!(wallet.pay(&mut head, "all", 1000), Ok(Stage::Saved));
+    assert_eq!(head.payments("all").len(), 1);
+}

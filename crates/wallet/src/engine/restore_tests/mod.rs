@@ -61,7 +61,7 @@ impl Head {
         });
         let mut marks = MarkReader::default();
         let spends = Finding::Spends(feed.filter_map(|item| marks.read(item)).collect());
-        gap.into_iter().chain([spends, Finding::End]).collect()
+        gap.into_iter().chain([spends, Finding::End { saved: self.saved.len() as u64 }]).collect()
     }
 
     /// Each payment's reference is its id.
@@ -158,8 +158,12 @@ impl Wallet {
         sent.map(|(tag, bytes)| (tag, decode(&bytes).unwrap())).collect()
     }
 
-    /// Lets all timers run out, and answers reads.
     fn read(&mut self, head: &Head) {
+        self.try_read(head).unwrap();
+    }
+
+    /// Lets all timers run out, and answers reads.
+    fn try_read(&mut self, head: &Head) -> Result<()> {
         let account = &mut self.engine.accounts[0];
         account.listed_at = None;
         if let Progress::Done { bookmarked_at, .. } = &mut account.progress {
@@ -172,8 +176,9 @@ impl Wallet {
         }
         if let Ok(search) = self.searches.try_recv() {
             let found = head.search(search.query).into_iter();
-            self.engine.step(found.map(|finding| Event::Found { account: 0, finding })).unwrap();
+            self.engine.step(found.map(|finding| Event::Found { account: 0, finding }))?;
         }
+        Ok(())
     }
 
     fn deliver(&mut self, head: &mut Head) {
@@ -215,28 +220,46 @@ impl Wallet {
     }
 }
 
-/// As `wallet accept-gap` does before it catches up.
-fn record(folder: &TempDir, head: &Head, list: &PaidList) -> Result<()> {
+/// As `wallet accept-gap` does before it catches up. Gives the history that the list has passed.
+fn check_and_record(folder: &TempDir, head: &Head, list: &PaidList) -> Result<Vec<Finding>> {
     let mut journal = Journal::open(folder.path(), HEAD)?;
     let bookmark = journal.accounts(&[own().1])?[0].bookmark;
-    let query = Query { address: own().1, from: bookmark.snapshot, may_skip: true };
-    list.check(&journal, bookmark, &head.search(query))?;
-    list.record(&mut journal)
+    let findings = head.search(Query { address: own().1, from: bookmark.snapshot, may_skip: true });
+    list.check(&journal, bookmark, &findings)?;
+    list.record(&mut journal).map(|()| findings)
 }
 
-/// As `wallet accept-gap` does, with `--none-paid` if there are no ids.
-fn with_gap_accepted(folder: TempDir, head: &mut Head, ids: &[&str]) -> TempDir {
-    record(&folder, head, &if ids.is_empty() { PaidList::default() } else { head.list(ids) })
-        .unwrap();
+fn record(folder: &TempDir, head: &Head, list: &PaidList) -> Result<()> {
+    check_and_record(folder, head, list).map(drop)
+}
+
+/// As `wallet accept-gap` does, with `--none-paid` if there are no ids. `meanwhile` comes between
+/// the check of the list and the fence.
+fn try_to_accept(
+    folder: TempDir,
+    head: &mut Head,
+    ids: &[&str],
+    meanwhile: impl FnOnce(&mut Head),
+) -> (TempDir, Result<()>) {
+    let list = if ids.is_empty() { PaidList::default() } else { head.list(ids) };
+    let findings = check_and_record(&folder, head, &list).unwrap();
+    meanwhile(head);
     let mut wallet = Wallet::start_to(Task::AcceptGap, folder);
+    wallet.engine.accept_checked(0, findings).unwrap();
     for _ in 0..20 {
-        wallet.read(head);
-        if wallet.engine.is_done() {
-            return wallet.stop();
+        let result = wallet.try_read(head);
+        if result.is_err() || wallet.engine.is_done() {
+            return (wallet.stop(), result);
         }
         wallet.deliver(head);
     }
     panic!("it never caught up");
+}
+
+fn with_gap_accepted(folder: TempDir, head: &mut Head, ids: &[&str]) -> TempDir {
+    let (folder, result) = try_to_accept(folder, head, ids, |_| {});
+    result.unwrap();
+    folder
 }
 
 #[test]

@@ -107,6 +107,22 @@ fn an_empty_journal_stops_at_payments_with_no_mark_only_before_the_first_mark() 
     assert_pays_each_once(empty_journal(), &mut head, &["marked", "new"]);
 }
 
+#[test]
+fn a_payment_with_no_mark_that_is_saved_after_the_list_was_checked_refuses_it() {
+    for listed in [&["early"][..], &[]] {
+        let mut head = Head::default();
+        head.receive(1000);
+        pay_unmarked(&mut head, "early");
+        let (folder, result) =
+            try_to_accept(empty_journal(), &mut head, listed, |head| pay_unmarked(head, "late"));
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains(&head.payments("late")[0].id().to_string()), "{error}");
+        let folder = assert_stops(folder, &mut head, "late");
+        let accepted = with_gap_accepted(folder, &mut head, &["early", "late"]);
+        assert_pays_each_once(accepted, &mut head, &["early", "late", "new"]);
+    }
+}
+
 fn as_0_2_0(mut wallet: Wallet, snapshot: u64, may_skip: bool) -> TempDir {
     wallet.engine.journal.store_as_0_2_0(&own().1, snapshot, may_skip);
     wallet.stop()
