@@ -142,7 +142,7 @@ components:
         final: { type: boolean }
         from: { $ref: "#/components/schemas/Address" }
         to: { $ref: "#/components/schemas/Address" }
-        amount: { $ref: "#/components/schemas/Amount" }
+        amount: { $ref: "#/components/schemas/Amount", description: This and the order's other details are absent if the wallet cannot verify them. }
         reference: { type: string }
         withdrawal: { type: boolean }
         transfer: { $ref: "#/components/schemas/Hash", description: When saved. }
@@ -176,7 +176,7 @@ components:
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal:
-          description: Only a `current` account signs payments. With a `history_gap`, history cannot show all that it paid, and it needs the operator.
+          description: Only a `current` account signs payments, and only once every account has been `current` since the start. With a `history_gap`, history cannot show all that it paid, and it needs the operator.
           enum: [catching_up, history_gap, current]
     ErrorBody:
       type: object

@@ -52,6 +52,34 @@ history too: a transfer's inputs stay held until a saved transfer of the wallet'
 The test that draws faults from a seed now has an operator who accepts gaps, and requires that nothing stays pending, also
 with pruning. It passed 700 seeds, and runs 12.
 
+## What a check covers
+
+**Problem.** The promise checker had an id paid twice in two more ways, and one shown with a wrong amount.
+
+**Wrong guesses.** Each took a fact about one thing for a fact about more:
+
+- that a list which passed before the fence was still complete after it;
+- that accounts could catch up apart, although they share their ids;
+- that a pending order was the one that a listed transfer had paid.
+
+**Late payments.** The search after the fence may now skip only snapshots that the check had passed, and fails on a payment
+with no id that the check had not seen. Checking only after the fence would be simpler, but the engine commits as it learns,
+so a refused list would leave traces. The same hole let through a payment whose earmark was pruned, and marks that were
+pruned between the two searches.
+
+**Accounts.** Paying once outranks paying soon, so all accounts wait for the last one at a start.
+
+| Instead of | Why not |
+|---|---|
+| Ids for each account | It changes what an id means to callers, and one that retries from another account would pay twice. |
+| Taking one account's unspent entries as proof for all | A snapshot of a running wallet's disk has an idle account's entries as they still are. |
+| Signing again what the journal had signed once | Its transfer may have died at the fence of a copy that then paid the id from another account. Sending the same transfer is safe. |
+| Stopping all for a gap met while running | That account caught up at the start, so the journal has all its ids. |
+| Searching a removed account's history | Without its key there is no fence, and the journal keeps only a hash of its address. The operator retires it. |
+
+An unpaid ending that is reached meanwhile is recorded, but told only once all have caught up, as a payment in history outranks it.
+A journal cannot know of an account that was added after it was copied, so that is an assumption of W1.
+
 ## A damaged manifest
 
 The store writes a checksum of each table's manifest and never compares it. It asserts on the contents instead, and release

@@ -40,6 +40,9 @@ enum Action {
         /// The wallet paid nothing since, as with a new account, or the newest journal with no payment pending.
         #[arg(long, conflicts_with = "paid")]
         none_paid: bool,
+        /// Forget the journal's accounts that are no longer in the TOML file. The list must cover them too.
+        #[arg(long)]
+        retire_removed: bool,
     },
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
     Serve,
@@ -57,7 +60,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             );
             Ok(())
         }
-        Action::AcceptGap { paid, .. } => {
+        Action::AcceptGap { paid, retire_removed, .. } => {
             let read = |path: PathBuf| {
                 let text = read_text_up_to(&path, MAX_LIST_BYTES)?;
                 PaidList::parse(&text).with_context(|| path.display().to_string())
@@ -65,7 +68,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let list = paid.map(read).transpose()?.unwrap_or_default();
             start_logging(out);
             out.progress("catching up, which needs the head to be saving or settled");
-            super::block_on(accept_gap(setup, &list))?;
+            super::block_on(accept_gap(setup, &list, retire_removed))?;
             let paid = list.count();
             out.result(
                 &json!({ "journal": journal, "paid": paid }),

@@ -349,6 +349,23 @@ async fn a_gap_in_history_stops_only_an_outdated_journal_until_its_operator_acce
 }
 
 #[tokio::test]
+async fn a_removed_account_must_be_retired_and_its_ids_stay_paid() {
+    let firm = Firm::start(FUNDS).await;
+    let paid = firm.pay("paid", 5).await;
+    firm.crash_and(|at| {
+        write_key(&at.join("side.key"), &SecretKey::generate()).unwrap();
+        let config = std::fs::read_to_string(at.join("wallet.toml")).unwrap();
+        std::fs::write(at.join("wallet.toml"), config.replace("desk.key", "side.key")).unwrap();
+        assert_fails(at, "wallet serve", "--retire-removed");
+        assert_fails(at, "wallet accept-gap --none-paid", "--retire-removed");
+        run(at, "wallet accept-gap --none-paid --retire-removed");
+    })
+    .await;
+    assert_eq!(firm.call(Method::GET, "/v1/payments/paid", &Value::Null).await, paid);
+    assert_eq!(firm.submit("paid", 5).await["error"]["code"], "conflict");
+}
+
+#[tokio::test]
 async fn the_wallet_finds_new_money_merges_it_and_notices_another_spender() {
     let firm = Firm::start(10).await;
     let (net, head) = (&firm.net, firm.net.client(member(0)).unwrap());

@@ -55,8 +55,10 @@ impl Service {
 
 /// Catches every account up, and takes `paid` for whatever history cannot show. It waits for the head.
 ///
+/// With `retires_removed`, it also takes `paid` for the journal's accounts that `setup` lacks.
+///
 /// The acceptance is never stored, as a copy of the journal would go on using it.
-pub async fn accept_gap(setup: Setup, paid: &PaidList) -> Result<()> {
+pub async fn accept_gap(setup: Setup, paid: &PaidList, retires_removed: bool) -> Result<()> {
     let Setup { journal, head, members, signers, .. } = setup;
     let mut journal = Journal::open(&journal, head)?;
     let addresses: Vec<_> = signers.iter().map(|signer| signer.address).collect();
@@ -74,6 +76,9 @@ pub async fn accept_gap(setup: Setup, paid: &PaidList) -> Result<()> {
         checked.push(findings);
     }
     paid.record(&mut journal)?;
+    if retires_removed {
+        journal.retire_all_but(&addresses)?;
+    }
     let mut core = Core::new(Task::AcceptGap, journal, head, members, signers)?;
     for (account, findings) in checked.into_iter().enumerate() {
         core.engine.accept_checked(account, findings)?;

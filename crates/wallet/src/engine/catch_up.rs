@@ -1,5 +1,5 @@
-//! A journal cannot show that it is the newest, so at every start each account catches up with the
-//! head before it signs a payment or says that an id is unpaid.
+//! A journal cannot show that it is the newest, so at every start all accounts catch up with the
+//! head before any signs a payment or says that an id is unpaid.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -265,7 +265,11 @@ impl Engine {
 
     /// The journal now knows all that was saved, so it can decide the open payments.
     fn conclude(&mut self, index: usize) -> Result<()> {
-        let ids = self.open.iter().filter(|(_, open)| open.account == index);
+        // It may have paid an id that waits in another account, which has then signed nothing since its fence.
+        let is_first = !std::mem::replace(&mut self.accounts[index].has_caught_up, true);
+        let ids = self.open.iter().filter(|(_, open)| {
+            open.account == index || (is_first && self.accounts[open.account].is_current())
+        });
         for id in ids.map(|(id, _)| id.clone()).collect::<Vec<_>>() {
             let Some(mut found) = self.journal.found(IdHash::of(&id))? else { continue };
             let open = &self.open[&id];
@@ -285,6 +289,9 @@ impl Engine {
                 }
             }
         }
+        for account in &mut self.accounts {
+            account.queue.retain(|id| self.open.contains_key(id));
+        }
         // After the fence each was saved or dead, and those that were saved have ended. Of the
         // others, a member that has pruned the spending of their inputs would never say so.
         let dead: Vec<_> = self.signed_payments(index).map(|(.., tag)| tag).collect();
@@ -293,6 +300,9 @@ impl Engine {
             account.rejections.entry(tag).or_insert(Rejection::Expired);
         }
         self.become_current(index);
+        if self.knows_every_id() {
+            self.report_withheld()?;
+        }
         Ok(())
     }
 
@@ -300,7 +310,6 @@ impl Engine {
         let account = &mut self.accounts[index];
         account.suspects = HashMap::new();
         info!(account = account.signer.name, "caught up with the head");
-        account.queue.retain(|id| self.open.contains_key(id));
         account.progress = Progress::Done { bookmarked_at: None, is_stuck: false };
         account.purse.trust(self.last_number);
         account.bookmark = Bookmark::sound(account.bookmark.snapshot);

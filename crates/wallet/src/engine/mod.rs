@@ -142,6 +142,8 @@ struct Account {
     /// Endings with no transfer of their own, which the head has yet to record.
     owed_notes: VecDeque<Mark>,
     progress: Progress,
+    /// Since this start. From then on the journal has every id that it paid, even while it catches up again.
+    has_caught_up: bool,
     bookmark: Bookmark,
     /// Payments in history whose ids it cannot show, each with its snapshot.
     suspects: HashMap<TransferId, u64>,
@@ -178,6 +180,8 @@ pub struct Engine {
     saved: u64,
     searches: mpsc::UnboundedSender<Search>,
     counts: Counts,
+    /// Callers who wait for an unpaid ending, which an account that is behind may yet overturn.
+    withheld: Vec<(PaymentId, watch::Sender<Report>)>,
     /// These wait for the commit.
     unsent: Vec<u64>,
     reports: Vec<(watch::Sender<Report>, Report)>,
@@ -195,6 +199,7 @@ impl Engine {
     ) -> Result<Self> {
         let addresses: Vec<_> = signers.iter().map(|signer| signer.address).collect();
         let rows = journal.accounts(&addresses)?;
+        journal.enroll(&addresses)?;
         let account = |(signer, AccountRows { bookmark, held, owed_notes })| Account {
             signer,
             purse: Purse::new(Held::new(held)),
@@ -204,6 +209,7 @@ impl Engine {
             merges: HashSet::new(),
             owed_notes: owed_notes.into(),
             progress: Progress::Fencing { old: None },
+            has_caught_up: false,
             bookmark,
             suspects: HashMap::new(),
             checked: Checked::default(),
@@ -223,6 +229,7 @@ impl Engine {
             saved: 0,
             searches,
             counts: Counts::default(),
+            withheld: Vec::new(),
             unsent: Vec::new(),
             reports: Vec::new(),
             replies: Vec::new(),
@@ -313,8 +320,17 @@ impl Engine {
 
     /// Why the wallet cannot yet say that no account has paid an id.
     fn doubt(&self) -> Option<ApiError> {
-        let in_gap = self.accounts.iter().find(|it| it.standing() == Standing::HistoryGap);
-        in_gap.into_iter().chain(&self.accounts).find_map(Account::doubt)
+        gravest(self.accounts.iter())?.doubt()
+    }
+
+    /// Ids are shared, so until this holds no account may pay one, or say that it is unpaid.
+    fn knows_every_id(&self) -> bool {
+        self.accounts.iter().all(|account| account.has_caught_up)
+    }
+
+    /// The account that keeps the one at `address` from paying, which may be itself.
+    fn blocker_of(&self, address: Address) -> Option<&Account> {
+        gravest(self.accounts.iter().filter(|it| !it.has_caught_up || it.signer.address == address))
     }
 
     fn summary(&self) -> Summary {
@@ -339,4 +355,10 @@ impl Engine {
             doubt: self.doubt(),
         }
     }
+}
+
+/// One in a gap, or else one that is catching up.
+fn gravest<'a>(mut accounts: impl Iterator<Item = &'a Account> + Clone) -> Option<&'a Account> {
+    let in_gap = accounts.clone().find(|it| it.standing() == Standing::HistoryGap);
+    in_gap.or_else(|| accounts.find(|it| !it.is_current()))
 }

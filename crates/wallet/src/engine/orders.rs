@@ -5,7 +5,7 @@ use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::{Answer, Body, Output};
 use tokio::sync::watch;
 
-use super::{Engine, Open, Reply, Request, Standing};
+use super::{Account, Engine, Open, Reply, Request, Standing};
 use crate::mark::{IdHash, Mark};
 use crate::payment::{EndedRecord, Ending, OpenRecord, PaymentId, Report};
 
@@ -20,7 +20,9 @@ impl Engine {
             let reply = request.check_retry(&id, Some(&open.record.order));
             let reply = reply.map(|()| open.report.subscribe());
             if let Request::Cancel = request {
-                if let Some(doubt) = self.accounts[open.account].doubt() {
+                if let Some(doubt) =
+                    self.blocker_of(open.record.order.from).and_then(Account::doubt)
+                {
                     return Ok(Err(doubt));
                 }
                 self.cancel(&id);
@@ -38,10 +40,10 @@ impl Engine {
             return Ok(request.check_retry(&id, record.order.as_ref()).map(|()| told(&record)));
         }
         let doubt = match &request {
-            // An order can wait in the queue while its account catches up, but not for an operator.
-            Request::Pay(order) => (self.accounts.iter())
-                .find(|it| it.standing() == Standing::HistoryGap && it.signer.address == order.from)
-                .and_then(|account| account.doubt()),
+            // An order can wait in the queue while accounts catch up, but not for an operator.
+            Request::Pay(order) => (self.blocker_of(order.from))
+                .filter(|it| it.standing() == Standing::HistoryGap)
+                .and_then(Account::doubt),
             Request::Cancel | Request::Look => self.doubt(),
         };
         if let Some(doubt) = doubt {
@@ -167,7 +169,19 @@ impl Engine {
             Ending::Cancelled => self.counts.cancelled += 1,
             Ending::TooLittle | Ending::Rejected(_) => self.counts.failed += 1,
         }
-        self.reports.push((open.report, Report::ended(id, &record)));
+        if record.is_paid() || self.knows_every_id() {
+            self.reports.push((open.report, Report::ended(id, &record)));
+        } else {
+            self.withheld.push((id.clone(), open.report));
+        }
         self.journal.put_ended(id, record);
+    }
+
+    pub(super) fn report_withheld(&mut self) -> Result<()> {
+        for (id, watchers) in std::mem::take(&mut self.withheld) {
+            let record = self.journal.ended(&id)?;
+            self.reports.extend(record.map(|record| (watchers, Report::ended(&id, &record))));
+        }
+        Ok(())
     }
 }

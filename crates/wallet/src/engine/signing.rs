@@ -50,7 +50,10 @@ impl Engine {
         {
             self.merge(index, &[coin], None, &status);
         }
-        while self.serve_first(index, &status) {}
+        while !self.accounts[index].queue.is_empty()
+            && self.knows_every_id()
+            && self.serve_first(index, &status)
+        {}
         if self.accounts[index].queue.is_empty() {
             self.accounts[index].earmark = None;
             while is_saving && self.write_note(index, &status).is_some() {}

@@ -64,6 +64,7 @@ impl Rig {
             mpsc::unbounded_channel().0,
         )
         .unwrap();
+        engine.accounts[0].has_caught_up = true;
         engine.become_current(0);
         let ((transfers, sent), (listings, _)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());

@@ -1,5 +1,7 @@
 //! Brings a journal of version 1, from headwater 0.1.0 or 0.2.0, up to date.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use headwater_format::{Address, decode};
 
@@ -28,8 +30,16 @@ impl Journal {
             }
         }
         if !has_bookmarks {
-            let snapshot = self.last_saved_snapshot()?.saturating_add(1);
-            for address in addresses {
+            let (mut last, mut accounts) = (0, HashSet::<_>::from_iter(addresses.iter().copied()));
+            self.for_each_ending(|_, record| {
+                accounts.extend(record.order.map(|order| order.from));
+                if let Ending::Saved { snapshot: Some(snapshot), .. } = record.ending {
+                    last = snapshot.max(last);
+                }
+            })?;
+            // Whatever a later copy of the journal signed was saved after its last payment.
+            let snapshot = last.saturating_add(1);
+            for address in &accounts {
                 let bookmark = Bookmark { snapshot, ..Bookmark::default() };
                 self.put(Key::Bookmark(account_key(address)), Some(bookmark));
             }
@@ -37,17 +47,6 @@ impl Journal {
         identity[0] = VERSION;
         self.rows.extend(Table::ALL.map(|it| ((it, IDENTITY_KEY.into()), Some(identity.clone()))));
         self.commit()
-    }
-
-    /// Whatever a later copy of the journal signed was saved after this one.
-    fn last_saved_snapshot(&self) -> Result<u64> {
-        let mut last = 0;
-        self.for_each_ending(|_, ending| {
-            if let Ending::Saved { snapshot: Some(snapshot), .. } = ending {
-                last = snapshot.max(last);
-            }
-        })?;
-        Ok(last)
     }
 }
 

@@ -1,9 +1,9 @@
 //! The rows that let a journal catch up with the head. Their keys start with `#`, as no payment id does.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, EntryId, TransferId, decode, encode};
 
@@ -30,6 +30,13 @@ pub(super) enum Key {
 impl Key {
     fn read(key: &[u8]) -> Result<Option<Self>> {
         Ok(key.strip_prefix(PREFIX).map(decode).transpose()?)
+    }
+
+    fn account(&self) -> Option<AccountKey> {
+        match self {
+            Self::Bookmark(of) | Self::Held(of, _) | Self::OwedNote(of, _) => Some(*of),
+            Self::HasBookmarks | Self::Found(_) => None,
+        }
     }
 
     fn row(&self) -> (Table, Vec<u8>) {
@@ -107,6 +114,44 @@ impl Journal {
         Ok(rows.collect())
     }
 
+    /// Makes the journal remember these accounts. It must have no others: one that is left out
+    /// cannot catch up, and a later copy of the journal may have paid from it.
+    pub(crate) fn enroll(&mut self, addresses: &[Address]) -> Result<()> {
+        let rows = self.recovery_rows()?.into_iter();
+        let mut known: HashSet<_> = rows.filter_map(|(key, _)| key.account()).collect();
+        for address in addresses {
+            if !known.remove(&account_key(address)) {
+                self.put_bookmark(address, Bookmark::default());
+            }
+        }
+        ensure!(
+            known.is_empty(),
+            "`accounts` lacks {} of the journal's accounts, which may have paid ids that the journal \
+             lacks. Put them back, or give `headwater wallet accept-gap --retire-removed` all that \
+             they paid since this journal was last in use: see docs/wallet.md",
+            known.len()
+        );
+        Ok(())
+    }
+
+    /// Forgets the other accounts, but not their ids.
+    pub(crate) fn retire_all_but(&mut self, addresses: &[Address]) -> Result<()> {
+        for (id, record) in self.open_payments()? {
+            let from = record.order.from;
+            ensure!(
+                addresses.contains(&from),
+                "payment {id} is pending from {from}: put that account back in `accounts`"
+            );
+        }
+        let kept: HashSet<_> = addresses.iter().map(account_key).collect();
+        for (key, _) in self.recovery_rows()? {
+            if key.account().is_some_and(|it| !kept.contains(&it)) {
+                self.put(key, None::<()>);
+            }
+        }
+        self.commit()
+    }
+
     /// All but the endings that were found.
     pub(super) fn recovery_rows(&self) -> Result<Vec<(Key, Vec<u8>)>> {
         let mut rows = Vec::new();
@@ -118,7 +163,7 @@ impl Journal {
     }
 
     /// Reads every committed ending, which is slow.
-    pub(super) fn for_each_ending(&self, mut visit: impl FnMut(IdHash, Ending)) -> Result<()> {
+    pub(super) fn for_each_ending(&self, mut visit: impl FnMut(IdHash, EndedRecord)) -> Result<()> {
         for row in self.tables.all(Table::Ended) {
             let (key, record) = row?;
             let id = match (Key::read(&key)?, payment_id(&key)?) {
@@ -126,7 +171,7 @@ impl Journal {
                 (_, Some(id)) => IdHash::of(&id),
                 _ => continue,
             };
-            visit(id, decode::<EndedRecord>(&record)?.ending);
+            visit(id, decode(&record)?);
         }
         Ok(())
     }
@@ -140,7 +185,7 @@ impl Journal {
         for (id, record) in self.open_payments()? {
             record.transfer.inspect(|transfer| visit(Some(IdHash::of(&id)), transfer.id()));
         }
-        self.for_each_ending(|id, ending| {
+        self.for_each_ending(|id, EndedRecord { ending, .. }| {
             if let Ending::Saved { transfer, snapshot } = ending {
                 visit(snapshot.map(|_| id), transfer);
             }

@@ -1,5 +1,6 @@
 //! Old and empty journals, against a model of the head that runs transfers when the test says.
 
+mod accounts;
 mod gaps;
 mod upgrades;
 
@@ -7,7 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use headwater_client::api::{ErrorCode, Payment, PaymentKind, Unspent};
-use headwater_format::{Invalid, Output, Refusal, Transfer, decode};
+use headwater_format::{Invalid, Output, Refusal, SecretKey, Transfer, decode};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
@@ -18,10 +19,18 @@ use crate::history::Query;
 use crate::mark::MarkReader;
 use crate::payment::Stage;
 
-/// One account's view. Each saved transfer has a snapshot to itself.
+/// A second account.
+fn side() -> (SecretKey, Address) {
+    let key = SecretKey::from_seed([5; 32]);
+    (key.clone(), Address::owner_only(key.public()))
+}
+
+/// Each saved transfer has a snapshot to itself.
 #[derive(Default)]
 struct Head {
     entries: Vec<Unspent>,
+    side_entries: Vec<Unspent>,
+    spent_by_side: HashSet<TransferId>,
     saved: Vec<Transfer>,
     /// How many of `saved` history has lost.
     pruned: usize,
@@ -39,9 +48,13 @@ impl Head {
             return Answer::Refused(Refusal::Invalid(Invalid::InputMissing));
         }
         self.entries.retain(|entry| !inputs.contains(&entry.id));
+        if self.side_entries.extract_if(.., |entry| inputs.contains(&entry.id)).count() > 0 {
+            self.spent_by_side.insert(id);
+        }
         for (index, Output { amount, address, .. }) in transfer.body.outputs.iter().enumerate() {
             let entry = Unspent { id: EntryId::of_output(id, index), amount: *amount };
             self.entries.extend((*address == own().1).then_some(entry));
+            self.side_entries.extend((*address == side().1).then_some(entry));
         }
         self.saved.push(transfer.clone());
         Answer::Saved { snapshot: self.saved.len() as u64 }
@@ -54,10 +67,13 @@ impl Head {
         if gap.is_some() && !query.may_skip {
             return Vec::from_iter(gap);
         }
-        let feed = (1..).zip(&self.saved).skip(start.max(self.pruned)).map(|(snapshot, it)| {
+        let (address, is_side) = (query.address, query.address == side().1);
+        let kept = (1..).zip(&self.saved).skip(start.max(self.pruned));
+        let spent = kept.filter(|(_, it)| self.spent_by_side.contains(&it.id()) == is_side);
+        let feed = spent.map(|(snapshot, it)| {
             let (inputs, outputs) = (it.body.inputs.clone(), it.body.outputs.clone());
             let (cursor, kind) = (String::new(), PaymentKind::Spent { inputs, outputs });
-            Payment { cursor, snapshot, time_ms: 0, id: it.id(), address: own().1, amount: 1, kind }
+            Payment { cursor, snapshot, time_ms: 0, id: it.id(), address, amount: 1, kind }
         });
         let mut marks = MarkReader::default();
         let spends = Finding::Spends(feed.filter_map(|item| marks.read(item)).collect());
@@ -122,15 +138,21 @@ impl Wallet {
     }
 
     fn start_to(task: Task, folder: TempDir) -> Self {
-        let ((key, address), journal) = (own(), Journal::open(folder.path(), HEAD).unwrap());
+        Self::start_with(task, folder, &[own()]).unwrap()
+    }
+
+    fn start_with(task: Task, folder: TempDir, keys: &[(SecretKey, Address)]) -> Result<Self> {
+        let journal = Journal::open(folder.path(), HEAD)?;
         let (to_search, searches) = mpsc::unbounded_channel();
         let ((transfers, sent), (to_list, listings)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let signers = vec![Signer { name: "a".into(), key, address }];
-        let mut engine = Engine::new(task, HEAD, journal, signers, to_search).unwrap();
+        let signer =
+            |(key, address): (_, Address)| Signer { name: address.to_string(), key, address };
+        let signers = keys.iter().cloned().map(signer).collect();
+        let mut engine = Engine::new(task, HEAD, journal, signers, to_search)?;
         let link = Link { url: String::new(), transfers, listings: to_list };
         engine.step([Event::Linked(link)]).unwrap();
-        Self { engine, sent, listings, searches, folder }
+        Ok(Self { engine, sent, listings, searches, folder })
     }
 
     /// Caught up, with 1,000 in one entry.
@@ -164,21 +186,29 @@ impl Wallet {
 
     /// Lets all timers run out, and answers reads.
     fn try_read(&mut self, head: &Head) -> Result<()> {
-        let account = &mut self.engine.accounts[0];
-        account.listed_at = None;
-        if let Progress::Done { bookmarked_at, .. } = &mut account.progress {
-            *bookmarked_at = None;
-        }
-        self.engine.step([status(head.saved.len() as u64)]).unwrap();
-        if self.listings.try_recv().is_ok() {
-            let listing = Some(Listing { entries: head.entries.clone(), is_complete: true });
-            self.engine.step([Event::Listed { account: 0, listing }]).unwrap();
-        }
-        if let Ok(search) = self.searches.try_recv() {
-            let found = head.search(search.query).into_iter();
-            self.engine.step(found.map(|finding| Event::Found { account: 0, finding }))?;
+        self.list(head);
+        while let Ok(Search { account, query, .. }) = self.searches.try_recv() {
+            let found = head.search(query).into_iter();
+            self.engine.step(found.map(|finding| Event::Found { account, finding }))?;
         }
         Ok(())
+    }
+
+    /// As `read`, but searches of history stay unanswered.
+    fn list(&mut self, head: &Head) {
+        for account in &mut self.engine.accounts {
+            account.listed_at = None;
+            if let Progress::Done { bookmarked_at, .. } = &mut account.progress {
+                *bookmarked_at = None;
+            }
+        }
+        self.engine.step([status(head.saved.len() as u64)]).unwrap();
+        for _ in 0..self.listings.len() {
+            let (account, address) = self.listings.try_recv().unwrap();
+            let entries = if address == side().1 { &head.side_entries } else { &head.entries };
+            let listing = Some(Listing { entries: entries.clone(), is_complete: true });
+            self.engine.step([Event::Listed { account, listing }]).unwrap();
+        }
     }
 
     fn deliver(&mut self, head: &mut Head) {
