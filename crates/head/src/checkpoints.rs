@@ -98,7 +98,7 @@ impl Member {
         let mut unsynced = self.votes.unsaved.iter().filter(|(_, at)| *at > self.durable);
         let is_certified = self.votes.certified >= number
             && unsynced.next().is_none_or(|(certificate, _)| certificate.number() > number);
-        if is_blocked || !is_certified || self.halted.is_some() {
+        if is_blocked || (headwater_format::knob!("NOCKPT", 0) == 1 && self.executed() > 300) || !is_certified || self.halted.is_some() {
             return;
         }
         let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;

@@ -191,12 +191,14 @@ fn main() {
     let (mut image, mut reading) = (Vec::new(), Vec::new());
     for _ in 0..traffic.options.transfers / round {
         let inputs = traffic.transfer_round(&state);
-        let checked = timed(&mut decode, || recall_checks(&inputs));
+        // On another thread, as in a member, so that the transfers are not in this one's cache.
+        let decoding = || timed(&mut decode, || recall_checks(&inputs));
+        let checked = std::thread::scope(|scope| scope.spawn(decoding).join()).expect("no panic");
         let checked: Vec<_> = checked.iter().collect();
         let times = if state.frozen().is_some() { &mut frozen } else { &mut plain };
         let done = timed(times, || state.execute(inputs.parts, inputs.events, &checked));
         assert_eq!(done.results.skipped, []);
-        for _ in 0..state.frozen().map_or(0, |_| PIECES_PER_ROUND.max(round / 20)) {
+        for _ in 0..state.frozen().map_or(0, |_| PIECES_PER_ROUND.max(round / 200)) {
             match timed(&mut piece, || state.next_piece()) {
                 Some(bytes) => reading.push(bytes),
                 None if reading.is_empty() => {}

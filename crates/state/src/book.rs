@@ -1,6 +1,7 @@
 //! The unspent entries, grouped by address and then by owner.
 
 mod image;
+mod prefetch;
 mod reads;
 
 use std::hash::BuildHasher;
@@ -10,7 +11,6 @@ use foldhash::quality::SeedableRandomState;
 use headwater_format::{Address, Entry, EntryId, Header, Manifest, PublicKey};
 
 pub use self::image::BookShape;
-use crate::checked::Sound;
 use crate::owner_tree::OwnerTree;
 use crate::records::{AccountRecord, EntryRecord, Link, List, NO_SLOT, OwnerRecord};
 use crate::table::Table;
@@ -113,34 +113,6 @@ impl Book {
             self.accounts.remove(&mut owner.accounts, hash, entry.account);
         }
         self.add_to_total(owner_slot, entry.amount.wrapping_neg());
-    }
-
-    /// Starts loading what these transfers will touch. Each pass follows one more pointer for all
-    /// of them, so their cache misses overlap.
-    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a Sound>) {
-        let (mut inputs, mut payees) = (Vec::with_capacity(64), Vec::with_capacity(64));
-        for Sound { transfer, output_ids } in transfers {
-            inputs.extend(transfer.body.inputs.iter().map(|id| self.hasher.key(&id.0)));
-            let outputs = transfer.body.outputs.iter();
-            payees.extend(outputs.map(|output| self.hasher.address(&output.address)));
-            output_ids.iter().for_each(|id| self.entries.index.prefetch(self.hasher.key(&id.0)));
-            prefetch_index::prefetch_index(&transfer.witnesses, 0);
-        }
-        inputs.iter().for_each(|&hash| self.entries.index.prefetch(hash));
-        payees.iter().for_each(|&hash| self.accounts.index.prefetch(hash));
-        let inputs: Vec<_> =
-            inputs.into_iter().filter_map(|hash| self.entries.prefetch_match(hash)).collect();
-        let payees: Vec<_> =
-            payees.into_iter().filter_map(|hash| self.accounts.prefetch_match(hash)).collect();
-        for entry in inputs.into_iter().map(|slot| &self.entries.slots[slot]) {
-            self.accounts.slots.prefetch(entry.account);
-            self.entries.slots.prefetch(entry.link.previous);
-            self.entries.slots.prefetch(entry.link.next);
-        }
-        for account in payees.into_iter().map(|slot| &self.accounts.slots[slot]) {
-            self.owners.slots.prefetch(account.owner);
-            self.entries.slots.prefetch(account.entries.last);
-        }
     }
 
     /// Ends a round: gives new owners leaves, drops emptied ones, and writes the payouts.

@@ -10,8 +10,6 @@ use headwater_format::{
 use crate::State;
 use crate::checked::{Checked, Sound, recall_checks};
 
-/// Transfers whose memory is requested together, before any of them runs.
-const PREFETCH_TRANSFERS: usize = 32;
 /// Replay time and log space both follow a transfer's size. This much counts as one transfer.
 const TYPICAL_TRANSFER_BYTES: u64 = 320;
 /// A round's seals, header and certificate, counted in transfers.
@@ -76,10 +74,7 @@ impl State {
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
         for (position, one) in (0..).zip(checked) {
-            if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
-                let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
-                self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
-            }
+            self.book.prefetch(checked, position as usize);
             spent.clear();
             match one.sound().and_then(|sound| self.apply(sound, &mut spent)) {
                 Ok(()) => {

@@ -57,9 +57,9 @@ impl<T: Record> Table<T> {
         self.index.find(hash, |slot| is_match(&self.slots[slot]))
     }
 
-    /// Starts loading the record that most likely has this hash, and returns its slot.
-    pub fn prefetch_match(&self, hash: u64) -> Option<u32> {
-        self.index.find(hash, |_| true).inspect(|&slot| self.slots.prefetch(slot))
+    /// The slot that most likely has this hash, found without reading its record.
+    pub fn likely_slot(&self, hash: u64) -> Option<u32> {
+        self.index.find(hash, |_| true)
     }
 
     /// Adds a record at the end of its parent's list.
