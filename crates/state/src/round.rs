@@ -74,7 +74,11 @@ impl State {
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
         for (position, one) in (0..).zip(checked) {
-            self.book.prefetch(checked, position as usize);
+            let group = headwater_format::knob!("G", 64) as usize;
+            if (position as usize).is_multiple_of(group) {
+                let coming = checked[position as usize..].iter().take(group);
+                self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
+            }
             spent.clear();
             match one.sound().and_then(|sound| self.apply(sound, &mut spent)) {
                 Ok(()) => {
