@@ -1,14 +1,13 @@
 //! Fetches certified rounds, or a checkpoint, from one peer after another until one delivers.
 //!
 //! Nothing fetched is used before it has been tied to a certificate, so a lying source costs time.
-
-use std::sync::Arc;
+//! While one reply is replayed, the next is checked, and the one after that is on its way.
 
 use headwater_format::{CheckpointRef, Hash};
-use headwater_store::{Record, checkpoint_digest};
+use headwater_store::checkpoint_digest;
 
 use crate::job::Task;
-use crate::{Fetch, FetchedRound, Found, LinkId, Member, Message};
+use crate::{Fetch, Found, LinkId, Member, Message};
 
 const REPLY_TIMEOUT_US: u64 = 3_000_000;
 /// Each time-out doubles the next, this many times at most. With a fixed one, a slow disk or link
@@ -20,8 +19,11 @@ const RETRY_US: u64 = 20_000;
 pub(crate) struct CatchUp {
     source: usize,
     asked: Option<Asked>,
+    /// It waits until the reply before it has been checked.
+    reply: Option<Found>,
+    appended_at_last_reply: u64,
     doublings: u32,
-    is_verifying: bool,
+    pub is_verifying: bool,
     /// Sources in a row that had nothing, stayed silent or lied.
     failures: usize,
     retry_at_us: u64,
@@ -36,6 +38,10 @@ struct Asked {
 }
 
 impl CatchUp {
+    pub fn on_progress(&mut self) {
+        self.failures = 0;
+    }
+
     pub fn awaits_reply_on(&self, link: LinkId) -> bool {
         self.asked.is_some_and(|asked| asked.link == link)
     }
@@ -57,11 +63,22 @@ impl Member {
         let (target, checkpoint) = (target.number(), target.header.checkpoint);
         let executed = self.executed();
         if self.state.is_none() || target <= executed || self.log_failed {
-            (self.catch_up.asked, self.catch_up.download) = (None, None);
+            let catch_up = &mut self.catch_up;
+            (catch_up.asked, catch_up.reply, catch_up.download) = (None, None, None);
             if target <= executed {
-                self.catch_up.doublings = 0;
+                catch_up.doublings = 0;
             }
             return;
+        }
+        let is_storing = self.catch_up.download.is_some() && self.checkpoints.is_job_running;
+        let is_busy = self.catch_up.is_verifying || is_storing;
+        // Waiting for the log keeps fetched rounds from piling up in memory.
+        if is_busy || self.durable < self.catch_up.appended_at_last_reply {
+            return;
+        }
+        if let Some(found) = self.catch_up.reply.take() {
+            self.catch_up.appended_at_last_reply = self.appended;
+            return self.use_reply(found, target);
         }
         if let Some(Asked { link, deadline_us, .. }) = self.catch_up.asked {
             if self.peer_on(link).is_some() {
@@ -72,12 +89,16 @@ impl Member {
             }
             self.try_next_source();
         }
-        // Waiting for the log keeps fetched rounds from piling up in memory.
-        let is_busy = self.catch_up.is_verifying || self.checkpoints.is_job_running;
-        if is_busy || self.durable < self.appended || !self.is_due(self.catch_up.retry_at_us) {
-            return;
+        let is_drained = self.replaying.is_idle() && self.durable >= self.appended;
+        if is_drained && self.is_due(self.catch_up.retry_at_us) && self.find_source() {
+            let fetch = self.first_missing(checkpoint);
+            self.ask_source(fetch);
         }
-        let Some(link) = self.find_source() else { return };
+    }
+
+    /// Starts or gives up a download of the certified `checkpoint`, as need be.
+    fn first_missing(&mut self, checkpoint: CheckpointRef) -> Fetch {
+        let executed = self.executed();
         // The log is preferred to a checkpoint, as it keeps this member's history unbroken.
         let has_tried_all = self.catch_up.failures >= self.peers.len() - 1;
         let is_blank = executed == 0 && self.catch_up.failures == 0;
@@ -87,7 +108,7 @@ impl Member {
             self.catch_up.download = should_download.then_some(download);
             self.catch_up.failures = 0;
         }
-        let fetch = match &self.catch_up.download {
+        match &self.catch_up.download {
             // Peers may have cut all up to the checkpoint. Later headers vouch for those rounds too.
             None if checkpoint.number <= executed => {
                 Fetch::Rounds { from: self.votes.certified.max(checkpoint.number) + 1 }
@@ -97,6 +118,12 @@ impl Member {
             Some(it) => {
                 Fetch::Pieces { checkpoint: it.checkpoint.number, from: it.pieces_stored as u32 }
             }
+        }
+    }
+
+    fn ask_source(&mut self, fetch: Fetch) {
+        let Some(link) = self.peers[self.catch_up.source].link.as_ref().map(|it| it.id) else {
+            return;
         };
         let deadline_us = self.now.mono_us + (REPLY_TIMEOUT_US << self.catch_up.doublings);
         self.catch_up.asked = Some(Asked { fetch, link, deadline_us });
@@ -104,21 +131,20 @@ impl Member {
         self.send(self.catch_up.source, Message::Fetch(fetch));
     }
 
-    fn find_source(&mut self) -> Option<LinkId> {
+    fn find_source(&mut self) -> bool {
         let (start, members) = (self.catch_up.source, self.peers.len());
         let mut candidates = (start..start + members).map(|member| member % members);
-        let (peer, link) =
-            candidates.find_map(|peer| Some((peer, self.peers[peer].link.as_ref()?.id)))?;
-        self.catch_up.source = peer;
-        Some(link)
+        let linked = candidates.find(|&peer| self.peers[peer].link.is_some());
+        linked.inspect(|&peer| self.catch_up.source = peer).is_some()
     }
 
     pub(crate) fn try_next_source(&mut self) {
         let catch_up = &mut self.catch_up;
-        catch_up.asked = None;
+        (catch_up.asked, catch_up.reply) = (None, None);
         catch_up.failures += 1;
         catch_up.source = (catch_up.source + 1) % self.peers.len();
         catch_up.retry_at_us = self.now.mono_us + RETRY_US;
+        self.poll_again();
     }
 
     pub(crate) fn distrust_source(&mut self, what: &str) {
@@ -127,15 +153,22 @@ impl Member {
     }
 
     pub(crate) fn on_fetched(&mut self, peer: usize, asked: Fetch, found: Found) {
-        if peer != self.catch_up.source
-            || self.catch_up.asked.take_if(|it| it.fetch == asked).is_none()
-        {
-            return;
+        let catch_up = &mut self.catch_up;
+        if peer == catch_up.source && catch_up.asked.take_if(|it| it.fetch == asked).is_some() {
+            catch_up.reply = Some(found);
         }
+    }
+
+    /// Has the reply checked, and meanwhile asks for what follows it, up to round `target`.
+    fn use_reply(&mut self, found: Found, target: u64) {
         match (found, &mut self.catch_up.download) {
             (Found::Rounds(rounds), None) => {
+                let last = rounds.last().map(|round| round.header.number);
                 self.catch_up.is_verifying = true;
                 self.run(Task::VerifyRounds { manifest: self.manifest.clone(), rounds });
+                if let Some(last) = last.filter(|&last| last < target) {
+                    self.ask_source(Fetch::Rounds { from: last + 1 });
+                }
             }
             (Found::Index(index), Some(download)) if download.index.is_empty() => {
                 if checkpoint_digest(&index) != download.checkpoint.digest {
@@ -151,66 +184,22 @@ impl Member {
             {
                 let (number, stored) = (download.checkpoint.number, download.pieces_stored);
                 let wanted = download.index[stored..].to_vec();
+                let from = (pieces.len() < wanted.len()).then(|| (stored + pieces.len()) as u32);
                 self.run_checkpoint_task(Task::StoreDownload { number, stored, wanted, pieces });
+                if let Some(from) = from {
+                    self.ask_source(Fetch::Pieces { checkpoint: number, from });
+                }
             }
             _ => self.try_next_source(),
         }
     }
 
     pub(crate) fn on_download_progress(&mut self, number: u64, pieces_stored: usize) {
-        self.catch_up.failures = 0;
+        self.catch_up.on_progress();
         if let Some(download) = &mut self.catch_up.download
             && download.checkpoint.number == number
         {
             download.pieces_stored = pieces_stored;
         }
-    }
-
-    pub(crate) fn on_verified_rounds(&mut self, rounds: Option<Vec<FetchedRound>>) {
-        self.catch_up.is_verifying = false;
-        let Some(rounds) = rounds else { return self.distrust_source("rounds") };
-        let certified_before = self.votes.certified;
-        let last = self.ledger.final_certificate.as_ref().map_or(u64::MAX, |it| it.number());
-        for fetched in rounds.into_iter().filter(|it| it.header.number <= last) {
-            if fetched.header.number > self.votes.certified && !self.apply_fetched(fetched) {
-                break;
-            }
-        }
-        if self.votes.certified > certified_before {
-            self.catch_up.failures = 0;
-        } else {
-            self.try_next_source();
-        }
-    }
-
-    fn apply_fetched(&mut self, fetched: FetchedRound) -> bool {
-        let FetchedRound { header, inputs, certificate } = fetched;
-        let Some(state) = &mut self.state else { return false };
-        let number = header.number;
-        let (own, newest) = (self.votes.own_header(number), state.header());
-        let is_next = number == newest.number + 1;
-        if own.is_some_and(|own| *own != header) || (is_next && header.previous != newest.hash()) {
-            if !self.votes.executed.is_empty() {
-                self.warn(format!("certificate {number} outranks this member's own version of it"));
-                self.reload(self.votes.certified);
-            }
-            return false;
-        }
-        if own.is_none() {
-            if !is_next {
-                return false;
-            }
-            let round = Arc::new(state.replay(inputs));
-            let (unpaid, approved) = (state.unpaid(), state.approved());
-            if round.header != header {
-                self.halt(format!("certified round {number} gives another result here"));
-                self.reload(self.votes.certified);
-                return false;
-            }
-            let logged_at = self.append(Record::Round(round.clone()));
-            self.votes.add_executed(round, unpaid, approved, logged_at, self.now.mono_us);
-        }
-        certificate.into_iter().for_each(|certificate| self.adopt(certificate));
-        true
     }
 }

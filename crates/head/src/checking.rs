@@ -12,7 +12,7 @@ const BATCHES_PER_ROUND: usize = 4;
 /// A longer check on the member's own thread would hold up the votes of other rounds.
 const LIGHT_TRANSFERS: usize = 12;
 /// With larger rounds, executing them is all that the member's own thread has time for.
-const HEAVY_ROUND_TRANSFERS: usize = 512;
+pub(crate) const HEAVY_ROUND_TRANSFERS: usize = 512;
 
 /// A moving average of the transfers in a round.
 #[derive(Default)]
@@ -35,8 +35,12 @@ impl RoundSize {
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
     pub fn share(&self, shares: usize) -> usize {
-        (self.0 / shares).clamp(SMALLEST_BATCH, LARGEST_BATCH)
+        good_batch(self.0 / shares)
     }
+}
+
+fn good_batch(transfers: usize) -> usize {
+    transfers.clamp(SMALLEST_BATCH, LARGEST_BATCH)
 }
 
 impl Member {
@@ -48,7 +52,7 @@ impl Member {
             return;
         }
         // A member that was paused has far more waiting than its rounds have had.
-        let enough = usual.max(RoundSize(waiting).share(BATCHES_PER_ROUND));
+        let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light = self.round_size.is_light(waiting);
         let batch = waiting / ((waiting + enough / 2) / enough).max(1);
         let (mut chunks, mut transfers) = (Vec::new(), 0);

@@ -14,7 +14,9 @@ use crate::load::anchor;
 /// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
 const PIECE_GAP_US: u64 = 15_000;
 const TRANSFERS_PER_PIECE: usize = 200;
-const MAX_PIECES_PER_JOB: usize = 8;
+/// With this many pieces earned, traffic has outrun the gap.
+const OVERDUE_PIECES: usize = 2;
+const MAX_PIECES_PER_JOB: usize = 32;
 /// Often, so that each has little to write.
 const UPKEEP_GAP_US: u64 = 20_000;
 
@@ -98,11 +100,15 @@ impl Member {
         let mut unsynced = self.votes.unsaved.iter().filter(|(_, at)| *at > self.durable);
         let is_certified = self.votes.certified >= number
             && unsynced.next().is_none_or(|(certificate, _)| certificate.number() > number);
-        if is_blocked || (headwater_format::knob!("NOCKPT", 0) == 1 && self.executed() > 300) || !is_certified || self.halted.is_some() {
+        if is_blocked
+            || (headwater_format::knob!("NOCKPT", 0) == 1 && self.executed() > 300)
+            || !is_certified
+            || self.halted.is_some()
+        {
             return;
         }
         let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;
-        if earned < 2 && !self.is_disk_turn(self.checkpoints.wrote_us, PIECE_GAP_US) {
+        if earned < OVERDUE_PIECES && !self.is_disk_turn(self.checkpoints.wrote_us, PIECE_GAP_US) {
             return;
         }
         let Some(state) = &mut self.state else { return };
@@ -220,7 +226,7 @@ pub(crate) fn write(
     if is_first {
         archive.begin_checkpoint(number, &[])?;
     }
-    pieces.iter().try_for_each(|piece| archive.put_piece(number, piece))?;
+    archive.put_pieces(number, pieces)?;
     Ok(if is_last {
         Progress::Finished(archive.finish_checkpoint(number)?)
     } else {

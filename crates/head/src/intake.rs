@@ -122,7 +122,8 @@ impl Member {
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
-        let overdue_us = self.intake.ready_since_us + headwater_format::knob!("OVERDUE", 2) * self.pacer.tick_us();
+        let overdue_us = self.intake.ready_since_us
+            + headwater_format::knob!("OVERDUE", 2) * self.pacer.tick_us();
         if self.intake.ready.len() >= stream || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

@@ -43,6 +43,8 @@ pub(crate) enum Task {
         is_light: bool,
     },
     CountVotes(Vec<Ballot>),
+    /// Freeing a large round's transfers takes a tenth as long as executing them.
+    Free(Vec<Vec<CheckedChunk>>),
     Judge {
         asker: Asker,
         cases: Vec<Case>,
@@ -96,6 +98,7 @@ pub(crate) enum Finished {
     },
     Chunks(Vec<(ChunkId, CheckedChunk)>),
     Votes(Vec<(Ballot, bool)>),
+    Freed,
     Verdicts {
         asker: Asker,
         verdicts: Vec<Answer>,
@@ -111,7 +114,7 @@ pub(crate) enum Finished {
         found: io::Result<Found>,
     },
     /// None if they were false.
-    VerifiedRounds(Option<Vec<FetchedRound>>),
+    VerifiedRounds(Option<Vec<sources::VerifiedRound>>),
     Checkpoint(io::Result<Progress>),
     Upkeep(io::Result<Upkeep>),
 }
@@ -159,6 +162,7 @@ impl Job {
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
+            | Task::Free(_)
             | Task::VerifyRounds { .. } => JobKind::Compute,
             _ => JobKind::Disk,
         }
@@ -172,6 +176,7 @@ impl Job {
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(check_chunks(&chunks)),
             Task::CountVotes(ballots) => Finished::Votes(tally::count(ballots)),
+            Task::Free(_checked) => Finished::Freed,
             Task::Judge { asker, cases, at } => {
                 let verdicts = cases.iter().map(|case| case.judge(archive, at)).collect();
                 Finished::Verdicts { asker, verdicts }
@@ -185,9 +190,9 @@ impl Job {
             Task::Serve { link, asked } => {
                 Finished::Served { link, asked, found: sources::find(archive, asked) }
             }
-            Task::VerifyRounds { manifest, rounds } => Finished::VerifiedRounds(
-                sources::are_certified(&manifest, &rounds).then_some(rounds),
-            ),
+            Task::VerifyRounds { manifest, rounds } => {
+                Finished::VerifiedRounds(sources::verify(&manifest, rounds))
+            }
             Task::WriteCheckpoint { number, is_first, pieces, is_last } => Finished::Checkpoint(
                 checkpoints::write(archive, number, is_first, &pieces, is_last),
             ),

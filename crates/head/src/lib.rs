@@ -21,6 +21,7 @@ mod outcomes;
 mod pacing;
 mod reads;
 mod recovery;
+mod replaying;
 mod report;
 mod request;
 mod sealing;

@@ -19,6 +19,7 @@ use crate::outcomes::Outcomes;
 use crate::pacing::Pacer;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
+use crate::replaying::Replaying;
 use crate::sealing::Sealing;
 use crate::voting::Votes;
 use crate::{Config, Effect, Event, Incarnation, Job, Now, Tuning};
@@ -58,6 +59,7 @@ pub struct Member {
     pub(crate) reads: Reads,
     pub(crate) recovery: Recovery,
     pub(crate) catch_up: CatchUp,
+    pub(crate) replaying: Replaying,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) ledger: Follower,
 }
@@ -96,6 +98,7 @@ impl Member {
             reads: Reads::default(),
             recovery: Recovery::default(),
             catch_up: CatchUp::default(),
+            replaying: Replaying::default(),
             checkpoints: Checkpoints::default(),
             ledger: Follower::new(guard, &summary),
         };
@@ -132,6 +135,7 @@ impl Member {
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.now = now;
         self.wake_at_us = now.mono_us + LONGEST_SLEEP_US;
+        self.replay_fetched();
         self.recover();
         self.tend_links();
         self.check_submissions();
@@ -168,6 +172,7 @@ impl Member {
             Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
             Finished::Votes(counted) => self.on_counted(counted),
+            Finished::Freed => {}
             Finished::Verdicts { asker, verdicts } => self.on_verdicts(asker, verdicts),
             Finished::Lookup { read, found } => self.on_lookup(*read, found),
             Finished::Loaded(loaded) => self.on_loaded(*loaded),

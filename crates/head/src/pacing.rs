@@ -87,7 +87,10 @@ impl Pacer {
     pub fn due_us(&self, round: u64, at: Progress, demand: Demand, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
         // Two peers may be further from each other than either is from this member.
-        let in_flight = self.longest_round_trip_us().saturating_sub(headwater_format::knob!("NEAR", 0)) * 5 / 2 / tick_us;
+        let in_flight =
+            self.longest_round_trip_us().saturating_sub(headwater_format::knob!("NEAR", 0)) * 5
+                / 2
+                / tick_us;
         if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
             return Some(now_us);
         }

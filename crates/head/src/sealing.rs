@@ -8,6 +8,8 @@ use headwater_format::{
 };
 use headwater_store::Record;
 
+use crate::checking::HEAVY_ROUND_TRANSFERS;
+use crate::job::Task;
 use crate::lanes::FullRound;
 use crate::pacing::{Demand, Progress};
 use crate::{Member, Message};
@@ -209,8 +211,12 @@ impl Member {
         self.log_holds();
         self.outcomes.place(&chunk_ids[self.me], &round, own_start);
         self.votes.add_executed(round, unpaid, approved, logged_at, self.now.mono_us);
-        self.checkpoints.on_executed(in_order.len());
-        self.round_size.on_executed(in_order.len());
-        Some(in_order.len())
+        let transfers = in_order.len();
+        self.checkpoints.on_executed(transfers);
+        self.round_size.on_executed(transfers);
+        if transfers > HEAVY_ROUND_TRANSFERS && headwater_format::knob!("FREE", 1) == 1 {
+            self.run(Task::Free(checked));
+        }
+        Some(transfers)
     }
 }

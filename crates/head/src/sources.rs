@@ -3,6 +3,7 @@
 use std::io;
 
 use headwater_format::{Manifest, Part, all_true, encoded_len};
+use headwater_state::{Checked, recall_checks};
 use headwater_store::Archive;
 
 use crate::job::Task;
@@ -74,8 +75,19 @@ fn find_rounds(archive: &Archive, from: u64) -> io::Result<Found> {
     Ok(if rounds.is_empty() { Found::Nothing } else { Found::Rounds(rounds) })
 }
 
+/// A certified round, and its transfers decoded.
+pub(crate) type VerifiedRound = (FetchedRound, Vec<Checked>);
+
+pub(crate) fn verify(manifest: &Manifest, rounds: Vec<FetchedRound>) -> Option<Vec<VerifiedRound>> {
+    let with_transfers = |round: FetchedRound| {
+        let checked = recall_checks(&round.inputs);
+        (round, checked)
+    };
+    are_certified(manifest, &rounds).then(|| rounds.into_iter().map(with_transfers).collect())
+}
+
 /// Whether all members certified these rounds, with exactly these inputs.
-pub(crate) fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
+fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
     let head = manifest.head_id();
     let mut claims = Vec::new();
     for FetchedRound { header, inputs, certificate } in rounds {

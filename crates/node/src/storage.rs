@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_format::{Certificate, HeadId};
+use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
 use headwater_store::{
     Archive, Disk, FakeDisk, Log, RealDisk, Record, SlowDisk, StoreConfig, Summary,
@@ -16,6 +16,8 @@ use tokio::sync::oneshot;
 use crate::Config;
 use crate::driver::Inputs;
 
+/// A backlog is synced in steps of about this size, which keeps the log's buffer small.
+const GROUP_BYTES: usize = 4 << 20;
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
 pub struct Stored {
@@ -96,8 +98,15 @@ impl LogWriter {
         std::thread::Builder::new().name("log".into()).spawn(move || {
             let (_running, mut records) = (running, 0);
             while let Ok(mut group) = queue.recv() {
-                // All that arrived during the last sync shares the next.
-                group.extend(queue.try_iter().flatten());
+                // What arrived during the last sync shares the next.
+                let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
+                let mut bytes = size(&group);
+                while bytes < GROUP_BYTES << headwater_format::knob!("GROUP", 0)
+                    && let Ok(more) = queue.try_recv()
+                {
+                    bytes += size(&more);
+                    group.extend(more);
+                }
                 if let Err(error) = log.append(&group) {
                     let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
                     return;

@@ -47,7 +47,6 @@ impl OwnerTree {
     }
 
     pub fn mark_changed(&mut self, leaf: u32) {
-        self.leaves.prefetch(leaf);
         self.changed.push(leaf);
     }
 
@@ -74,15 +73,13 @@ impl OwnerTree {
         changed.retain(|&leaf| leaf < width);
         changed.sort_unstable();
         changed.dedup();
+        self.leaves.prefetch(changed.iter().copied());
         let height = if width == 0 { 0 } else { width.next_power_of_two().ilog2() as usize + 1 };
         self.levels.resize_with(height, Slab::default);
         for level in 0..height {
             self.levels[level].resize(width);
             // The nodes and their siblings arrive while the hashes are worked out.
-            for &node in changed.iter() {
-                self.levels[level].prefetch(node);
-                self.levels[level].prefetch(node ^ 1);
-            }
+            self.levels[level].prefetch(changed.iter().flat_map(|&node| [node, node ^ 1]));
             let hashes = match self.levels[..level].last() {
                 None => {
                     let owners = changed.iter().map(|&leaf| &owners[self.leaves[leaf]]);

@@ -10,6 +10,8 @@ use headwater_format::{
 use crate::State;
 use crate::checked::{Checked, Sound, recall_checks};
 
+/// Transfers whose memory is requested together, before any of them runs.
+const PREFETCH_TRANSFERS: usize = 64;
 /// Replay time and log space both follow a transfer's size. This much counts as one transfer.
 const TYPICAL_TRANSFER_BYTES: u64 = 320;
 /// A round's seals, header and certificate, counted in transfers.
@@ -74,9 +76,8 @@ impl State {
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
         for (position, one) in (0..).zip(checked) {
-            let group = headwater_format::knob!("G", 64) as usize;
-            if (position as usize).is_multiple_of(group) {
-                let coming = checked[position as usize..].iter().take(group);
+            if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
+                let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
                 self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
             }
             spent.clear();

@@ -8,31 +8,28 @@ use prefetch_index::prefetch_index;
 /// One chunk is one piece of a checkpoint, so this is part of the image format.
 pub const CHUNK_SLOTS: usize = 2048;
 
-/// Chunks that share an [`Undo`]. With one for each, nearly every change would miss the caches.
-const CHUNKS_PER_UNDO: usize = (1 << u16::BITS) / CHUNK_SLOTS;
-const UNDO_SLOTS: usize = CHUNKS_PER_UNDO * CHUNK_SLOTS;
-
 pub struct Slab<T> {
     /// All but the last are full.
     chunks: Vec<Vec<T>>,
     len: u32,
     /// The length when the slab was frozen.
     frozen_len: u32,
-    /// For the part of the frozen image that is still to be read.
+    /// One for each chunk of the frozen image that is still to be read.
     undo: Vec<Undo<T>>,
     next_frozen_chunk: usize,
 }
 
-/// The frozen values of a run of slots, for those that have changed since.
+/// The frozen values of one chunk's slots that have changed since.
 struct Undo<T> {
-    kept: Vec<u64>,
+    kept: [u64; CHUNK_SLOTS / 64],
+    /// Apart from the values, whose alignment would double the size of a pair.
     offsets: Vec<u16>,
     values: Vec<T>,
 }
 
 impl<T> Default for Undo<T> {
     fn default() -> Self {
-        Self { kept: Vec::new(), offsets: Vec::new(), values: Vec::new() }
+        Self { kept: [0; _], offsets: Vec::new(), values: Vec::new() }
     }
 }
 
@@ -44,6 +41,13 @@ impl<T> Default for Slab<T> {
 
 fn locate(slot: u32) -> (usize, usize) {
     (slot as usize / CHUNK_SLOTS, slot as usize % CHUNK_SLOTS)
+}
+
+/// Like `collect`, but with room enough for a group of transfers from the start.
+pub fn gather<T>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::with_capacity(256);
+    items.for_each(|item| all.push(item));
+    all
 }
 
 impl<T: Pod> Slab<T> {
@@ -75,25 +79,12 @@ impl<T: Pod> Slab<T> {
         }
     }
 
-    /// Starts loading a slot into the cache. Slots past the end are ignored.
-    pub fn prefetch(&self, slot: u32) {
-        let (chunk, offset) = locate(slot);
-        if let Some(value) = self.chunks.get(chunk).and_then(|chunk| chunk.get(offset)) {
-            // A value may lie across two cache lines.
-            let bytes = bytemuck::bytes_of(value);
-            prefetch_index(bytes, 0);
-            prefetch_index(bytes, bytes.len() - 1);
-        }
-    }
-
-    pub fn prefetch_all(&self, slots: impl Iterator<Item = u32>) {
-        let mut values = Vec::with_capacity(256);
-        slots.for_each(|slot| {
-            let (chunk, offset) = locate(slot);
-            values.extend(self.chunks.get(chunk).and_then(|chunk| chunk.get(offset)));
-        });
+    /// Starts loading slots into the cache. Those past the end are ignored.
+    pub fn prefetch(&self, slots: impl Iterator<Item = u32>) {
+        let values = gather(slots.filter(|&slot| slot < self.len).map(|slot| &self[slot]));
         for bytes in values.into_iter().map(bytemuck::bytes_of) {
             prefetch_index(bytes, 0);
+            // Such a value may lie across two cache lines.
             if size_of::<T>() > align_of::<T>() {
                 prefetch_index(bytes, bytes.len() - 1);
             }
@@ -104,7 +95,7 @@ impl<T: Pod> Slab<T> {
     pub fn freeze(&mut self) {
         self.thaw();
         self.frozen_len = self.len;
-        self.undo.resize_with((self.len as usize).div_ceil(UNDO_SLOTS), Undo::default);
+        self.undo.resize_with((self.len as usize).div_ceil(CHUNK_SLOTS), Undo::default);
     }
 
     pub fn thaw(&mut self) {
@@ -114,20 +105,13 @@ impl<T: Pod> Slab<T> {
     /// The bytes of the next chunk, as they were when the slab was frozen.
     pub fn next_frozen_chunk(&mut self) -> Option<Vec<u8>> {
         let chunk = self.next_frozen_chunk;
-        let left = (self.frozen_len as usize).saturating_sub(chunk * CHUNK_SLOTS);
-        let undo = self.undo.get_mut(chunk / CHUNKS_PER_UNDO).filter(|_| left > 0)?;
+        let undo = std::mem::take(self.undo.get_mut(chunk)?);
         self.next_frozen_chunk += 1;
-        let values = &self.chunks[chunk][..left.min(CHUNK_SLOTS)];
-        let mut bytes: Vec<u8> = bytemuck::cast_slice(values).to_vec();
-        for (&offset, value) in undo.offsets.iter().zip(&undo.values) {
-            let (chunk_of_run, offset) = locate(offset.into());
-            if chunk_of_run == chunk % CHUNKS_PER_UNDO {
-                let start = offset * size_of::<T>();
-                bytes[start..start + size_of::<T>()].copy_from_slice(bytemuck::bytes_of(value));
-            }
-        }
-        if left <= CHUNK_SLOTS || self.next_frozen_chunk.is_multiple_of(CHUNKS_PER_UNDO) {
-            *undo = Undo::default();
+        let slots = CHUNK_SLOTS.min(self.frozen_len as usize - chunk * CHUNK_SLOTS);
+        let mut bytes: Vec<u8> = bytemuck::cast_slice(&self.chunks[chunk][..slots]).to_vec();
+        for (offset, value) in undo.offsets.iter().zip(&undo.values) {
+            let start = usize::from(*offset) * size_of::<T>();
+            bytes[start..start + size_of::<T>()].copy_from_slice(bytemuck::bytes_of(value));
         }
         Some(bytes)
     }
@@ -164,21 +148,18 @@ impl<T: Copy> IndexMut<u32> for Slab<T> {
         let (chunk, offset) = locate(slot);
         let value = &mut self.chunks[chunk][offset];
         if slot < self.frozen_len && chunk >= self.next_frozen_chunk {
-            self.undo[slot as usize / UNDO_SLOTS].keep(slot as u16, value);
+            self.undo[chunk].keep(offset, value);
         }
         value
     }
 }
 
 impl<T: Copy> Undo<T> {
-    fn keep(&mut self, offset: u16, value: &T) {
-        if self.kept.is_empty() {
-            self.kept = vec![0; UNDO_SLOTS / 64];
-        }
-        let (word, bit) = (&mut self.kept[usize::from(offset / 64)], 1 << (offset % 64));
+    fn keep(&mut self, offset: usize, value: &T) {
+        let (word, bit) = (&mut self.kept[offset / 64], 1 << (offset % 64));
         if *word & bit == 0 {
             *word |= bit;
-            self.offsets.push(offset);
+            self.offsets.push(offset as u16);
             self.values.push(*value);
         }
     }

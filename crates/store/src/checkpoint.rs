@@ -83,10 +83,12 @@ impl Partial {
         self.end += (LENGTH_BYTES + piece_bytes) as u64;
     }
 
-    fn put(&mut self, piece: &[u8]) -> io::Result<()> {
-        self.file.write_at(self.end, &encode(piece))?;
-        self.note(piece_hash(piece), piece.len());
-        self.unsynced_bytes += piece.len();
+    fn put(&mut self, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        for piece in pieces.iter().map(AsRef::as_ref) {
+            self.file.write_at(self.end, &encode(piece))?;
+            self.note(piece_hash(piece), piece.len());
+            self.unsynced_bytes += piece.len();
+        }
         if self.unsynced_bytes >= STEP_BYTES / 2 {
             self.unsynced_bytes = 0;
             self.file.sync()?;
@@ -173,14 +175,14 @@ impl Archive {
         Ok(kept)
     }
 
-    /// After an error, begin again.
-    pub fn put_piece(&self, number: u64, piece: &[u8]) -> io::Result<()> {
-        if piece.len() > MAX_PIECE_BYTES {
+    /// The log's next sync may wait behind all of them. After an error, begin again.
+    pub fn put_pieces(&self, number: u64, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        if pieces.iter().any(|piece| piece.as_ref().len() > MAX_PIECE_BYTES) {
             return Err(misuse(format!("a checkpoint piece is over {MAX_PIECE_BYTES} bytes")));
         }
         let mut partials = self.shared.checkpoints.partial.lock();
         let partial = partials.get_mut(&number).ok_or_else(|| not_begun(number))?;
-        partial.put(piece).inspect_err(|_| _ = partials.remove(&number))
+        partial.put(pieces).inspect_err(|_| _ = partials.remove(&number))
     }
 
     /// Durable on return.

@@ -18,7 +18,7 @@ fn hashes(number: u64) -> Vec<Hash> {
 /// Resumes where it can.
 pub fn write_checkpoint(archive: &Archive, number: u64) -> io::Result<CheckpointRef> {
     let kept = archive.begin_checkpoint(number, &hashes(number))?;
-    pieces(number)[kept..].iter().try_for_each(|piece| archive.put_piece(number, piece))?;
+    pieces(number)[kept..].iter().try_for_each(|piece| archive.put_pieces(number, &[piece]))?;
     archive.finish_checkpoint(number)
 }
 
@@ -56,10 +56,10 @@ fn a_crash_at_any_write_leaves_a_checkpoint_whole_or_resumable() {
 fn resuming_keeps_only_the_pieces_that_match() {
     let disk = FakeDisk::new(1);
     let archive = open_fake(&disk, TINY).1;
-    assert!(archive.put_piece(7, b"not begun").is_err());
+    assert!(archive.put_pieces(7, &[b"not begun"]).is_err());
     archive.begin_checkpoint(7, &[]).unwrap();
     for piece in [&pieces(7)[0], &pieces(7)[1], &vec![0xee; 9000]] {
-        archive.put_piece(7, piece).unwrap();
+        archive.put_pieces(7, &[piece]).unwrap();
     }
     assert_eq!(archive.begin_checkpoint(7, &hashes(7)).unwrap(), 2);
     write_checkpoint(&archive, 7).unwrap();
@@ -116,7 +116,7 @@ fn the_next_checkpoint_overwrites_an_outdated_one_of_any_size() {
         let (mut log, archive, _) = open_fake(&disk, TINY);
         (1..=20).for_each(|number| log.append(&certified_round(number)).unwrap());
         archive.begin_checkpoint(4, &[]).unwrap();
-        archive.put_piece(4, &vec![9; outdated_bytes]).unwrap();
+        archive.put_pieces(4, &[&vec![9; outdated_bytes]]).unwrap();
         archive.finish_checkpoint(4).unwrap();
         [8, 12].into_iter().for_each(|number| _ = write_checkpoint(&archive, number).unwrap());
         let has_spare = || disk.list().unwrap().contains(&"spare-checkpoint".into());
