@@ -94,17 +94,17 @@ impl Member {
     }
 
     pub(crate) fn write_checkpoint(&mut self) {
-        let Some(number) = self.state.as_ref().and_then(|state| state.frozen()) else { return };
+        let Some(number) = self.state.as_ref().and_then(|state| state.frozen()) else {
+            // Or every member would start the next checkpoint with a burst, at the same moment.
+            self.checkpoints.transfers_since_write = 0;
+            return;
+        };
         let is_blocked = self.checkpoints.is_job_running || self.catch_up.download.is_some();
         // Waiting for the certificate to be logged means that every checkpoint on disk is true.
         let mut unsynced = self.votes.unsaved.iter().filter(|(_, at)| *at > self.durable);
         let is_certified = self.votes.certified >= number
             && unsynced.next().is_none_or(|(certificate, _)| certificate.number() > number);
-        if is_blocked
-            || (headwater_format::knob!("NOCKPT", 0) == 1 && self.executed() > 300)
-            || !is_certified
-            || self.halted.is_some()
-        {
+        if is_blocked || !is_certified || self.halted.is_some() {
             return;
         }
         let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;

@@ -123,7 +123,7 @@ impl Member {
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.intake.ready_since_us
-            + headwater_format::knob!("OVERDUE", 2) * self.pacer.tick_us();
+            + headwater_format::knob!("OVERDUE", 8) * self.pacer.tick_us();
         if self.intake.ready.len() >= stream || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

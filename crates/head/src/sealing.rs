@@ -214,7 +214,7 @@ impl Member {
         let transfers = in_order.len();
         self.checkpoints.on_executed(transfers);
         self.round_size.on_executed(transfers);
-        if transfers > HEAVY_ROUND_TRANSFERS && headwater_format::knob!("FREE", 1) == 1 {
+        if transfers > HEAVY_ROUND_TRANSFERS {
             self.run(Task::Free(checked));
         }
         Some(transfers)

@@ -101,7 +101,7 @@ impl LogWriter {
                 // What arrived during the last sync shares the next.
                 let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
                 let mut bytes = size(&group);
-                while bytes < GROUP_BYTES << headwater_format::knob!("GROUP", 0)
+                while bytes < GROUP_BYTES
                     && let Ok(more) = queue.try_recv()
                 {
                     bytes += size(&more);

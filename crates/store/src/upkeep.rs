@@ -88,11 +88,7 @@ impl Catalog {
     /// log, because filling it all at once holds up the log's syncs.
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
-        let wanted_bytes = if stock.writes_are_large || headwater_format::knob!("NOZERO", 0) > 0 {
-            0
-        } else {
-            planned_bytes
-        };
+        let wanted_bytes = if stock.writes_are_large { 0 } else { planned_bytes };
         let active = self.history.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
@@ -192,9 +188,6 @@ impl Archive {
                 // Half a spare is no use, and the log may need the room.
                 let _ = disk.remove(name);
             })?;
-        }
-        if headwater_format::knob!("NOZERO", 0) == 2 && file.size()? < *planned_bytes {
-            file.resize(*planned_bytes)?;
         }
         let size = file.size()?;
         if size < wanted_bytes {
