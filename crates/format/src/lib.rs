@@ -39,12 +39,3 @@ pub use view::*;
 
 /// The version of transfers, manifests and headers.
 pub const VERSION: u8 = 1;
-
-/// An experiment's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

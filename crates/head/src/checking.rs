@@ -47,7 +47,7 @@ impl Member {
     /// Hands out peers' chunks, in batches as large as the round can wait for.
     pub(crate) fn check_lanes(&mut self) {
         let waiting = self.lanes.unchecked_transfers;
-        let usual = self.round_size.share(headwater_format::knob!("BATCHES", 4) as usize);
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
         if waiting == 0 || (waiting < usual && self.lanes.seals(self.executed() + 1).is_none()) {
             return;
         }

@@ -17,6 +17,8 @@ pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 const BACKLOG_FACTOR: usize = 2;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
 const STREAMS_PER_ROUND: usize = 8;
+/// A round can last a few ticks, and streaming within it would only add small messages.
+const OVERDUE_TICKS: u64 = 8;
 /// Fewer submissions than this wait for the check that is running.
 const SECOND_BATCH: usize = 256;
 
@@ -122,8 +124,7 @@ impl Member {
             self.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
-        let overdue_us = self.intake.ready_since_us
-            + headwater_format::knob!("OVERDUE", 8) * self.pacer.tick_us();
+        let overdue_us = self.intake.ready_since_us + OVERDUE_TICKS * self.pacer.tick_us();
         if self.intake.ready.len() >= stream || (self.intake.has_ready() && self.is_due(overdue_us))
         {
             self.pack_ready();

@@ -112,7 +112,7 @@ impl Pacer {
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
-        let least_us = if is_distant { headwater_format::knob!("DTICK", DISTANT_TICK_US) } else { 0 };
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
         self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }

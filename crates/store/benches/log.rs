@@ -141,7 +141,8 @@ fn write_checkpoint(archive: &Archive, options: &Options, after: Duration) {
         thread::sleep(after);
         let (number, piece) = (u64::MAX / 2, vec![1; 256 << 10]);
         archive.begin_checkpoint(number, &[]).unwrap();
-        (0..4 * options.checkpoint_mib).for_each(|_| archive.put_pieces(number, &[&piece]).unwrap());
+        (0..4 * options.checkpoint_mib)
+            .for_each(|_| archive.put_pieces(number, &[&piece]).unwrap());
         archive.finish_checkpoint(number).unwrap();
     }
 }
