@@ -10,12 +10,12 @@ use crate::Member;
 use crate::job::Task;
 use crate::load::anchor;
 
-/// A piece is written this often, or one for this many transfers if that is far faster.
-/// Writing faster would slow the log's syncs; writing slower would lengthen a restart.
+/// Writing pieces more often would slow the log's syncs; less often would lengthen a restart.
 const PIECE_GAP_US: u64 = 15_000;
+/// Each piece that is written on time keeps up with this many transfers.
+const TRANSFERS_PER_GAP: usize = 400;
+/// Traffic that outruns those gets a piece for this many, as every change to a frozen state is kept.
 const TRANSFERS_PER_PIECE: usize = 200;
-/// With this many pieces earned, traffic has outrun the gap.
-const OVERDUE_PIECES: usize = 2;
 const MAX_PIECES_PER_JOB: usize = 32;
 /// Often, so that each has little to write.
 const UPKEEP_GAP_US: u64 = 20_000;
@@ -27,7 +27,7 @@ pub(crate) struct Checkpoints {
     writing: Option<u64>,
     pub is_job_running: bool,
     wrote_us: u64,
-    transfers_since_write: usize,
+    pace: Pace,
 
     is_upkeep_running: bool,
     upkeep_wanted: bool,
@@ -38,6 +38,29 @@ pub(crate) struct Checkpoints {
     is_history_full: bool,
     /// The round at which it reached twice its limit.
     overfull_at: Option<u64>,
+}
+
+/// How far writing has kept up with the transfers since the state was frozen.
+#[derive(Default)]
+struct Pace {
+    executed: usize,
+    covered: usize,
+}
+
+impl Pace {
+    fn is_outrun(&self) -> bool {
+        self.executed >= self.covered + TRANSFERS_PER_GAP
+    }
+
+    /// Pieces written during a stall cover its backlog, which then has the disk to itself.
+    fn take_pieces(&mut self) -> usize {
+        if !self.is_outrun() {
+            self.covered += TRANSFERS_PER_GAP;
+            return 1;
+        }
+        let behind = self.executed - std::mem::replace(&mut self.covered, self.executed);
+        (behind / TRANSFERS_PER_PIECE).min(MAX_PIECES_PER_JOB)
+    }
 }
 
 pub(crate) enum Progress {
@@ -63,7 +86,7 @@ impl Checkpoints {
     }
 
     pub fn on_executed(&mut self, transfers: usize) {
-        self.transfers_since_write += transfers;
+        self.pace.executed += transfers;
     }
 
     fn find(&self, number: u64) -> Option<CheckpointRef> {
@@ -96,7 +119,7 @@ impl Member {
     pub(crate) fn write_checkpoint(&mut self) {
         let Some(number) = self.state.as_ref().and_then(|state| state.frozen()) else {
             // Or every member would start the next checkpoint with a burst, at the same moment.
-            self.checkpoints.transfers_since_write = 0;
+            self.checkpoints.pace = Pace::default();
             return;
         };
         let is_blocked = self.checkpoints.is_job_running || self.catch_up.download.is_some();
@@ -107,20 +130,19 @@ impl Member {
         if is_blocked || !is_certified || self.halted.is_some() {
             return;
         }
-        let earned = self.checkpoints.transfers_since_write / TRANSFERS_PER_PIECE;
-        if earned < OVERDUE_PIECES && !self.is_disk_turn(self.checkpoints.wrote_us, PIECE_GAP_US) {
+        let is_outrun = self.checkpoints.pace.is_outrun();
+        if !is_outrun && !self.is_disk_turn(self.checkpoints.wrote_us, PIECE_GAP_US) {
             return;
         }
         let Some(state) = &mut self.state else { return };
         if self.checkpoints.find(number).is_some() {
             return state.thaw();
         }
-        let count = earned.clamp(1, MAX_PIECES_PER_JOB);
+        let count = self.checkpoints.pace.take_pieces();
         let pieces: Vec<_> = std::iter::from_fn(|| state.next_piece()).take(count).collect();
         let is_last = state.frozen().is_none();
         let is_first = self.checkpoints.writing.replace(number) != Some(number);
         self.checkpoints.wrote_us = self.now.mono_us;
-        self.checkpoints.transfers_since_write = 0;
         self.run_checkpoint_task(Task::WriteCheckpoint { number, is_first, pieces, is_last });
     }
 
@@ -271,4 +293,22 @@ pub(crate) fn upkeep(archive: &Archive) -> io::Result<Upkeep> {
     let history_from = archive.rounds().start;
     let is_adrift = history_from > anchor(archive, certified.unwrap_or(u64::MAX)) + 1;
     Ok(Upkeep { usage, history_from, has_more: archive.needs_upkeep(), is_adrift })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_backlog_of_a_stall_earns_no_pieces_but_lasting_heavy_traffic_does() {
+        let mut pace = Pace::default();
+        for _ in 0..100 {
+            assert_eq!(pace.take_pieces(), 1);
+        }
+        pace.executed += 100 * TRANSFERS_PER_GAP;
+        assert!(!pace.is_outrun());
+        pace.executed += 10 * TRANSFERS_PER_PIECE;
+        assert_eq!(pace.take_pieces(), 10);
+        assert!(!pace.is_outrun());
+    }
 }
