@@ -4,7 +4,7 @@
 step whose time grows with the state (a rehash, a clone for a checkpoint) breaks that. The checkpoint must also be the same
 bytes at every member, because its digest goes into a header.
 
-**Choice.** Fixed-size records in chunked slabs, found through 256 small linear-probing tables that are prefetched 32
+**Choice.** Fixed-size records in chunked slabs, found through 256 small linear-probing tables that are prefetched 64
 transfers at a time. A checkpoint is the slabs' bytes, read a chunk at a time between rounds. A record that changes
 before its chunk is read is kept once, as it was.
 

@@ -21,7 +21,33 @@ One Zen 4 machine, 3 members, 2 million entries, single runs of 6 s. The setting
 | Huge pages for the whole heap | 380,000/s against 383,000, and 37 MiB more | No |
 | One flat bitmap, prefetched, for the records that a checkpoint must keep | 418,000 and 419,000/s against 416,000 and 418,000 | No, and never committed |
 
-The last was a bet on the profile, where keeping those records is a sixth of the executing thread. The time did not move.
+The last was a bet on the profile, where keeping those records is a sixth of the executing thread. **That test showed
+nothing:** both builds saved all that was offered. A ceiling must be measured with far more offered than is saved.
+
+## The executing thread
+
+Next, that thread was the limit. Its time is cache misses, and most of them walk the page tables as well.
+`state_cost --round 2000` on a busy Zen 5 host, in µs a transfer:
+
+| Variant | Plain | While frozen | Kept |
+|---|---|---|---|
+| Before | 2.2 to 2.5 | 3.1 to 3.3 | |
+| A pipeline of five prefetch stages, between the transfers (`d825af1`) | 2.6 to 2.8 | 3.6 | No |
+| One undo list for 32 chunks (`0392eb5`) | | 2.7, but a piece takes 135 µs, not 58 | No |
+| **Work out a group's addresses first, and prefetch them in tight loops; undo offsets apart from values** | 1.9 | 2.5 to 2.65; a piece takes 78 µs | Yes |
+| Prefetching the undo lists; huge pages | Noise; and huge pages stalled for 40 ms | | No |
+
+We expected the pipeline to win, as it is the textbook way. But a prefetch that misses the TLB seems to stall like a load, so walks
+overlap only when the requests stand next to each other. The benchmark had also misled us: it decoded transfers on the
+executing thread, which left them in its cache. In a member they arrive cold, and are now prefetched too.
+
+Freeing a large round's transfers moved to the compute pool. Three members on that host, offered 420,000/s, two runs each:
+
+| Build | Saved a second | CPU, µs | MiB |
+|---|---|---|---|
+| Before | 256,000, 247,000 | 17.0 | 560 |
+| New prefetching and undo | 324,000, 340,000 | | |
+| And freeing elsewhere | 342,000, 349,000 | 15.4 | 512 |
 
 ## Sixteen members on separate machines
 
@@ -57,6 +83,5 @@ three times the entries.
 None of this is built.
 
 - Peers could pass on a share of each lane, which spreads the upload evenly for one more one-way delay.
-- The executing thread spends about 2 µs on a transfer at best, which is the whole budget at 500,000/s. It also frees
-  transfers, copies checkpoint pieces and answers clients, which other threads could do.
+- The executing thread also copies checkpoint pieces and answers clients, which other threads could do.
 - Checkpoints of changes alone would save a third of the disk's bytes.

@@ -90,3 +90,32 @@ after the same round, 2.5 MB at once, and zeroed 500 KB at a time.
 
 A build without link-time optimisation had once given 30 / 62 ms. That was the build: the same commit with it gave
 8.4 / 15.5. Without AVX-512, sixteen members need more than 32 cores.
+
+## The third pass
+
+On Zen 5, first on a crowded host and then on a calm one. The settings are in `07c62b6`.
+
+**The host decides more than any setting.** The same release gave a p99 of 27 to 46 ms on the crowded one, and 17 there with
+its data in memory. Sixteen bare processes that only exchanged three messages and synced twice took 3.8 ms, 3.0 of that in the
+syncs. Writing fewer bytes did not help: with no zeroing the p99 was 34 to 38, and with no checkpoints 29 to 30. So that disk
+was slow for each operation.
+
+The calm host showed what noise had hidden: every run, however short, had a p99.9 of 19 to 32 ms. Setting the stage logs beside
+`perf trace` showed all 16 members syncing a partial checkpoint at the same instant.
+
+| Cause | Change | Result |
+|---|---|---|
+| Transfers earned checkpoint pieces even while there was no checkpoint. So each began with the largest job allowed, at every member at once, past the turns that they take | Nothing is earned until the state is frozen | p99.9 in runs of 6 s: 8.8, 9.1, 10.8, though with half the entries |
+| A pause's backlog earned 200 pieces, more bytes than the backlog itself | Pieces that are written during the stall count towards it | Backlog saved after 165 and 168 ms, against 175 and 187 |
+| A lane was streamed after two ticks with no seal, which is less than many rounds take | Eight ticks | p99 10.4, 8.4, 8.5 against 12.1, 10.6, 8.3. The host was growing calmer, so this is weak evidence |
+
+| Guess | p99 in ms, three runs of 6 s in turn |
+|---|---|
+| Two batches a round, not four | 7.6, 8.9, 7.4 against 7.5, 8.1, 8.4 |
+| Up to 24 transfers checked on the member's thread, not 12 | 8.0, 8.2, 7.7 against the same |
+| No extra open rounds for round trips under 3 ms | 10.2, 10.6, 10.5 against 12.1, 10.6, 8.3 |
+| A tick of 3 ms between sites, not 5 (one run) | 100.8 against 100.7, for a quarter more CPU |
+
+Stalls remain now and then, in which every member's sync is slow at once. We traced two. In one, of about 20 ms, all members were deleting
+an outdated checkpoint, which happens only if checkpoints follow each other closely. The other, of 100 ms, had only the usual
+writes beside it, so we suspect the host's disk.
