@@ -12,7 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .checks import judge
-from .harness.cluster import Plan
+from .harness.cluster import DUST_ENTRIES, Plan
 from .harness.drills import DRILLS, PRUNED_HISTORY_MIB, UPGRADE_DRILLS
 from .harness.endings import ENDINGS
 from .harness.faults import ALL_FAULTS
@@ -57,6 +57,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
     running.add_argument("--history-mib", type=int, help="instead of the seed's")
     running.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
+    running.add_argument("--dust-entries", type=int, default=DUST_ENTRIES, help="idle entries, for larger checkpoints")
     special = running.add_mutually_exclusive_group()
     special.add_argument("--lose-journals", action="store_true", help="restore and delete the wallet's journal")
     special.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
@@ -88,6 +89,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         members=arguments.members or plan.members,
         history_mib=arguments.history_mib or (PRUNED_HISTORY_MIB if arguments.drill else plan.history_mib),
         crowd_per_s=arguments.crowd_per_s,
+        dust_entries=arguments.dust_entries,
         loses_journals=arguments.lose_journals,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
         drill=arguments.drill,

@@ -23,6 +23,8 @@ COUNTED = (
     "gap_accepted",
     "acceptance_killed",
     "wrong_list",
+    "wallet_stopped",
+    "account_missing",
     "upgrade",
 )
 

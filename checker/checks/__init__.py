@@ -44,6 +44,8 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     wallet.wallet_reports_are_true,
     wallet.wallet_finishes,
     wallet.wallet_refuses_wrong_lists,
+    wallet.wallet_waits_for_all,
+    wallet.wallet_needs_every_account,
 ]
 
 

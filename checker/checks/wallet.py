@@ -106,3 +106,26 @@ def wallet_refuses_wrong_lists(truth: Truth) -> Iterator[str]:
     for event in truth.record["wrong_list"]:
         if event["status"] != 1 and truth.saved_in[event["transfer"]] >= event["history_from"]:
             yield f"accept-gap ended with status {event['status']} on a list with {event['flaw']}"
+
+
+def wallet_waits_for_all(truth: Truth) -> Iterator[str]:
+    """From `started` on, one account had not caught up. From `t0` on, it showed a gap."""
+    made, ordered_at = _made(truth), {order["id"]: order["t"] for order in truth.record["wallet_order"]}
+    for spell in truth.record["wallet_stopped"]:
+        for payment, moves in made.items():
+            if moves and ordered_at.get(payment, 0) >= spell["started"] and moves[0].snapshot <= spell["snapshot"]:
+                yield f"{payment} was paid in snapshot {moves[0].snapshot}, while an account had not caught up"
+        expected = {payment: "not_ready" for payment, t in ordered_at.items() if t >= spell["t0"]}
+        expected |= dict.fromkeys(spell["taken"], "pending") | dict.fromkeys(spell["paid"], "saved")
+        for event in truth.record["wallet"]:
+            if spell["t0"] <= event["t0"] and event["t"] <= spell["t"] and event["action"] != "alter":
+                payment, reply = event["id"], event["reply"]
+                said = reply["error"]["code"] if reply.get("http_status") == 503 else reply.get("status")
+                if payment in expected and said != expected[payment]:
+                    yield f"in a gap the wallet said {reply} of {payment}, and not {expected[payment]}"
+
+
+def wallet_needs_every_account(truth: Truth) -> Iterator[str]:
+    for event in truth.record["account_missing"]:
+        if event["status"] != 1 or "--retire-removed" not in event["errors"]:
+            yield f"with an account missing, {event['command']} gave status {event['status']}: {event['errors']}"

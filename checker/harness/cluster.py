@@ -20,6 +20,7 @@ BLOCK_MS = 250
 WINDOW_BLOCKS = 44
 STALL_LIMIT_BLOCKS = 1500
 DISPUTE_FEE = 10_000
+DUST_ENTRIES = 12_000
 # One Python process cannot carry every link of a large head.
 PROXIED_MEMBERS = 5
 PROXIED_MEMBERS_OF_LARGE_HEAD = 3
@@ -36,6 +37,7 @@ class Plan:
     faults: list[str]
     traders: int
     crowd_per_s: int = 0
+    dust_entries: int = DUST_ENTRIES
     loses_journals: bool = False
     old_binary: str | None = None
     drill: str | None = None

@@ -18,6 +18,8 @@ DRILLS = (
     "wrong_lists",
     "one_of_two",
     "other_account",
+    "running_gap",
+    "removed_account",
     "whole_balance",
     "bit_rot",
 )
@@ -148,12 +150,16 @@ class Drills:
         await self._recover()
         await self.callers.look({"id": "never-paid"})
 
-    async def _stop_one_of_two(self) -> None:
-        """Only one account pays after a backup, so only that one meets a gap."""
+    async def _restore_one_of_two(self) -> list[Json]:
+        """Only one account pays after a backup, so only that one will meet a gap. The wallet reaches no member yet.
+
+        Gives the payments that the backup has.
+        """
         self.callers.paying = ["desk"]
         # The richest account marks the cancellations of unknown ids, and so is not idle.
         await self.callers.traders.fund([self.callers.accounts["desk"]])
         await asyncio.sleep(2)
+        known = self.callers.paid_by("desk")[-10:] + self.callers.paid_by("side")[-10:]
         # A start would merge the idle account's entries too, so this backup is a snapshot of the disk.
         self.service.signal(signal.SIGSTOP)
         await asyncio.sleep(0.1)
@@ -163,25 +169,109 @@ class Drills:
         await self._until_pruned()
         async with self._down():
             await self.journals.restore(backup)
+            for link in self.cluster.wallet_links:
+                link.cut()
+        await self.service.insist("/v1/status")
+        return known
+
+    async def _until_one_of_two_has_gap(self) -> None:
+        for link in self.cluster.wallet_links:
+            link.heal()
         await self._until_standing(desk="history_gap", side="current")
 
     async def other_account(self) -> None:
-        """Ids that the stopped account has paid are ordered again from the other."""
-        await self._stop_one_of_two()
-        await self.callers.order_again_from("side")
+        """Ids that the stopped account has paid are ordered again from the other, before the gap shows and after."""
+        await self._restore_one_of_two()
+        await self.callers.order_again_from("side", self.callers.paid_by("desk")[:-3])
+        await self._until_one_of_two_has_gap()
+        await self.callers.order_again_from("side", self.callers.paid_by("desk"))
+        await asyncio.sleep(2)
         await self._recover()
 
     async def one_of_two(self) -> None:
-        """One account must go on paying while the other is stopped."""
-        await self._stop_one_of_two()
-        for _ in range(20):
-            await self.callers.pay_from("side")
-        self.callers.paying = ["desk", "side"]
+        """A gap at the start stops the other account too. Once it is accepted, both pay."""
+        callers, recorder = self.callers, self.cluster.recorder
+        known = await self._restore_one_of_two()
+        started, taken = recorder.now(), await callers.place("side", 10)
+        await self._until_one_of_two_has_gap()
+        t0, refused = recorder.now(), await callers.place("side", 10)
+        await callers.send("pay", known + taken + refused, 2000)
+        await callers.send("look", known + taken)
+        await self._until_standing(desk="history_gap", side="current")
+        recorder.write(
+            "wallet_stopped",
+            started=started,
+            t0=t0,
+            snapshot=(await self.cluster.members[0].insist("/v1/barrier"))["snapshot"],
+            paid=[order["id"] for order in known],
+            taken=[order["id"] for order in taken],
+        )
         await self._recover()
+        for action, orders in (("look", taken), ("pay", refused)):
+            for order in orders:
+                await callers.until_saved(action, order)
+        callers.paying = ["desk", "side"]
         await self._recover_from(self.journals.backups[-1])
 
-    async def _cut_off_paying_all(self) -> Json:
-        """An even seed lets the transfer reach a member, and an odd one does not."""
+    async def running_gap(self) -> None:
+        """A gap that a running wallet meets stops one account. The other must go on paying."""
+        order = await self._cut_off_paying_all(is_lost=False)
+        await self._until_one_of_two_has_gap()
+        for _ in range(20):
+            await self.callers.pay_from("side")
+        await self.callers.order_again_from("side", self.callers.paid_by("desk"))
+        await self.callers.look_at_all_finished()
+        await self._until_standing(desk="history_gap", side="current")
+        await self._reconnect(order)
+
+    @contextlib.asynccontextmanager
+    async def _idle_and_down(self) -> AsyncIterator[None]:
+        self.callers.holds_back = True
+        await self.callers.until_idle()
+        async with self._down():
+            yield
+        self.callers.holds_back = False
+
+    async def _retire_side(self, *paid: str) -> None:
+        """The wallet is stopped, and its settings lack the account."""
+        for command in (["serve"], ["accept-gap", *paid]):
+            try:
+                status, _, errors = await asyncio.wait_for(self.callers.try_cli(*command), 10)
+            except TimeoutError:
+                status, errors = 0, "it went on running"
+            self.cluster.recorder.write("account_missing", command=command[0], status=status, errors=errors)
+        retiring = asyncio.create_task(self.callers.cli("accept-gap", *paid, "--retire-removed"))
+        await until("accept-gap had retired the account", lambda: asyncio.sleep(0, retiring.done()))
+        retiring.result()
+        self.cluster.recorder.write("gap_accepted", retired="side")
+
+    async def _order_retired_ids(self) -> None:
+        await self._recover()
+        await self.callers.order_again_from("desk", self.callers.paid_by("side"))
+        await self.callers.send("look", self.callers.paid_by("side"))
+        await self.callers.pay_from("desk")
+
+    async def removed_account(self) -> None:
+        """An account is retired from the newest journal, and then from a backup that lacks its last payments."""
+        async with self._idle_and_down():
+            backup = await self.journals.back_up()
+        for _ in range(10):
+            await self.callers.pay_from("side")
+        self.callers.paying = ["desk"]
+        async with self._idle_and_down():
+            self.callers.configure(["desk"])
+            await self._retire_side("--none-paid")
+        await self._order_retired_ids()
+        if self.cluster.plan.seed % 2:
+            await self._until_pruned()
+        async with self._down():
+            await self.journals.restore(backup)
+            await self.journals.list_paid(1, ["desk", "side"])
+            await self._retire_side("--paid", "paid.txt")
+        await self._order_retired_ids()
+
+    async def _cut_off_paying_all(self, is_lost: bool) -> Json:
+        """Unless it is lost, the transfer reaches a member."""
         self.callers.holds_back = True
         await self.callers.until_idle()
         delays = [member.folder / "sync-delay" for member in self.cluster.members]
@@ -190,7 +280,7 @@ class Drills:
             file.write_text("100")
         await asyncio.sleep(1.5)
         order = await self.callers.order_everything()
-        if self.cluster.plan.seed % 2:
+        if is_lost:
             await asyncio.sleep(0.1)
             for link in self.cluster.wallet_links:
                 link.hold("up")
@@ -225,7 +315,7 @@ class Drills:
 
     async def whole_balance(self) -> None:
         """A running wallet is cut off from a payment with no change, until its outcome is pruned."""
-        await self._reconnect(await self._cut_off_paying_all())
+        await self._reconnect(await self._cut_off_paying_all(is_lost=self.cluster.plan.seed % 2 == 1))
 
     async def bit_rot(self) -> None:
         """A damaged copy of the journal that the wallet takes becomes the real one, which may forget nothing."""
@@ -265,7 +355,7 @@ class Drills:
 
     async def old_whole_balance(self) -> None:
         """As `whole_balance`, but an old release signs the payment."""
-        order = await self._cut_off_paying_all()
+        order = await self._cut_off_paying_all(is_lost=self.cluster.plan.seed % 2 == 1)
         async with self._down():
             self._upgrade()
         await self._reconnect(order)

@@ -16,7 +16,8 @@ from .upgrade import Upgrade
 # These may overlap, on different members. The others come alone.
 MILD = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk", "full_disk", "tower_kill")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_while_running")
-ALONE = ("kill_all", "twin", "twin_from_copy", "twin_while_paused", "storm", "troubled_recovery", "lose_all_but_one")
+TWINS = ("twin", "twin_from_copy", "twin_while_paused")
+ALONE = ("kill_all", *TWINS, "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up")
 ALL_FAULTS = [*MILD, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
 
@@ -222,6 +223,27 @@ class Faults:
         async with self._down(node):
             self._damage(node)
         await self.storm(node)
+
+    async def broken_catch_up(self, node: Node) -> None:
+        """A member fetches what it lost, often onto a slow disk. Again and again, it or its peers are killed."""
+        peers = [member for member in self.cluster.members if member is not node]
+        await node.stop()
+        for attempt in range(self.rng.randint(3, 8)):
+            if attempt == 0 or self.rng.random() < 0.3:
+                self.rng.choice([self._wipe, self._restore_backup])(node)
+            delay_ms = self.rng.choice([0, 10, 40])
+            (node.folder / "sync-delay").write_text(str(delay_ms))
+            await node.start()
+            await node.insist("/v1/status")
+            await asyncio.sleep(self.rng.uniform(0, 0.15 + delay_ms / 50))
+            if self.rng.random() < 0.4:
+                sources = self.rng.sample(peers, self.rng.randint(1, len(peers)))
+                await asyncio.gather(*(source.stop() for source in sources))
+                await asyncio.gather(*(source.start() for source in sources))
+                await asyncio.sleep(self.rng.uniform(0, 1))
+            await node.stop()
+        (node.folder / "sync-delay").write_text("0")
+        await node.start()
 
     async def twin(self, node: Node, from_copy: bool = False, paused: bool = False) -> None:
         twin = self.cluster.twin

@@ -78,7 +78,8 @@ class Api:
                 **options,
             ) as reply:
                 if reply.content_type == "application/json":
-                    return await reply.json()
+                    body = await reply.json()
+                    return body if reply.ok or not isinstance(body, dict) else body | {"http_status": reply.status}
                 return {"status": reply.status, "bytes": (await reply.read()).hex()}
         except NETWORK_ERRORS:
             return {"error": {"code": "no_reply"}}

@@ -15,6 +15,8 @@ from .submit import Submitter
 
 COINS = 768
 COIN_AMOUNT = 10**9
+DUST_PER_TRANSFER = 298
+SCATTERED_AT_ONCE = 40
 FINAL = ("saved", "rejected")
 
 
@@ -85,11 +87,13 @@ class Traders:
             *(self.fund(self.rng.choices(self.addresses, k=64)) for _ in range(COINS // 64))
         ):
             self.coins.extend(coins)
-        await asyncio.gather(*(self._scatter(self.coins.popleft()) for _ in range(40)))
+        for left in range(self.cluster.plan.dust_entries // DUST_PER_TRANSFER, 0, -SCATTERED_AT_ONCE):
+            await asyncio.gather(*(self._scatter(self.coins.popleft()) for _ in range(min(left, SCATTERED_AT_ONCE))))
+            await self.readers.catch_up(self.readers.newest_told)
 
     async def _scatter(self, coin: Coin) -> None:
         """Many small entries, so that a checkpoint has many pieces."""
-        dust = [output(1, self.new_key().address)] * 298
+        dust = [output(1, self.new_key().address)] * DUST_PER_TRANSFER
         await self.finish(
             [coin], self.build([coin], [*dust, output(coin.amount - len(dust), coin.address)], valid_until=None)
         )

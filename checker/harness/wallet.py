@@ -11,12 +11,14 @@ from .faults import flip_a_bit
 from .service import passes, until
 from .traders import Traders
 
+TWO_ACCOUNT_DRILLS = ("one_of_two", "other_account", "running_gap", "removed_account")
+
 
 class WalletCallers:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.service = self.cluster.wallet
-        self.paying = ["desk", "side"] if self.cluster.plan.drill in ("one_of_two", "other_account") else ["desk"]
+        self.paying = ["desk", "side"] if self.cluster.plan.drill in TWO_ACCOUNT_DRILLS else ["desk"]
         self.accounts: dict[str, str] = {}
         self._numbers = itertools.count()
         self._open: set[str] = set()
@@ -30,12 +32,19 @@ class WalletCallers:
         owner = cluster.members[0].keys["funds"].public
         for name in self.paying:
             self.accounts[name] = address_of(owner, (await cluster.keygen(service.folder / f"{name}.key")).public)
-        members = [f"http://127.0.0.1:{link.port}" for link in cluster.wallet_links] or [m.url for m in cluster.members]
-        token = self.rng.randbytes(24).hex()
+        service.token = cluster.wallet_copy.token = self.rng.randbytes(24).hex()
         (service.folder / "token").touch(0o600)
-        (service.folder / "token").write_text(token)
+        (service.folder / "token").write_text(service.token)
+        self.configure(self.paying)
+        service.command = [binary, "wallet", "serve"]
+        await self.cli("init")
+        await service.start()
+
+    def configure(self, accounts: list[str]) -> None:
+        cluster, owner = self.cluster, self.cluster.members[0].keys["funds"].public
+        members = [f"http://127.0.0.1:{link.port}" for link in cluster.wallet_links] or [m.url for m in cluster.members]
         # The copy's only member is a port of ours where nothing listens, so it can pay nobody.
-        for wallet, urls in ((service, members), (cluster.wallet_copy, [cluster.exit.url])):
+        for wallet, urls in ((self.service, members), (cluster.wallet_copy, [cluster.exit.url])):
             lines = [
                 'journal = "journal"',
                 'manifest = "../manifest.json"',
@@ -43,15 +52,11 @@ class WalletCallers:
                 f'listen = "{wallet.port.address}"',
             ]
             lines += ['tokens = [{ file = "../wallet/token", scope = "pay" }]']
-            for name in self.accounts:
+            for name in accounts:
                 lines += [f"[accounts.{name}]", f'key = "../wallet/{name}.key"', f'owner = "{owner}"']
             for url, member in zip(urls, cluster.members, strict=False):
                 lines += ["[[members]]", f'url = "{url}"', f'token_file = "{member.folder}/pay.token"']
             (wallet.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
-            wallet.token = token
-        service.command = [binary, "wallet", "serve"]
-        await self.cli("init")
-        await service.start()
 
     async def cli(self, *arguments: str) -> Json:
         """With the wallet's own release."""
@@ -131,23 +136,38 @@ class WalletCallers:
 
     async def order_everything(self) -> Json:
         """Waits for no outcome."""
-        order = self._order(int((await self.service.insist("/v1/status"))["accounts"]["desk"]["available"]))
+        order = self._order(int((await self.service.insist("/v1/status"))["accounts"]["desk"]["available"]), "desk")
         await self._call("pay", order, 0)
         self._finished.append(order)
         return order
 
-    async def pay_from(self, account: str) -> None:
-        order = self._order(self.rng.randint(1, 1000), account)
+    async def place(self, account: str, count: int) -> list[Json]:
+        """Sends new orders once, and waits for no outcome."""
+        orders = [self._order(self.rng.randint(1, 1000), account) for _ in range(count)]
+        await self.send("pay", orders)
+        return orders
 
+    async def send(self, action: str, orders: list[Json], wait_ms: int = 0) -> None:
+        await asyncio.gather(*(self._call(action, order, wait_ms) for order in orders))
+
+    async def until_saved(self, action: str, order: Json) -> None:
         async def saved() -> bool:
-            return (await self._call("pay", order)).get("status") == "saved"
+            return (await self._call(action, order)).get("status") == "saved"
 
-        await until(f"the account {account} had paid", saved)
+        await until(f"the account {order['account']} had paid {order['id']}", saved)
         self._finished.append(order)
 
-    async def order_again_from(self, account: str) -> None:
-        for order in [order for order in self._finished if order["id"] in self._saved][-3:]:
-            await self._call("alter", order | {"account": account})
+    async def pay_from(self, account: str) -> None:
+        await self.until_saved("pay", self._order(self.rng.randint(1, 1000), account))
+
+    def paid_by(self, account: str) -> list[Json]:
+        """Oldest first."""
+        return [order for order in self._finished if order["id"] in self._saved and order["account"] == account]
+
+    async def order_again_from(self, account: str, paid: list[Json]) -> None:
+        """The last three, and some others. A new amount shows whose details a reply has."""
+        orders = paid[-3:] + self.rng.sample(paid, min(20, len(paid)))
+        await self.send("alter", [it | {"account": account, "amount": str(int(it["amount"]) + 1)} for it in orders])
 
     async def look(self, order: Json) -> Json:
         return await self._call("look", order, 0)

@@ -31,6 +31,7 @@ ITEMS = feed_of_acme()["payments"]
 OLD_CERTIFICATE = rounds()[0]["certificate"]
 ANY_FEED = {"kind": "feed", "t0": 0, "t": 8, "node": 0, "scope": "all", "subject": "", "cursor": "1"}
 EMPTY_PAGE = {"payments": [], "next": "1.0", "caught_up": False}
+STOPPED = {"started": 6.5, "t0": 6.5, "t": 9, "snapshot": 3, "paid": ["order-0"], "taken": []}
 
 # The check, the lie, and the edits that tell it. A path ends in `+` to append.
 LIES: list[tuple[str, str, dict[str, Any]]] = [
@@ -154,6 +155,19 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         "a wrong list taken",
         {"wrong_list": [{"flaw": "a payment left out", "transfer": BY_WALLET, "history_from": 1, "status": 0}]},
     ),
+    ("wallet_waits_for_all", "paid in a gap", {"wallet_stopped": [STOPPED | {"started": 5}]}),
+    (
+        "wallet_waits_for_all",
+        "a new order taken",
+        {"wallet_stopped": [STOPPED | {"started": 5, "t0": 5, "snapshot": 2, "paid": []}]},
+    ),
+    ("wallet_waits_for_all", "an order ended", {"wallet_stopped": [STOPPED | {"paid": [], "taken": ["order-0"]}]}),
+    (
+        "wallet_waits_for_all",
+        "a paid id not answered",
+        {"wallet_stopped": [STOPPED], "wallet/1/reply": {"error": {"code": "not_ready"}, "http_status": 503}},
+    ),
+    ("wallet_needs_every_account", "it ran", {"account_missing": [{"command": "serve", "status": 0, "errors": ""}]}),
 ]
 
 
@@ -175,6 +189,7 @@ def doctored(edits: dict[str, Any]) -> Record:
 
 def test_a_true_record_passes() -> None:
     assert judge(doctored({})) == {}
+    assert judge(doctored({"wallet_stopped": [STOPPED]})) == {}
 
 
 @pytest.mark.parametrize(
