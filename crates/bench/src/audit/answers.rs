@@ -1,6 +1,6 @@
 //! Rules 1, 4 and 5, as far as they concern answers: each is true, and none is owed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use super::model::Model;
 use super::{Breaches, Case, Findings};
@@ -68,7 +68,7 @@ fn rivals(case: Case, breaches: &mut Breaches) {
 
 /// Rule 5. A member has taken a transfer once it answers `pending`.
 fn owed(case: Case, breaches: &mut Breaches) {
-    let mut owed = BTreeSet::new();
+    let mut owed = BTreeMap::new();
     for heard in &case.head.heard {
         let debt = (heard.step as usize, heard.member);
         // With its history cut, a member cannot tell an input that never existed from one that
@@ -76,17 +76,19 @@ fn owed(case: Case, breaches: &mut Breaches) {
         let is_unknowable = case.head.plan.steps[debt.0].kind == Kind::UnknownInput
             && case.head.pruned.contains(&heard.member.into());
         match heard.verdict {
-            Verdict::Pending => owed.insert(debt),
-            Verdict::Unknown if !is_unknowable => false,
-            _ => owed.remove(&debt),
-        };
+            Verdict::Pending => _ = owed.insert(debt, ""),
+            Verdict::Unknown if !is_unknowable => {
+                owed.entry(debt).and_modify(|last| *last = " but `unknown`");
+            }
+            _ => _ = owed.remove(&debt),
+        }
     }
     let survivors = case.survivors();
-    for (step, member) in owed {
+    for ((step, member), last) in owed {
         let trace = &case.head.traces[step];
         if survivors.contains(&member.into()) && !(trace.is_saved() && trace.saved_by == member) {
             let name = case.name(step);
-            breaches.add(5, format_args!("member {member} took {name}, and gave no outcome"));
+            breaches.add(5, format_args!("member {member} took {name}, and gave no outcome{last}"));
         }
     }
 }

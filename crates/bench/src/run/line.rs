@@ -89,10 +89,11 @@ impl Line {
                 let Err(error) = match stream {
                     Ok((sender, receiver)) => {
                         desk.outbox.lock().reconnected();
+                        // Answers first: a long queue to write would leave them unread.
                         tokio::select! {
                             biased;
-                            broken = self.write(desk, sender) => broken,
                             broken = self.read(desk, receiver) => broken,
+                            broken = self.write(desk, sender) => broken,
                         }
                     }
                     Err(error) => Err(error),
