@@ -23,7 +23,10 @@ pub(crate) struct CatchUp {
     reply: Option<Found>,
     appended_at_last_reply: u64,
     doublings: u32,
-    pub is_verifying: bool,
+    /// Counts changes of source, so that a source is not blamed for the replies of the one before.
+    pub turn: u64,
+    /// The turn whose rounds are being checked.
+    pub verifying: Option<u64>,
     /// Sources in a row that had nothing, stayed silent or lied.
     failures: usize,
     retry_at_us: u64,
@@ -71,7 +74,7 @@ impl Member {
             return;
         }
         let is_storing = self.catch_up.download.is_some() && self.checkpoints.is_job_running;
-        let is_busy = self.catch_up.is_verifying || is_storing;
+        let is_busy = self.catch_up.verifying.is_some() || is_storing;
         // Waiting for the log keeps fetched rounds from piling up in memory.
         if is_busy || self.durable < self.catch_up.appended_at_last_reply {
             return;
@@ -142,6 +145,7 @@ impl Member {
         let catch_up = &mut self.catch_up;
         (catch_up.asked, catch_up.reply) = (None, None);
         catch_up.failures += 1;
+        catch_up.turn += 1;
         catch_up.source = (catch_up.source + 1) % self.peers.len();
         catch_up.retry_at_us = self.now.mono_us + RETRY_US;
         self.poll_again();
@@ -164,7 +168,7 @@ impl Member {
         match (found, &mut self.catch_up.download) {
             (Found::Rounds(rounds), None) => {
                 let last = rounds.last().map(|round| round.header.number);
-                self.catch_up.is_verifying = true;
+                self.catch_up.verifying = Some(self.catch_up.turn);
                 self.run(Task::VerifyRounds { manifest: self.manifest.clone(), rounds });
                 if let Some(last) = last.filter(|&last| last < target) {
                     self.ask_source(Fetch::Rounds { from: last + 1 });

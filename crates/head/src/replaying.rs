@@ -11,6 +11,8 @@ use crate::{FetchedRound, Member};
 #[derive(Default)]
 pub(crate) struct Replaying {
     rounds: Vec<VerifiedRound>,
+    /// The turn of the source that sent them.
+    turn: Option<u64>,
     has_waited: bool,
 }
 
@@ -22,10 +24,13 @@ impl Replaying {
 
 impl Member {
     pub(crate) fn on_verified_rounds(&mut self, rounds: Option<Vec<VerifiedRound>>) {
-        self.catch_up.is_verifying = false;
-        let Some(rounds) = rounds else { return self.distrust_source("rounds") };
+        let turn = self.catch_up.verifying.take();
         self.replay_waiting();
-        self.replaying.rounds = rounds;
+        match rounds {
+            Some(rounds) => self.replaying = Replaying { rounds, turn, has_waited: false },
+            None if turn == Some(self.catch_up.turn) => self.distrust_source("rounds"),
+            None => {}
+        }
     }
 
     pub(crate) fn replay_fetched(&mut self) {
@@ -38,7 +43,7 @@ impl Member {
     }
 
     fn replay_waiting(&mut self) {
-        let Replaying { rounds, .. } = std::mem::take(&mut self.replaying);
+        let Replaying { rounds, turn, .. } = std::mem::take(&mut self.replaying);
         if rounds.is_empty() {
             return;
         }
@@ -51,7 +56,7 @@ impl Member {
         }
         if self.votes.certified > certified_before {
             self.catch_up.on_progress();
-        } else {
+        } else if turn == Some(self.catch_up.turn) {
             self.try_next_source();
         }
     }

@@ -77,3 +77,17 @@ fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     }
     panic!("it never waited that long");
 }
+
+#[test]
+fn false_rounds_count_against_their_own_source_and_not_the_next() {
+    for was_passed_over in [false, true] {
+        let (mut member, _) = far_behind();
+        let turn = member.catch_up.turn;
+        member.catch_up.verifying = Some(turn);
+        if was_passed_over {
+            member.try_next_source();
+        }
+        member.on_verified_rounds(None);
+        assert_eq!(member.catch_up.turn, turn + 1);
+    }
+}
