@@ -59,3 +59,21 @@ Against release 0.1.0 (`a3bb054`), in the same way:
 | A lone transfer, p50 | 10.0, 9.4, 9.8 | 9.5, 8.8, 9.4 | No change shown |
 
 On Zen 4, in a slow spell of its host, one pair of 10 s gave 15.4 / 26.9 for 0.1.0, and 12.6 / 20.0 after it.
+
+## After the third pass
+
+`b4cbc2f`, in turn with older commits, on Zen 3 with a busy host. As before, the cores withheld are in brackets.
+
+| | Older | `b4cbc2f` |
+|---|---|---|
+| Against the baseline: busy head, p50 / p99 in ms | 48.4 / 92.1 (0.9), 43.8 / 71.6 (0.3), 44.7 / 72.6 (0.4) | 24.2 / 44.0 (1.1), 20.2 / 32.5 (0.1), 19.4 / 35.9 (0.1) |
+| Against 0.3.0 (`a89a688`): the same | 40.0 / 97.1 (3.2), 17.8 / 31.4 (0.0), 19.3 / 32.3 (0.2) | 22.4 / 54.8 (0.8), 34.3 / 75.5 (3.5), 31.7 / 74.1 (2.3) |
+| 3 members offered 650,000/s: saved | 147,000, 169,000, 173,000 | 191,000, 197,000, 198,000 |
+| `short-faults.toml`: a quiet member's pause, ms | 626, 741, 696 | 448, 480, 643 |
+| The busiest member's pause, ms | 905, 950, 1,834 | 717, 703, 1,055 |
+| A lost disk, s | 5.7, 7.0, 5.6 | 2.2, 2.2, 2.3 |
+| Peak memory in those faults, MiB | 570, 570, 547 | 464, 435, 438 |
+
+The busy head's waits against 0.3.0 follow the host, and show no gain. The one setting that might have harmed them, how
+soon a lane is streamed, was then run 12 times each way on Zen 3. With under half a core withheld, the p99 was 27.7 to 37.5 ms
+at two ticks, and 27.2 to 32.2 at eight.

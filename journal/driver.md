@@ -31,3 +31,6 @@ rest when it sends.
   `pending` at the cut-off, and the audit blamed the members. Now it stops resending at the end, and waits for what is owed.
 - Counting every unsaved transfer as waiting to the end gave `bad-restarts.toml` a p99 of 64 s, all from transfers due
   after its members vanish. Those have no wait now. Others that stay unsaved still count, or overload would look fast.
+- At four times what the head could save, first sends were 24 s late. We blamed its preferring writes to reads, and now it
+  reads first. That is the safer order, but it was not the cause: three runs in turn saved 143,000, 219,000 and 231,000/s
+  before, and 178,000, 243,000 and 213,000 after. That lateness also counts holds for an unsaved input.
