@@ -87,13 +87,7 @@ fn a_payment_that_was_signed_before_still_ends_while_another_account_is_in_a_gap
 #[test]
 fn a_gap_that_a_running_wallet_meets_stops_only_its_own_account() {
     let (mut wallet, mut head) = Wallet::both_funded();
-    let transfer = wallet.sign_all(&mut head);
-    head.run(&transfer);
-    head.prune();
-    for _ in 0..10 {
-        wallet.engine.send_all_again();
-        wallet.settle(&mut head);
-    }
+    wallet.pay_all_unheard(&mut head);
     assert_eq!(wallet.standings(), [Standing::HistoryGap, Standing::Current]);
     assert_eq!(wallet.order_from_side("all", 10), Err(ErrorCode::Conflict));
     wallet.order_from_side("new", 10).unwrap();

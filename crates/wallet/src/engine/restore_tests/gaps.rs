@@ -147,13 +147,7 @@ fn a_payment_that_lost_to_a_fence_long_ago_is_signed_again_with_no_operator() {
 #[test]
 fn a_running_wallet_calls_for_its_operator_if_no_member_can_decide_a_payment() {
     let (mut wallet, mut head) = Wallet::funded();
-    let transfer = wallet.sign_all(&mut head);
-    head.run(&transfer);
-    head.prune();
-    for _ in 0..10 {
-        wallet.engine.send_all_again();
-        wallet.settle(&mut head);
-    }
+    wallet.pay_all_unheard(&mut head);
     assert_eq!(wallet.standing(), Standing::HistoryGap);
 }
 

@@ -243,6 +243,17 @@ impl Wallet {
         transfer
     }
 
+    /// The payment is saved and pruned before the wallet hears of it, so it asks in vain.
+    fn pay_all_unheard(&mut self, head: &mut Head) {
+        let transfer = self.sign_all(head);
+        head.run(&transfer);
+        head.prune();
+        for _ in 0..10 {
+            self.engine.send_all_again();
+            self.settle(head);
+        }
+    }
+
     fn pay(&mut self, head: &mut Head, id: &str, amount: u64) -> Result<Stage, ErrorCode> {
         self.order(id, amount)?;
         self.settle(head);
