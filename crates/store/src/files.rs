@@ -14,7 +14,7 @@ const TRASH_PREFIX: &str = "trash-";
 pub const SCRATCH: &str = "scratch";
 /// The next segment, until it is full of zeros.
 pub const SPARE: &str = "spare";
-/// The most that a background write leaves unsynced. The log's next sync may wait behind this much.
+/// The most that [`write_in_steps`] leaves unsynced. The log's next sync may wait behind this much.
 pub const STEP_BYTES: usize = 256 << 10;
 /// The most that is freed at once.
 const SHRINK_BYTES: u64 = 4 << 20;
