@@ -4,6 +4,7 @@
 //! clock, and honest duplicates lose in the queue without paying.
 
 use headwater_format::{Certificate, FuelEntry, HeadOnLedger, Operation, Phase, PublicKey};
+use headwater_mutants::mutant;
 
 use crate::Scene;
 use crate::desk::{Desk, Job};
@@ -27,6 +28,7 @@ fn due(scene: &Scene, closer: Option<PublicKey>) -> Option<Operation> {
         Phase::Settled { .. } => None,
         _ if highest.header.last => Some(Operation::Settle { head, last: Some(highest.clone()) }),
         Phase::Closed { blocks_left: 0, .. } => Some(Operation::Settle { head, last: None }),
+        Phase::Closed { .. } if mutant("no-contest") => None,
         Phase::Closed { .. } => Some(Operation::Contest { certificate: higher?.clone() }),
         Phase::Open if scene.knows.closing => {
             Some(Operation::Close { head, by: closer?, certificate: higher.cloned() })

@@ -8,6 +8,7 @@ use headwater_format::{
     Address, Certificate, Deposit, DepositId, Entry, EntryId, EventKind, HeadId, Header, Manifest,
     Operation, Page, PublicKey, check_spend,
 };
+use headwater_mutants::mutant;
 
 use crate::error::require;
 use crate::state::{DepositRecord, HeadRecord, Stage, State};
@@ -73,7 +74,7 @@ pub(crate) fn run_windows(state: &mut State, height: u64, crowded_out_fee: u64) 
         let mut head = state.heads[&id].clone();
         if let Stage::Closed { height: closed, blocks_left } = &mut head.stage
             && *closed < height
-            && crowded_out_fee < head.manifest.terms.dispute_fee
+            && (crowded_out_fee < head.manifest.terms.dispute_fee || mutant("window-runs-in-flood"))
         {
             *blocks_left -= 1;
             state.set_head(id, head);
@@ -200,7 +201,9 @@ impl<'a> Planner<'a> {
             let entry = Entry { amount, address: Address::owner_only(card.keys.funds) };
             self.pay(&mut head, PayoutReason::Member { member }, entry)?;
         }
-        for number in header.deposits.count..head.absorbed {
+        for number in
+            (header.deposits.count..head.absorbed).filter(|_| !mutant("no-refund-at-settle"))
+        {
             let deposit = self.state.absorptions[&(self.plan.head_id, number)].deposit;
             let record = &self.state.deposits[&deposit];
             self.pay(&mut head, PayoutReason::Refund { deposit }, refund_of(record))?;

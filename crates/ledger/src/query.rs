@@ -8,6 +8,7 @@ use headwater_format::{
     Address, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent, HeadId, HeadOnLedger,
     HeadView, Manifest, Phase, TransferId, ViewQuery,
 };
+use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -238,7 +239,8 @@ impl Ledger {
 
     /// The events, and the height up to which they are complete.
     fn final_events(&self, head: HeadId, after: u64) -> (Vec<HeadEvent>, u64) {
-        let (mut events, final_height) = (Vec::<HeadEvent>::new(), self.last_final().height);
+        let newest = if mutant("events-before-final") { self.tip() } else { self.last_final() };
+        let (mut events, final_height) = (Vec::<HeadEvent>::new(), newest.height);
         if after >= final_height {
             return (events, final_height);
         }

@@ -3,6 +3,7 @@
 use headwater_format::{
     EntryId, Flaw, Invalid, RoundInputs, Transfer, TransferId, Venue, check_shape, false_claims,
 };
+use headwater_mutants::mutant;
 
 /// A transfer's bytes, decoded and checked for shape and signatures.
 #[derive(Debug, Clone)]
@@ -77,7 +78,7 @@ pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec
         .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
         .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
         .unzip();
-    for claim in false_claims(&claims) {
+    for claim in false_claims(&claims).into_iter().filter(|_| !mutant("no-signature-check")) {
         checked[positions[claim]].mark_forged();
     }
     checked

@@ -4,6 +4,7 @@ use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use headwater_format::{HeadId, encoded_len};
+use headwater_mutants::mutant;
 
 use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
@@ -163,7 +164,9 @@ impl Writer {
         let (length, end) = (self.buffer.len(), self.end());
         self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
         self.file.write_at(self.buffer_offset(), &self.buffer)?;
-        self.file.sync()?;
+        if !mutant("no-log-sync") {
+            self.file.sync()?;
+        }
         (self.synced, self.syncs) = (end as u32, self.syncs + 1);
         self.buffer.truncate(length);
         self.buffer.drain(..length / BLOCK_BYTES * BLOCK_BYTES);

@@ -6,6 +6,7 @@ use headwater_format::{
     Answer, Body, EntryId, Flaw, Hash, Hold, Invalid, Receipt, Rejection, Transfer, TransferId,
     Venue, check_shape, merkle,
 };
+use headwater_mutants::mutant;
 
 use crate::index::Key;
 use crate::segment::Reader;
@@ -140,7 +141,10 @@ impl Archive {
         // It is not in the rounds searched. Only if it cannot be in earlier ones was it never saved.
         let was_unspent = logged_reasons.clone().any(|reason| reason != Invalid::InputMissing);
         let never_saved = search.rounds.end > at.saved
-            && (search.rounds.start == 1 || was_unspent || self.began_within(search, body)?);
+            && (search.rounds.start == 1
+                || mutant("guess-rejected")
+                || was_unspent
+                || self.began_within(search, body)?);
         if never_saved {
             if let Some(last) = body.and_then(|body| body.valid_until)
                 && self.ledger_height(at.saved)? > last

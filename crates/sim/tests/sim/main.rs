@@ -3,6 +3,7 @@
 mod disputes;
 mod funding;
 mod mass_close;
+mod mutants;
 mod restarts;
 mod script;
 mod seeds;

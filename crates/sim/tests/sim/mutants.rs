@@ -1,0 +1,83 @@
+//! Shows that the simulator can fail: each safety rule is removed in turn, and the loss is caught.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{fs, thread};
+
+use headwater_mutants::with_mutant;
+use headwater_sim::{Verdict, simulate};
+
+/// The search ends at the first seed that fails, which is usually among the first thousand.
+const MOST_SEEDS: u64 = 20_000;
+
+/// Requires some seed to fail without the rule. `seeds.rs` shows that they pass with it.
+pub fn assert_seeds_catch(rule: &'static str) {
+    let (seeds, is_caught) = (AtomicU64::new(0), AtomicBool::new(false));
+    let search = || {
+        while let seed @ ..MOST_SEEDS = seeds.fetch_add(1, Relaxed)
+            && !is_caught.load(Relaxed)
+        {
+            let verdict = with_mutant(rule, || simulate(seed).verdict);
+            if !matches!(verdict, Some(Ok(()))) {
+                println!("{rule}: seed {seed}: {verdict:?}");
+                is_caught.store(true, Relaxed);
+            }
+        }
+    };
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(search)));
+    assert!(is_caught.into_inner(), "no seed notices the loss of the rule {rule}");
+}
+
+/// For a rule that random worlds seldom need: `script` must pass with it, and fail without.
+#[allow(dead_code)]
+pub fn assert_script_catches(rule: &'static str, script: fn() -> Verdict) {
+    script().expect("the script passes with the rule");
+    let verdict = with_mutant(rule, script);
+    assert!(!matches!(verdict, Some(Ok(()))), "the script does not notice the loss of {rule}");
+}
+
+macro_rules! caught_by_seeds {
+    ($($test:ident: $rule:literal,)+) => {
+        $(#[test]
+        fn $test() {
+            assert_seeds_catch($rule);
+        })+
+    };
+}
+
+caught_by_seeds! {
+    events_before_final: "events-before-final",
+    guess_rejected: "guess-rejected",
+    no_contest: "no-contest",
+    no_log_sync: "no-log-sync",
+    no_refund_at_settle: "no-refund-at-settle",
+    no_signature_check: "no-signature-check",
+    window_runs_in_flood: "window-runs-in-flood",
+}
+
+fn read_sources(folder: &Path, sources: &mut String) {
+    for path in fs::read_dir(folder).expect("a folder").map(|it| it.expect("an entry").path()) {
+        if path.is_dir() {
+            read_sources(&path, sources);
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            sources.push_str(&fs::read_to_string(path).expect("a source file"));
+        }
+    }
+}
+
+#[test]
+fn every_rule_that_can_be_removed_is_named_by_a_test() {
+    let mut sources = String::new();
+    read_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."), &mut sources);
+    // Spelled in two pieces, so that the search does not find this line.
+    let call = ["mutant", "(\""].concat();
+    let uses = sources.match_indices(&call).filter(|(at, _)| !sources[..*at].ends_with('_'));
+    let rules: Vec<_> = uses.filter_map(|(at, _)| sources[at..].split('"').nth(1)).collect();
+    assert!(!rules.is_empty());
+    for rule in &rules {
+        let enforced = rules.iter().filter(|other| *other == rule).count();
+        let named = sources.matches(&format!("\"{rule}\"")).count();
+        assert!(named > enforced, "no test removes the rule {rule}");
+    }
+}
