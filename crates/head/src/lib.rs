@@ -26,15 +26,14 @@ mod report;
 mod request;
 mod sealing;
 mod sources;
-mod status;
 mod tally;
 #[cfg(test)]
 mod tests;
 mod voting;
 
+pub use headwater_api::{Condition, LedgerStatus, Status};
 pub use interface::*;
 pub use job::{Done, Job, JobKind};
 pub use member::Member;
 pub use message::*;
 pub use request::*;
-pub use status::*;

@@ -1,11 +1,19 @@
 //! Safe defaults for every HTTP service: loopback or TLS, bounded connections, and bearer tokens.
 
+pub mod access;
+mod config;
 mod dial;
+pub mod extract;
 mod listener;
+pub mod problem;
+pub mod retry;
+mod server;
 mod tls;
 mod token;
 
+pub use config::{Limits, Scope, ServerConfig, TokenConfig};
 pub use dial::client_builder;
 pub use listener::Listener;
+pub use server::Server;
 pub use tls::TlsFiles;
 pub use token::{Token, bearer};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Manifest, SecretKey};
-use headwater_server::ServerConfig;
+use headwater_http::ServerConfig;
 use serde::Deserialize;
 
 use crate::link::Addresses;

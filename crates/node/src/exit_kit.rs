@@ -8,12 +8,11 @@ use anyhow::Result;
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
+use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
-
-use crate::retry::{Retry, jittered};
 
 const FILE: &str = "exit-kit.json";
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);

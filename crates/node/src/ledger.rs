@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use headwater_format::{BlockRef, HeadView, LedgerId, Transfer, ViewQuery};
 use headwater_head::Event;
+use headwater_http::retry::{Backoff, Retry};
 use headwater_ledger_net::{LedgerClient, LedgerError};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::{Semaphore, watch};
@@ -13,7 +14,6 @@ use tracing::debug;
 
 use crate::clock;
 use crate::driver::Inputs;
-use crate::retry::{Backoff, Retry};
 
 /// Beyond this the oldest are dropped. The guard offers again whatever the next tip still lacks.
 pub const QUEUED_OFFERS: usize = 256;

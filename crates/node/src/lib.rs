@@ -8,7 +8,6 @@ mod ledger;
 mod link;
 mod node;
 mod payout;
-mod retry;
 mod storage;
 mod threads;
 mod tickets;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_files::fingerprint;
 use headwater_head::{Event, Incarnation, Member, Tuning};
+use headwater_http::Server;
 use headwater_ledger_net::LedgerClient;
-use headwater_server::{Backend, Server};
+use headwater_server::Backend;
 use headwater_tower::TowerClient;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -109,7 +110,8 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let backend = Backend { calls, saved, archive, manifest, ledger, data_dir: config.data };
     tokio::spawn(crate::payout::write_once_settled(backend.clone(), member));
     let (stop_api, api_stopped) = oneshot::channel::<()>();
-    let api = tokio::spawn(server.run(backend, async { _ = api_stopped.await }));
+    let api =
+        tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
     let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
     driver.run_while(stop).await?;

@@ -6,12 +6,11 @@ use anyhow::{Result, bail, ensure};
 use headwater_files::{PAYOUT_FILE, Payout};
 use headwater_format::{Address, Entry, EntryId};
 use headwater_head::{Condition, ReadValue, Reply, Request};
+use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tracing::info;
-
-use crate::retry::{Retry, jittered};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const PAGE_ACCOUNTS: usize = 1000;

@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use headwater_format::Certificate;
 use headwater_head::Event;
 use headwater_http::Token;
+use headwater_http::retry::Retry;
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 
 use crate::TowerConfig;
 use crate::driver::Inputs;
-use crate::retry::Retry;
 
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use headwater_api::{ErrorCode, Status};
+use headwater_api::{ApiError, ErrorCode, Status};
 use headwater_format::{Certificate, HeadId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_store::Archive;
@@ -88,9 +88,9 @@ impl App {
             self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
             replied.await.ok()
         };
-        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| Failure::Busy)? {
+        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy))? {
             None => Err(Problem::stopping()),
-            Some(Reply::Failed(failure)) => Err(failure.into()),
+            Some(Reply::Failed(failure)) => Err(failed(failure)),
             Some(reply) => pick(reply).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
@@ -150,5 +150,17 @@ impl App {
             work()
         });
         working.await.map_err(|_| Problem::stopping())?
+    }
+}
+
+fn failed(failure: Failure) -> Problem {
+    let text = failure.to_string();
+    match failure {
+        Failure::Stalled { waiting_for } => Problem(ApiError {
+            waiting_for: Some(waiting_for),
+            ..ApiError::new(ErrorCode::Stalled, text)
+        }),
+        Failure::Busy => Problem::new(ErrorCode::Busy, text),
+        Failure::Disk(why) => Problem::disk_failure(why),
     }
 }

@@ -8,8 +8,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadId, PublicKey, SecretKey};
-use headwater_http::{TlsFiles, Token};
-use headwater_server::{ServerConfig, TokenConfig};
+use headwater_http::{ServerConfig, TlsFiles, Token, TokenConfig};
 use serde::Deserialize;
 
 const DEFAULT_PORT: u16 = 7403;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_format::{Address, HeadId};
-use headwater_server::Server;
+use headwater_http::Server;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -47,7 +47,7 @@ impl Service {
         let Self { server, accounts, core } = self;
         core.run(|events| {
             let router = router(server.access(), Desk { events, accounts });
-            server.run_router(router, shutdown)
+            server.serve(router, shutdown)
         })
         .await
     }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use headwater_format::Answer;
+use headwater_http::retry::Backoff;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Client, Error};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long one submission waits for its outcome.
 const SUBMIT_WAIT: Duration = Duration::from_secs(10);
@@ -18,7 +18,7 @@ impl Client {
     /// Sends an encoded transfer until it has a final answer, sending again cannot help, or
     /// `deadline` passes. It rides out stalls and restarts. Returns the last answer that it got.
     pub async fn deliver(&self, transfer: &[u8], deadline: Instant) -> Result<Answer, Error> {
-        let (mut answer, mut pause) = (Answer::Unknown, FIRST_PAUSE);
+        let (mut answer, mut backoff) = (Answer::Unknown, Backoff::new(LONGEST_PAUSE));
         loop {
             let wait = deadline.saturating_duration_since(Instant::now()).min(SUBMIT_WAIT);
             match timeout_at(deadline + GRACE, self.submit(transfer, wait)).await {
@@ -28,11 +28,11 @@ impl Client {
                 Ok(Err(error)) => return Err(error),
             }
             let is_hopeless = matches!(answer, Answer::Refused(why) if !why.can_retry());
+            let pause = backoff.next_wait();
             if answer.is_final() || is_hopeless || Instant::now() + pause >= deadline {
                 return Ok(answer);
             }
             sleep_until(Instant::now() + pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use headwater_head::LinkId;
+use headwater_http::retry::{Backoff, jittered};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
@@ -16,7 +17,6 @@ use tracing::warn;
 use super::handshake::{Identity, Session};
 use super::pump;
 use crate::driver::Inputs;
-use crate::retry::{Backoff, jittered};
 
 /// Strangers who use these up delay only inbound links, and this member dials too.
 const MAX_HANDSHAKES: usize = 64;

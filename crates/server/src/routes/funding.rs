@@ -16,7 +16,7 @@ pub fn routes() -> Routes {
 }
 
 async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<DepositProgress>> {
-    let found = app.backend.ledger.deposit(id).await?;
+    let found = app.backend.ledger.deposit(id).await.map_err(no_ledger)?;
     let Some(found) = found.filter(|found| found.state != DepositState::Dropped) else {
         let stage = DepositStage::NotOnLedger;
         return Ok(Json(DepositProgress { id, stage, is_final: false, deadline: None }));
@@ -52,11 +52,16 @@ async fn withdrawal(
         return progress(true, true);
     }
     // Asked first: what is final by then cannot change under the next two questions.
-    let final_height = ledger.info().await?.final_height;
-    let head = ledger.head(app.head).await?;
+    let final_height = ledger.info().await.map_err(no_ledger)?.final_height;
+    let head = ledger.head(app.head).await.map_err(no_ledger)?;
     if let Some(head) = head.filter(|head| number < head.certificate.header.withdrawals.count) {
         // A stalled or closed head takes in no more events, so the ledger has to say.
-        let paid_by = ledger.entry(entry).await?.map(|entry| entry.height).or(head.settled_height);
+        let paid_by = ledger
+            .entry(entry)
+            .await
+            .map_err(no_ledger)?
+            .map(|entry| entry.height)
+            .or(head.settled_height);
         return progress(true, paid_by.is_some_and(|height| height <= final_height));
     }
     if number < app.latest_certificate().await?.header.withdrawals.count {
@@ -67,8 +72,6 @@ async fn withdrawal(
     Err(Problem::new(ErrorCode::NotSaved, message))
 }
 
-impl From<LedgerError> for Problem {
-    fn from(error: LedgerError) -> Self {
-        Self::new(ErrorCode::LedgerUnreachable, error.to_string())
-    }
+fn no_ledger(error: LedgerError) -> Problem {
+    Problem::new(ErrorCode::LedgerUnreachable, error.to_string())
 }

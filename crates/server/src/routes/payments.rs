@@ -46,7 +46,9 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery) -> Result<Response>
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
-        let found = app.with_archive(move |archive| Ok(archive.payments(party, from, limit, at)?));
+        let found = app.with_archive(move |archive| {
+            archive.payments(party, from, limit, at).map_err(unreadable)
+        });
         let mut found = found.await?;
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
@@ -98,11 +100,9 @@ fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) ->
     Payment { cursor, snapshot, time_ms, id, address, amount, kind }
 }
 
-impl From<HistoryError> for Problem {
-    fn from(error: HistoryError) -> Self {
-        match error {
-            HistoryError::Pruned { first } => ApiError::pruned(first).into(),
-            HistoryError::Io(error) => error.into(),
-        }
+fn unreadable(error: HistoryError) -> Problem {
+    match error {
+        HistoryError::Pruned { first } => ApiError::pruned(first).into(),
+        HistoryError::Io(error) => error.into(),
     }
 }

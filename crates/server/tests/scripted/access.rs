@@ -2,7 +2,8 @@ use headwater_client::api::ErrorCode;
 use headwater_client::{Client, Error};
 use headwater_format::{Answer, HeadId, Refusal};
 use headwater_head::{Reply, Request};
-use headwater_server::{Call, Scope, Server, ServerConfig, TlsFiles};
+use headwater_http::{Scope, Server, ServerConfig, TlsFiles};
+use headwater_server::Call;
 
 use crate::rig::{Rig, all, config, take_answers};
 

@@ -2,7 +2,8 @@ use headwater_client::StreamReceiver;
 use headwater_client::api::{ErrorCode, Follow, ServerFrame, SnapshotsQuery};
 use headwater_format::Certificate;
 use headwater_head::{Failure, ReadValue, Reply, Request};
-use headwater_server::{Call, Scope};
+use headwater_http::Scope;
+use headwater_server::Call;
 use headwater_store::Record;
 
 use crate::rig::Rig;

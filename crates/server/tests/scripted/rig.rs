@@ -6,10 +6,10 @@ use bytes::Bytes;
 use headwater_client::api::ServerFrame;
 use headwater_client::{Client, StreamReceiver};
 use headwater_format::{Answer, Round, RoundInputs, RoundResults};
-use headwater_http::Token;
+use headwater_http::{Scope, Server, ServerConfig, Token, TokenConfig};
 use headwater_ledger::testkit::{LEDGER_ID, TestHead, terms};
 use headwater_ledger_net::LedgerClient;
-use headwater_server::{Backend, Call, Scope, Server, ServerConfig, TokenConfig};
+use headwater_server::{Backend, Call};
 use headwater_store::{FakeDisk, Log, Record, StoreConfig};
 use tempfile::TempDir;
 use tokio::sync::{mpsc, watch};
@@ -60,7 +60,7 @@ impl Rig {
             ledger: LedgerClient::new(&url, None).unwrap(),
             data_dir: folder.path().into(),
         };
-        tokio::spawn(server.run(backend, std::future::pending()));
+        tokio::spawn(headwater_server::serve(server, backend, std::future::pending()));
         Self { calls, saved, head, log, url, folder, config }
     }
 

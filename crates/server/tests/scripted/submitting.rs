@@ -3,7 +3,7 @@ use std::time::Duration;
 use headwater_client::api::{ErrorCode, MAX_FRAME_BYTES};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
-use headwater_server::Scope;
+use headwater_http::Scope;
 use tokio::time::Instant;
 
 use crate::rig::{Rig, all, take_answers};

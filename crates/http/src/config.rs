@@ -1,11 +1,12 @@
-//! The `[api]` table of a node's configuration.
+//! The `[api]` table of a node's or a wallet's configuration.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
-use headwater_http::TlsFiles;
 use serde::{Deserialize, Serialize};
+
+use crate::TlsFiles;
 
 const DEFAULT_PORT: u16 = 7400;
 

@@ -3,29 +3,40 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use tracing::{info, warn};
 
 const FIRST_WAIT: Duration = Duration::from_millis(20);
 
 /// Waits that double, and are jittered so that thousands of members do not retry together.
+#[derive(Debug)]
 pub struct Backoff {
-    longest: Duration,
-    next: Duration,
+    plan: ExponentialBuilder,
+    waits: ExponentialBackoff,
 }
 
 impl Backoff {
     pub fn new(longest: Duration) -> Self {
-        Self { longest, next: FIRST_WAIT }
+        // The jitter adds up to as much again.
+        let plan = ExponentialBuilder::new()
+            .with_min_delay(FIRST_WAIT.min(longest) / 2)
+            .with_max_delay(longest / 2)
+            .with_jitter()
+            .without_max_times();
+        Self { plan, waits: plan.build() }
+    }
+
+    /// For a caller that keeps its own timers.
+    pub fn next_wait(&mut self) -> Duration {
+        self.waits.next().expect("the waits have no end")
     }
 
     pub async fn wait(&mut self) {
-        let wait = jittered(self.next);
-        self.next = self.longest.min(self.next * 2);
-        tokio::time::sleep(wait).await;
+        tokio::time::sleep(self.next_wait()).await;
     }
 
     pub fn reset(&mut self) {
-        self.next = FIRST_WAIT;
+        self.waits = self.plan.build();
     }
 }
 

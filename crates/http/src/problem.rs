@@ -4,7 +4,6 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use headwater_api::{ApiError, ErrorBody, ErrorCode};
-use headwater_head::Failure;
 
 pub type Result<T> = std::result::Result<T, Problem>;
 
@@ -24,6 +23,11 @@ impl Problem {
         Self::new(ErrorCode::Stopping, "the node is stopping: try again, here or at another member")
     }
 
+    pub fn disk_failure(why: impl std::fmt::Display) -> Self {
+        let message = format!("the member cannot read its history: {why}; ask another member");
+        Self::new(ErrorCode::DiskFailure, message)
+    }
+
     pub fn rate_limited(limit: &str) -> Self {
         let message = format!("the token is over its {limit}: slow down, or raise that limit");
         Self::new(ErrorCode::RateLimited, message)
@@ -36,25 +40,9 @@ impl From<ApiError> for Problem {
     }
 }
 
-impl From<Failure> for Problem {
-    fn from(failure: Failure) -> Self {
-        let text = failure.to_string();
-        match failure {
-            Failure::Stalled { waiting_for } => Self(ApiError {
-                waiting_for: Some(waiting_for),
-                ..ApiError::new(ErrorCode::Stalled, text)
-            }),
-            Failure::Busy => Self::new(ErrorCode::Busy, text),
-            Failure::Disk(_) => {
-                Self::new(ErrorCode::DiskFailure, format!("{text}; ask another member"))
-            }
-        }
-    }
-}
-
 impl From<std::io::Error> for Problem {
     fn from(error: std::io::Error) -> Self {
-        Failure::Disk(error.to_string()).into()
+        Self::disk_failure(error)
     }
 }
 

@@ -9,10 +9,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use headwater_api::ErrorCode;
-use headwater_http::{Token, bearer};
 
 use crate::problem::{Problem, Result};
-use crate::{Scope, TokenConfig};
+use crate::{Scope, Token, TokenConfig, bearer};
 
 #[derive(Clone)]
 pub struct Access(Arc<[Arc<Grant>]>);

@@ -1,0 +1,50 @@
+//! A listener with the tokens and limits of an `[api]` table.
+
+use std::net::SocketAddr;
+
+use crate::access::Access;
+use crate::{Limits, Listener, ServerConfig};
+
+const USUAL_OPEN_FILES: u64 = 1024;
+
+/// Listening, but not yet answering. Binding first shows a bad configuration before other work.
+pub struct Server {
+    listener: Listener,
+    access: Access,
+    limits: Limits,
+}
+
+impl Server {
+    /// Fails as `bind` would, short of taking the port.
+    pub fn check(config: &ServerConfig) -> anyhow::Result<()> {
+        Access::load(&config.tokens)?;
+        Listener::check(config.listen, config.tls.as_ref())
+    }
+
+    pub async fn bind(config: &ServerConfig) -> anyhow::Result<Self> {
+        let access = Access::load(&config.tokens)?;
+        let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
+        let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_OPEN_FILES);
+        Ok(Self { listener, access, limits: config.limits.within(open_files) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.listener.address()
+    }
+
+    pub fn url(&self) -> String {
+        self.listener.url()
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    pub async fn serve(self, router: axum::Router, shutdown: impl Future<Output = ()>) {
+        self.listener.serve(router, self.limits.connections.get(), shutdown).await;
+    }
+}
