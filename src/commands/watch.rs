@@ -75,8 +75,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn default_token_file(data: &Path) -> Result<PathBuf> {
     let path = data.join("token");
     if !path.exists() {
-        std::fs::create_dir_all(data)
-            .with_context(|| format!("cannot create {}", data.display()))?;
         Token::create(&path)?;
     }
     Ok(path)

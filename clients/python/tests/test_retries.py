@@ -1,12 +1,13 @@
 """What the client makes of replies that a healthy devnet does not give."""
 
 import json
+import os
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from headwater import Address, ApiError, Body, Client, Output, Saved, SecretKey, Undecided
+from headwater import Address, ApiError, Body, Client, Output, Saved, SecretKey, Undecided, keep
 
 KEY = SecretKey.generate()
 ADDRESS = Address.of(KEY.public)
@@ -81,3 +82,13 @@ def test_the_feed_keeps_its_cursor_across_faults_and_stops_at_a_gap(scripted):
         next(feed)
     assert (raised.value.code, raised.value.history_from) == ("pruned", 9)
     assert [query["from"] for query, _ in requests] == [["now"], ["5-0"], ["5-0"], ["5-0"]]
+
+
+def test_a_kept_transfer_is_prepared_once_and_its_folder_is_synced_each_time(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.fstat(file).st_ino))
+    path = tmp_path / "invoice.transfer"
+    assert keep(path, lambda: TRANSFER).id == TRANSFER.id
+    assert keep(path, lambda: pytest.fail("prepared twice")).id == TRANSFER.id
+    assert synced == [path.stat().st_ino, tmp_path.stat().st_ino, tmp_path.stat().st_ino]
+    assert list(tmp_path.iterdir()) == [path]

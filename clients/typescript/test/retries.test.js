@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { mkdtemp, readdir, rm } from "node:fs/promises";
 import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { addressOf, Client, SecretKey, Transfer } from "headwater-client";
+import { addressOf, Client, keep, SecretKey, Transfer } from "headwater-client";
 
 const key = SecretKey.generate();
 const address = addressOf(key.public);
@@ -87,4 +90,15 @@ test("a signal ends the feed while it waits", async (context) => {
   const stop = new AbortController();
   const { client } = await scripted(context, [() => stop.abort()]);
   assert.ok((await client.follow(address, null, stop).next()).done);
+});
+
+test("of two transfers kept at once under one name, both callers get the same", async (context) => {
+  const folder = await mkdtemp(join(tmpdir(), "kept-"));
+  context.after(() => rm(folder, { recursive: true }));
+  const path = join(folder, "invoice.transfer");
+  const rival = Transfer.sign({ ...body, valid_from: 1n, valid_until: 9n }, key);
+  const both = await Promise.all([transfer, rival].map((own) => keep(path, async () => own)));
+  assert.equal(both[0].id, both[1].id);
+  assert.equal((await keep(path, () => assert.fail("prepared again"))).id, both[0].id);
+  assert.deepEqual(await readdir(folder), ["invoice.transfer"]);
 });

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_files::{Readers, pretty_json, read_json, replace};
+use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, replace};
 use headwater_format::{Transfer, hash_of};
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,9 @@ impl Journal {
     pub fn open(folder: &Path, id: Option<String>, details: String) -> Result<Self> {
         let name = hash_of("journal", &id.as_ref().ok_or(&details));
         let path = folder.join(format!("{name}.json"));
-        let lock = fs::create_dir_all(folder).and_then(|()| lock(&path.with_extension("lock")));
         let unusable = || format!("cannot keep a journal in {}: choose another", folder.display());
-        let Some(_lock) = lock.with_context(unusable)? else {
+        create_folder(folder, Readers::OwnerOnly).with_context(unusable)?;
+        let Some(_lock) = lock(&path.with_extension("lock")).with_context(unusable)? else {
             bail!("another process is making this very payment: wait for its result");
         };
         Ok(Self { path, id, details, _lock })
@@ -83,9 +83,7 @@ impl Journal {
     /// Forgets a transfer that can never take effect, so that the next run starts afresh.
     pub fn discard(self) -> Result<()> {
         // Synced: a record that came back after a crash would swallow the next such payment.
-        fs::remove_file(&self.path)
-            .and_then(|()| File::open(self.path.with_file_name("."))?.sync_all())
-            .with_context(|| format!("cannot remove {}", self.path.display()))
+        remove(&self.path)
     }
 }
 

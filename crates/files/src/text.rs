@@ -9,6 +9,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::folders::{create_folder, folder_of, sync_folder};
+
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// Who may read a file that is written.
@@ -89,10 +91,13 @@ pub fn pretty_json(value: &impl Serialize) -> String {
 }
 
 fn write(path: &Path, contents: &[u8], readers: Readers, may_replace: bool) -> Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-    let folder = folder.unwrap_or(Path::new("."));
+    let folder = folder_of(path);
+    // A file that is replaced often should not pay for syncing every parent each time.
+    if !(may_replace && path.exists()) {
+        create_folder(folder, Readers::Anyone)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let attempt = || {
-        std::fs::create_dir_all(folder)?;
         let mode = if readers == Readers::OwnerOnly { 0o600 } else { 0o644 };
         let mut draft = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
@@ -100,7 +105,7 @@ fn write(path: &Path, contents: &[u8], readers: Readers, may_replace: bool) -> R
         draft.write_all(contents)?;
         draft.as_file().sync_all()?;
         if may_replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
-        File::open(folder)?.sync_all()
+        sync_folder(folder)
     };
     match attempt() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists && path.exists() => {

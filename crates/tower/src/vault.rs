@@ -11,7 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::BorshDeserialize;
-use headwater_files::{Readers, write_new};
+use headwater_files::{Readers, create_folder, write_new};
 use headwater_format::{Certificate, Manifest, encode};
 
 use crate::MAX_CERTIFICATE_BYTES;
@@ -29,6 +29,7 @@ impl Vault {
     pub fn open(folder: &Path, manifest: &Manifest) -> Result<(Self, Option<Certificate>)> {
         let path = folder.join("certificates");
         let name = path.display();
+        create_folder(folder, Readers::OwnerOnly)?;
         if !path.exists() {
             write_new(&path, [0; SLOTS * SLOT_BYTES], Readers::OwnerOnly)?;
         }

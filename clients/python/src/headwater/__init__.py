@@ -3,6 +3,7 @@
 from .address import Address
 from .client import Client, Rejected, Saved, Undecided
 from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
+from .kept import keep
 from .keys import SecretKey
 from .proofs import Certificate, Manifest, Receipt
 from .replies import Answer, Balance, Payment, Payments, Status, Unspent
@@ -34,4 +35,5 @@ __all__ = [
     "Unreachable",
     "Unspent",
     "Wallet",
+    "keep",
 ]
