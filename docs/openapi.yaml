@@ -472,14 +472,15 @@ components:
         spent_by: { $ref: "#/components/schemas/Bytes32" }
         message: { type: string }
     AnswerCode:
-      description: Why a transfer was rejected or refused.
+      description: Why a transfer was rejected or refused, or is unknown for good.
       type: string
       enum:
         [undecodable, wrong_version, input_count, repeated_input, output_count, zero_amount,
          amount_overflow, small_order_key, long_reference, empty_interval, not_for_head,
          not_for_main_ledger, too_many_withdrawals, unbalanced, input_spent, expired,
          head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
-         input_missing, not_yet_valid, unpaid_list_full, too_many_entries]
+         input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
+         history_gone]
     ErrorBody:
       type: object
       required: [error]
@@ -493,6 +494,7 @@ components:
         message: { type: string }
         waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
         history_from: { $ref: "#/components/schemas/Count" }
+        history_from_ms: { $ref: "#/components/schemas/Count" }
         answer: { $ref: "#/components/schemas/Answer" }
     ErrorCode:
       description: Why a request failed.
@@ -500,7 +502,7 @@ components:
       enum:
         [bad_request, confirmation_needed, unauthorized, forbidden, not_found, not_saved,
          method_not_allowed, request_timeout, conflict, pruned, too_large, rate_limited,
-         disk_failure, ledger_unreachable, busy, stalled, not_ready, stopping, other]
+         disk_failure, ledger_unreachable, busy, stalled, not_ready, not_here_yet, stopping, other]
     Barrier:
       type: object
       required: [snapshot]

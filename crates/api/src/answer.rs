@@ -40,7 +40,7 @@ impl Outcome {
             Answer::Rejected(_) => Self::Rejected,
             Answer::Refused(_) => Self::Refused,
             Answer::Pending => Self::Pending,
-            Answer::Unknown => Self::Unknown,
+            Answer::Unknown | Answer::Forgotten => Self::Unknown,
         }
     }
 
@@ -65,7 +65,7 @@ pub struct TransferAnswer {
     pub is_final: bool,
     /// When saved.
     pub snapshot: Option<u64>,
-    /// When rejected or refused. Stable.
+    /// When rejected or refused, or unknown because history is gone. Stable.
     pub code: Option<String>,
     /// When refused: whether sending the same bytes again can help.
     pub can_retry: Option<bool>,
@@ -86,7 +86,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 26] = [
+const CODES: [(&str, Answer); 28] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -107,6 +107,8 @@ const CODES: [(&str, Answer); 26] = [
     ("stalled", Answer::Refused(Refusal::Stalled)),
     ("catching_up", Answer::Refused(Refusal::CatchingUp)),
     ("closing", Answer::Refused(Refusal::Closing)),
+    ("not_here_yet", Answer::Refused(Refusal::NotHereYet)),
+    ("history_gone", Answer::Forgotten),
     ("bad_witness", not_applied(Invalid::BadWitness)),
     ("too_large", not_applied(Invalid::TooLarge)),
     ("input_missing", not_applied(Invalid::InputMissing)),
@@ -128,11 +130,15 @@ pub fn explain(answer: Answer) -> String {
     match answer {
         Answer::Saved { snapshot } => format!("saved in snapshot {snapshot}"),
         Answer::Rejected(why) => format!("it can never be saved: {why}"),
+        Answer::Refused(why @ Refusal::NotHereYet) => why.to_string(),
         Answer::Refused(why) => format!("not taken this time: {why}"),
         Answer::Pending => "the member has it on disk and waits for the head; ask again".into(),
         Answer::Unknown => {
             "no outcome is known, and it may still be saved; send the same bytes again".into()
         }
+        Answer::Forgotten => "the history that would tell whether it was saved is gone from this \
+                              member; ask one that keeps more, or read an archive"
+            .into(),
     }
 }
 

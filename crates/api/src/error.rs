@@ -28,6 +28,8 @@ pub enum ErrorCode {
     Busy,
     Stalled,
     NotReady,
+    /// That part of history is being filled in or fetched.
+    NotHereYet,
     Stopping,
     /// From a newer server.
     #[serde(other)]
@@ -49,7 +51,7 @@ impl ErrorCode {
             Self::RateLimited => 429,
             Self::DiskFailure | Self::Other => 500,
             Self::LedgerUnreachable => 502,
-            Self::Busy | Self::Stalled | Self::NotReady | Self::Stopping => 503,
+            Self::Busy | Self::Stalled | Self::NotReady | Self::NotHereYet | Self::Stopping => 503,
         }
     }
 
@@ -70,6 +72,8 @@ pub struct ApiError {
     pub waiting_for: Option<Vec<usize>>,
     /// With `pruned`: the oldest snapshot that this member still has.
     pub history_from: Option<u64>,
+    /// With `pruned`: no snapshot that is gone has a later time than this.
+    pub history_from_ms: Option<u64>,
     /// With `not_saved`, for a receipt: what a look-up says.
     pub answer: Option<Box<TransferAnswer>>,
 }
@@ -77,7 +81,8 @@ pub struct ApiError {
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self { code, message, waiting_for: None, history_from: None, answer: None }
+        let (history_from, history_from_ms) = (None, None);
+        Self { code, message, waiting_for: None, history_from, history_from_ms, answer: None }
     }
 
     pub fn pruned(history_from: u64) -> Self {

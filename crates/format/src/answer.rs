@@ -14,8 +14,10 @@ pub enum Answer {
     Refused(Refusal),
     /// On this member's disk. Another answer will follow.
     Pending,
-    /// No record, or history too short to be sure.
+    /// No record.
     Unknown,
+    /// It may have been saved before this member's history starts.
+    Forgotten,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -45,6 +47,8 @@ pub enum Refusal {
     /// Never `Malformed`, `Unbalanced` or `Expired`: those are rejections.
     #[error("{0}")]
     Invalid(Invalid),
+    #[error("the history that would tell its outcome is not here yet; ask again, or ask another")]
+    NotHereYet,
 }
 
 impl Refusal {
@@ -57,6 +61,11 @@ impl Refusal {
 impl Answer {
     pub fn is_final(self) -> bool {
         matches!(self, Self::Saved { .. } | Self::Rejected(_))
+    }
+
+    /// Whether history had nothing to say, so that other evidence may still decide.
+    pub fn is_unsure(self) -> bool {
+        matches!(self, Self::Unknown | Self::Forgotten | Self::Refused(Refusal::NotHereYet))
     }
 
     /// The answer for a transfer that failed its stateless checks, or that a saved snapshot

@@ -145,7 +145,9 @@ impl Case {
         // History that cannot be read proves nothing either way.
         let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
         match (verdict.unwrap_or(Answer::Unknown), self.refusal) {
-            (Answer::Unknown, _) if self.is_left_out => Answer::Rejected(Rejection::Settled),
+            (verdict, _) if verdict.is_unsure() && self.is_left_out => {
+                Answer::Rejected(Rejection::Settled)
+            }
             (verdict, Some(refusal)) if !verdict.is_final() && !at.settled => {
                 Answer::Refused(refusal)
             }

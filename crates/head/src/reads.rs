@@ -185,7 +185,7 @@ impl Member {
         let answer = match answer {
             _ if answer.is_final() => answer,
             _ if promised.is_some() && !self.horizon().settled => Answer::Pending,
-            Answer::Unknown if promised.is_some_and(|bytes| self.is_left_out(&bytes)) => {
+            _ if answer.is_unsure() && promised.is_some_and(|bytes| self.is_left_out(&bytes)) => {
                 Answer::Rejected(Rejection::Settled)
             }
             _ if read.has_passed_barrier => answer,

@@ -240,7 +240,7 @@ impl Truth<'_> {
                 require!(P4, is_proven, "{id:?} got {answer:?} with no proof");
                 self.model.rejected.insert(id);
             }
-            Answer::Refused(_) | Answer::Pending | Answer::Unknown => {}
+            Answer::Refused(_) | Answer::Pending | Answer::Unknown | Answer::Forgotten => {}
         }
         Ok(())
     }
@@ -301,6 +301,8 @@ fn path_of(answer: Answer) -> &'static str {
         Answer::Saved { .. } => "answer: saved",
         Answer::Pending => "answer: pending",
         Answer::Unknown => "answer: unknown",
+        Answer::Forgotten => "answer: history is gone",
+        Answer::Refused(Refusal::NotHereYet) => "answer: history is not here yet",
         Answer::Rejected(Rejection::Malformed(_)) => "answer: rejected, malformed",
         Answer::Rejected(Rejection::Unbalanced) => "answer: rejected, unbalanced",
         Answer::Rejected(Rejection::Spent { .. }) => "answer: rejected, spent",

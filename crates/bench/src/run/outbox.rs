@@ -231,9 +231,9 @@ impl Outbox {
                 Verdict::Refused { resend_us: now_us }
             }
             Answer::Refused(_) if is_last_try => Verdict::Refused { resend_us: now_us },
-            Answer::Unknown if is_last_try => Verdict::Unknown,
+            Answer::Unknown | Answer::Forgotten if is_last_try => Verdict::Unknown,
             Answer::Refused(_) => return Verdict::Refused { resend_us: self.refuse(step, now_us) },
-            Answer::Unknown => {
+            Answer::Unknown | Answer::Forgotten => {
                 self.refuse(step, now_us);
                 return Verdict::Unknown;
             }

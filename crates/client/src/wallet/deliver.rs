@@ -27,7 +27,8 @@ impl Client {
                 Ok(Err(error)) if error.is_transient() => {}
                 Ok(Err(error)) => return Err(error),
             }
-            let is_hopeless = matches!(answer, Answer::Refused(why) if !why.can_retry());
+            let is_hopeless = answer == Answer::Forgotten
+                || matches!(answer, Answer::Refused(why) if !why.can_retry());
             let pause = backoff.next_wait();
             if answer.is_final() || is_hopeless || Instant::now() + pause >= deadline {
                 return Ok(answer);

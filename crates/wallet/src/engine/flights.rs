@@ -116,7 +116,9 @@ impl Engine {
         // A member whose history is too short would say so for ever.
         let may_be_pruned = matches!(
             answer,
-            Answer::Unknown | Answer::Refused(Refusal::Invalid(Invalid::InputMissing))
+            Answer::Unknown
+                | Answer::Forgotten
+                | Answer::Refused(Refusal::Invalid(Invalid::InputMissing))
         );
         match answer {
             Answer::Saved { snapshot } => return self.on_saved(tag, Some(snapshot)),
@@ -127,7 +129,7 @@ impl Engine {
             // A listing can tell.
             _ if may_be_pruned && flight.payment.is_none() => return self.abandon(tag),
             // Neither says that it failed: a copy may be saved already, or yet be.
-            Answer::Refused(_) | Answer::Unknown => {
+            Answer::Refused(_) | Answer::Unknown | Answer::Forgotten => {
                 if let Progress::Done { is_stuck, .. } = &mut self.accounts[flight.account].progress
                 {
                     *is_stuck |= may_be_pruned && flight.pause == LONGEST_PAUSE;
