@@ -9,4 +9,5 @@ mod links;
 mod reconcile;
 mod restarts;
 mod support;
+mod upgrade;
 mod wallet;

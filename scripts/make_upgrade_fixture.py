@@ -1,0 +1,388 @@
+#!/usr/bin/env python3
+"""Runs a head with a given binary, kills it in mid-round, and packs all that it stored.
+
+    scripts/make_upgrade_fixture.py OLD_BINARY tests/processes/upgrade/f09cd06.tar.gz
+
+tests/processes/upgrade/README.md lists what is in the result.
+"""
+
+import argparse
+import http.client
+import json
+import os
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+FIRMS = ["acme", "bolt", "crux"]
+FUNDS = 1_000_000
+FEE = 1
+# With this, every round that has a transfer makes a checkpoint fall due.
+TERMS = "--checkpoint-transfers 1 --window-blocks 900 --stall-limit-blocks 10000"
+HOUR_MS = 3_600_000
+PATIENCE_S = 120
+
+
+def free_port() -> int:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])
+
+
+def until(what: str, probe: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        try:
+            if found := probe():
+                return found
+        except OSError:
+            pass
+        time.sleep(0.02)
+    raise SystemExit(f"gave up waiting for {what}")
+
+
+class Network:
+    """A ledger, three firms, bolt's watchtower and acme's wallet, all in one folder."""
+
+    def __init__(self, binary: Path, root: Path) -> None:
+        self.binary, self.root = binary, root
+        self.ports = {name: free_port() for name in [*FIRMS, "ledger", "tower", "wallet"]}
+        self.tokens = {firm: f"{firm}/admin.token" for firm in FIRMS}
+        self.tokens |= {"ledger": "ledger/admin.token", "wallet": "wallet/gateway.token"}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def url(self, name: str) -> str:
+        return f"http://127.0.0.1:{self.ports[name]}"
+
+    def start(self, name: str, arguments: str, folder: str = ".") -> None:
+        """In a firm's folder, a command talks to that firm's node."""
+        variables = {"HEADWATER_LEDGER_URL": self.url("ledger")}
+        if folder in FIRMS:
+            variables |= {"HEADWATER_URL": self.url(folder), "HEADWATER_TOKEN_FILE": "admin.token"}
+        with (
+            (self.root / f"{name}.out").open("w") as out,
+            (self.root / f"{name}.log").open("a") as log,
+        ):
+            command = [str(self.binary), "--json", *arguments.split()]
+            self.processes[name] = subprocess.Popen(
+                command, cwd=self.root / folder, env=variables, stdout=out, stderr=log
+            )
+
+    def run(self, arguments: str, folder: str = ".") -> Any:
+        self.start("command", arguments, folder)
+        if self.processes["command"].wait(PATIENCE_S):
+            raise SystemExit(f"{arguments}: {(self.root / 'command.log').read_text()[-500:]}")
+        printed = (self.root / "command.out").read_text()
+        return json.loads(printed.splitlines()[-1]) if printed else None
+
+    def call(self, name: str, path: str, body: Any = None) -> Any:
+        token = (self.root / self.tokens[name]).read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        connection = http.client.HTTPConnection("127.0.0.1", self.ports[name])
+        method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
+        connection.request(method, path, text, headers)
+        return json.load(connection.getresponse())
+
+    def status(self, firm: str) -> Any:
+        return self.call(firm, "/v1/status")
+
+    def mine(self, blocks: int = 1) -> None:
+        """Also gives the members time to answer the new tip."""
+        self.call("ledger", "/v1/admin/mine", {"blocks": blocks})
+        time.sleep(0.5)
+
+    def start_ledger(self) -> None:
+        listen = f"127.0.0.1:{self.ports['ledger']}"
+        self.start("ledger", f"ledger --data ledger --listen {listen} --block-ms 100")
+        until("the ledger", lambda: self.call("ledger", "/v1/info"))
+
+    def kill(self, *names: str) -> None:
+        """Stops them all first, so that none sees another go."""
+        chosen = [self.processes.pop(name) for name in names or list(self.processes)]
+        for order in (signal.SIGSTOP, signal.SIGKILL):
+            for process in chosen:
+                process.send_signal(order)
+        for process in chosen:
+            process.wait()
+
+
+class Story:
+    """What happens to the head. `facts` records it for the tests."""
+
+    def __init__(self, network: Network) -> None:
+        self.net, self.root = network, network.root
+        self.addresses: dict[str, str] = {}
+        self.facts: dict[str, Any] = {"addresses": self.addresses, "funds": FUNDS, "fee": FEE}
+        self.facts |= {"payments": [], "deposits": [], "withdrawals": [], "ledgers": {}}
+
+    def open_head(self) -> None:
+        net, keys = self.net, {}
+        net.start_ledger()
+        for name in [*FIRMS, "guest"]:
+            (self.root / name).mkdir()
+            keys[name] = net.run("keygen funds.key", name)
+            self.addresses[name] = keys[name]["address"]
+        for firm in FIRMS:
+            net.run("keygen head.key", firm)
+            self.fuel(firm)
+            card = f"--funds {keys[firm]['public_key']} --address 127.0.0.1:{free_port()}"
+            net.run(f"card new card.json {card}", firm)
+            net.run("card sign card.json", firm)
+            self.grant(self.addresses[firm], [FUNDS // 4] * 4)
+        cards = " ".join(f"../{firm}/card.json" for firm in FIRMS)
+        manifest = net.run(f"manifest new {cards} --out ../manifest.json {TERMS}", "acme")
+        self.facts["head"] = manifest["head"]
+        for firm in FIRMS:
+            shutil.copy(self.root / "manifest.json", self.root / firm)
+            net.run(f"configure {cards} --api 127.0.0.1:{net.ports[firm]}", firm)
+        self.start_tower()
+        self.configure("crux", '[testing]\nsync_delay_file = "sync-delay"')
+        self.delay_syncs(0)
+        for firm in FIRMS:
+            net.start(firm, "node node.toml", firm)
+        until("the head", lambda: all(net.status(it)["condition"] == "saving" for it in FIRMS))
+        self.start_wallet(keys["acme"]["public_key"])
+
+    def fuel(self, folder: str) -> None:
+        address = self.net.run("keygen fuel.key", folder)["address"]
+        self.grant(address, [40_000] * 3 + [250_000] * 4)
+
+    def grant(self, address: str, amounts: list[int]) -> None:
+        entries = [{"amount": str(amount), "address": address} for amount in amounts]
+        self.net.call("ledger", "/v1/admin/faucet", entries)
+
+    def configure(self, firm: str, table: str) -> None:
+        with (self.root / firm / "node.toml").open("a") as file:
+            file.write(f"\n{table}\n")
+
+    def delay_syncs(self, delay_ms: int) -> None:
+        (self.root / "crux/sync-delay").write_text(str(delay_ms))
+        time.sleep(0.5)
+
+    def start_tower(self) -> None:
+        (self.root / "tower").mkdir()
+        self.fuel("tower")
+        files = "--manifest ../manifest.json --fuel-key fuel.key --data data"
+        listen = f"127.0.0.1:{self.net.ports['tower']}"
+        self.net.start("tower", f"watch {files} --listen {listen}", "tower")
+        until("the watchtower", (self.root / "tower/data/token").read_text)
+        table = f'[tower]\nurl = "{self.net.url("tower")}"\ntoken_file = "../tower/data/token"'
+        self.configure("bolt", table)
+
+    def start_wallet(self, owner: str) -> None:
+        net, folder = self.net, self.root / "wallet"
+        folder.mkdir()
+        net.run("keygen desk.key", "wallet")
+        (folder / "gateway.token").touch(0o600)
+        (folder / "gateway.token").write_text(secrets.token_hex(24))
+        (folder / "wallet.toml").write_text(
+            f'journal = "journal"\nmanifest = "../manifest.json"\n'
+            f'[api]\nlisten = "127.0.0.1:{net.ports["wallet"]}"\n'
+            f'tokens = [{{ file = "gateway.token", scope = "pay" }}]\n'
+            f'[[members]]\nurl = "{net.url("acme")}"\ntoken_file = "../acme/pay.token"\n'
+            f'[accounts.desk]\nkey = "desk.key"\nowner = "{owner}"\n'
+        )
+        self.addresses["desk"] = net.run("wallet init", "wallet")["accounts"]["desk"]
+
+    def record(self, kind: str, **fact: Any) -> Any:
+        self.facts[kind].append(fact)
+        return fact
+
+    def deposit(self, firm: str, amount: int, stage: str) -> None:
+        """The command is still running, unless the deposit is credited."""
+        terms = f"--fee {FEE} --deadline-blocks 100000"
+        command = f"deposit {amount} --key funds.key --id in-{amount} {terms}"
+        self.record("deposits", firm=firm, amount=amount, stage=stage, command=command)
+        if stage == "credited":
+            self.net.run(command, firm)
+            return
+        queued = self.net.call("ledger", "/v1/info")["queued"]
+        self.net.start(f"deposit-{amount}", command, firm)
+        until("an offer", lambda: self.net.call("ledger", "/v1/info")["queued"] > queued)
+
+    def withdraw(self, firm: str, amount: int, stage: str) -> None:
+        command = f"withdraw {amount} --key funds.key --id out-{amount}"
+        done = self.net.run(command + ("" if stage == "final" else " --no-wait"), firm)
+        self.record(
+            "withdrawals", firm=firm, amount=amount, stage=stage, command=command, id=done["id"]
+        )
+
+    def pay(self, payer: str, payee: str, amount: int, stage: str = "saved") -> Any:
+        """The command is still running, unless the payment is saved."""
+        command = f"pay {self.addresses[payee]} {amount} --key funds.key --id pay-{amount}"
+        fact = self.record(
+            "payments", payer=payer, payee=payee, amount=amount, stage=stage, command=command
+        )
+        if stage != "saved":
+            self.net.start(f"pay-{amount}", f"{command} --timeout 3600", payer)
+            return fact
+        done = self.net.run(command, payer)
+        fact |= {"id": done["id"], "snapshot": done["snapshot"], "transfer": done["transfer"]}
+        return fact
+
+    def order(self, name: str, amount: int, stage: str) -> Any:
+        """Asks the wallet to pay bolt."""
+        order = {"id": name, "to": self.addresses["bolt"], "amount": str(amount)}
+        status = stage if stage in ("saved", "cancelled", "failed") else "pending"
+        path = f"/v1/payments?wait_ms={500 if status == 'pending' else 30_000}"
+        reply = self.net.call("wallet", path, order)
+        assert reply["status"] == status, reply
+        fact = self.record(
+            "payments", payer="desk", payee="bolt", amount=amount, stage=stage, order=order
+        )
+        if stage == "saved":
+            fact |= {"id": reply["transfer"], "snapshot": reply["snapshot"]}
+        return fact
+
+    def serve_wallet(self) -> None:
+        self.net.start("wallet", "wallet serve", "wallet")
+        until("the wallet", lambda: self.net.call("wallet", "/v1/status"))
+
+    def save_kit(self, firm: str, name: str) -> None:
+        (self.root / name).write_text(json.dumps(self.net.call(firm, "/v1/exit-kit")))
+
+    def trade(self) -> None:
+        net = self.net
+        for number, firm in enumerate(FIRMS):
+            self.deposit(firm, 100_000 + number, "credited")
+        self.save_kit("crux", "stale-kit.json")
+        self.pay("acme", "desk", 20_000)
+        self.pay("crux", "guest", 300)
+        self.withdraw("acme", 700, "final")
+        self.serve_wallet()
+        self.order("invoice-1", 11, "saved")
+        net.kill("wallet")
+        shutil.copytree(self.root / "wallet/journal", self.root / "wallet/old-journal")
+        self.serve_wallet()
+        self.order("invoice-2", 12, "saved")
+        net.call("wallet", "/v1/payments/invoice-3/cancel", {})
+        self.order("invoice-3", 13, "cancelled")
+        self.order("invoice-4", 10 * FUNDS, "failed")
+        self.order("invoice-5", 15, "saved")
+        rent = self.pay("crux", "bolt", 5_000)
+        (self.root / "transfer.json").write_text(json.dumps(rent["transfer"]))
+        net.run(f"receipt get {rent['id']} --out ../receipt.json", "bolt")
+        net.run(f"statement {self.addresses['bolt']} --out ../statement.json", "bolt")
+        net.run("archive save ../archive", "bolt")
+        self.pay("bolt", "acme", 900)
+
+    def start_funding(self) -> None:
+        """From here on the ledger makes a block only when it is told to."""
+        net = self.net
+        net.call("ledger", "/v1/admin/config", {"block_ms": HOUR_MS})
+        net.mine()
+        self.deposit("acme", 40_000, "absorbed")
+        self.withdraw("bolt", 800, "paid")
+        while not net.status("acme")["ledger"]["deposits_uncredited"]:
+            net.mine()
+        assert net.call("bolt", "/v1/withdrawals/1")["paid"]
+        self.deposit("crux", 50_000, "locked")
+        net.mine()
+        self.withdraw("bolt", 600, "unpaid")
+
+    def stop_in_mid_round(self) -> None:
+        net = self.net
+        # The ledger has not seen this one, so a stale close would undo it.
+        self.pay("crux", "bolt", 4_000)
+        time.sleep(2)
+        saved = net.status("acme")["saved"]
+        self.save_kit("bolt", "exit-kit.json")
+        # Without its watchtower bolt holds nothing, so the next round is certified and not saved.
+        # Crux's disk is then too slow for it to write that round's checkpoint.
+        net.processes["tower"].send_signal(signal.SIGSTOP)
+        self.delay_syncs(1_500)
+        self.pay("acme", "bolt", 70, "certified")["snapshot"] = saved + 1
+        until("a certificate", lambda: net.status("crux")["certified"] > saved)
+        time.sleep(0.3)
+        self.delay_syncs(HOUR_MS)
+        self.order("invoice-6", 16, "signed")["snapshot"] = saved + 2
+        until("signatures", lambda: min(net.status(it)["signed"] for it in FIRMS[:2]) > saved + 1)
+        time.sleep(3)
+        self.facts["members"] = [
+            {name: net.status(firm)[name] for name in ("signed", "certified", "saved")}
+            for firm in FIRMS
+        ]
+        acme, _, crux = self.facts["members"]
+        assert acme["signed"] > acme["certified"] == crux["signed"] > saved == acme["saved"]
+        net.kill()
+
+    def keep_ledger(self, name: str) -> None:
+        info, head = (self.net.call("ledger", f"/v1/{it}") for it in ("info", self.head_path()))
+        self.facts["ledgers"][name] = {
+            "height": info["height"],
+            "hash": info["hash"],
+            "snapshot": head["certificate"]["header"]["number"],
+            "blocks_left": head["blocks_left"],
+            "settled_height": head["settled_height"],
+            "supply": self.net.call("ledger", "/v1/supply"),
+        }
+        (self.root / "ledgers" / name).mkdir(parents=True)
+        shutil.copy(self.root / "ledger/journal", self.root / "ledgers" / name)
+
+    def head_path(self) -> str:
+        return f"heads/{self.facts['head']}"
+
+    def close_stale(self) -> None:
+        """Crux closes on an old certificate while every node is down, and later settles."""
+        net = self.net
+        net.start_ledger()
+        self.keep_ledger("open")
+        # Erases the deposit and the withdrawal that were not final, and then mines them again.
+        net.call("ledger", "/v1/admin/rollback", {"depth": 5, "erased": "requeue"})
+        net.mine(15)
+        net.start("exit", "exit ../stale-kit.json --key head.key --fuel-key fuel.key --yes", "crux")
+        while net.call("ledger", f"/v1/{self.head_path()}")["blocks_left"] is None:
+            net.mine()
+        net.call("ledger", "/v1/admin/flood", {"fee": "20000", "blocks": 5})
+        net.mine(20)
+        self.keep_ledger("closed")
+        assert self.facts["ledgers"]["closed"]["snapshot"] < self.facts["payments"][-3]["snapshot"]
+        while net.call("ledger", f"/v1/{self.head_path()}")["settled_height"] is None:
+            net.mine(300)
+        self.keep_ledger("settled")
+        net.kill()
+
+
+def pack(root: Path, out: Path) -> None:
+    def plain(item: tarfile.TarInfo) -> tarfile.TarInfo:
+        item.uid, item.gid, item.uname, item.gname = 0, 0, "", ""
+        return item
+
+    shutil.rmtree(root / "ledger")
+    with tarfile.open(out, "w:gz") as archive:
+        for path in sorted(root.iterdir()):
+            if path.suffix not in (".log", ".out"):
+                archive.add(path, path.name, filter=plain)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("out", type=Path)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        network = Network(args.binary.resolve(), Path(folder))
+        story = Story(network)
+        try:
+            story.open_head()
+            story.trade()
+            story.start_funding()
+            story.stop_in_mid_round()
+            story.close_stale()
+        finally:
+            network.kill()
+        Path(folder, "facts.json").write_text(json.dumps(story.facts, indent=1))
+        pack(Path(folder), args.out)
+    print(f"{args.out}: {os.path.getsize(args.out)} bytes")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,170 @@
+//! An open head that was killed in mid-round carries on.
+
+use anyhow::{Result, ensure};
+use headwater_client::api::Condition;
+use headwater_devnet::{Process, wait_for};
+use headwater_files::{read_json, read_secret};
+use serde_json::{Value, json};
+
+use super::books::lines;
+use super::fixture::{FIRMS, Upgraded};
+use crate::support::{background, member, run, text, wait_for_log};
+
+/// A snapshot that has every payment of the old version.
+const ALL: u64 = u64::MAX;
+
+/// One firm at a time, as they would upgrade.
+async fn upgrade() -> Result<Upgraded> {
+    let old = Upgraded::start("open").await?;
+    for (number, progress) in old.facts().members.iter().enumerate() {
+        old.net.member(member(number)).start()?;
+        let has_loaded =
+            |it: &headwater_client::api::Status| it.certified >= Some(progress.certified);
+        old.net.wait_for_status(member(number), has_loaded).await;
+    }
+    old.net.wait_until_all_saving().await?;
+    Ok(old)
+}
+
+async fn end(old: &Upgraded) -> Result<()> {
+    for (id, _) in old.net.members() {
+        old.net.client(id)?.end(old.net.plan().manifests[0].head_id()).await?;
+    }
+    old.wait_until_all_paid(ALL).await
+}
+
+/// Trades, with no change to anyone's wealth, until a checkpoint made since is certified.
+async fn trade_past_a_checkpoint(old: &Upgraded) -> Result<()> {
+    let (net, client) = (&old.net, old.net.client(member(0))?);
+    let first = net.send(0, 1, 5).await;
+    net.send(1, 0, 5).await;
+    while client.latest_snapshot().await?.header.checkpoint.number <= first {
+        for from in 0..FIRMS.len() {
+            net.send(from, (from + 1) % FIRMS.len(), 7).await;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_head_killed_in_mid_round_upgrades_trades_and_exits() -> Result<()> {
+    let old = upgrade().await?;
+    let (net, facts) = (&old.net, old.facts());
+    old.check_old_payments(ALL).await?;
+    // The journals take each command up where it was, and make none of them twice.
+    for payment in &facts.payments {
+        let Some(command) = &payment.command else { continue };
+        let done = old.run(&payment.payer, command).await?;
+        assert_eq!(done["snapshot"].as_u64(), payment.snapshot, "{command}");
+    }
+    for funding in facts.deposits.iter().chain(&facts.withdrawals) {
+        old.run(&funding.firm, &funding.command).await?;
+    }
+    let header = net.client(member(0))?.latest_snapshot().await?.header;
+    let sum = |all: &[super::fixture::Funding]| all.iter().map(|it| u128::from(it.amount)).sum();
+    assert_eq!(header.deposits.total, sum(&facts.deposits));
+    assert_eq!(header.withdrawals.total, sum(&facts.withdrawals));
+
+    trade_past_a_checkpoint(&old).await?;
+    net.members().for_each(|(_, process)| process.kill());
+    net.start_members()?;
+    net.wait_until_all_saving().await?;
+    trade_past_a_checkpoint(&old).await?;
+    check_books(&old).await?;
+
+    let saved = net.client(member(2))?.barrier().await?;
+    net.client(member(2))?.close(header.head).await?;
+    old.settle_on_at_least(saved).await?;
+    old.wait_until_all_paid(ALL).await
+}
+
+/// The old archive goes on, and a statement across the upgrade starts like the old one.
+async fn check_books(old: &Upgraded) -> Result<()> {
+    let (root, bolt) = (old.files.root(), old.facts().addresses["bolt"]);
+    old.run("bolt", "archive save ../archive").await?;
+    run(root, "archive verify archive --manifest manifest.json");
+    run(root, &format!("statement {bolt} --archive archive --out archived.json"));
+    old.run("bolt", &format!("statement {bolt} --out ../served.json")).await?;
+    let before: Value = read_json(&root.join("statement.json"))?;
+    let balance = old.net.balance(member(1)).await?;
+    for name in ["archived.json", "served.json"] {
+        let statement: Value = read_json(&root.join(name))?;
+        assert!(lines(&statement).starts_with(&lines(&before)), "{name}");
+        assert_eq!(statement["closing"]["balance"], balance.to_string(), "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkpoint() -> Result<()>
+{
+    let old = Upgraded::start("open").await?;
+    std::fs::remove_dir_all(old.net.data_folder(member(2)))?;
+    old.net.start_members()?;
+    old.net.wait_until_all_saving().await?;
+    trade_past_a_checkpoint(&old).await?;
+    end(&old).await
+}
+
+struct Wallet {
+    url: String,
+    token: String,
+    process: Process,
+}
+
+impl Wallet {
+    async fn start(old: &Upgraded, journal: &str) -> Result<Self> {
+        let path = old.files.path("wallet/wallet.toml");
+        let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
+        let token_file = old.net.folder(member(0)).join("token");
+        config["journal"] = journal.into();
+        config["api"]["listen"] = "127.0.0.1:0".into();
+        config["members"][0]["url"] = old.net.plan().member(member(0)).api_url().into();
+        config["members"][0]["token_file"] = token_file.display().to_string().into();
+        std::fs::write(&path, config.to_string())?;
+        let arguments = ["--json", "wallet", "serve", "--config", path.to_str().unwrap()];
+        let process = background(&arguments, &old.files.path("wallet.log"));
+        let started: Value = serde_json::from_str(&wait_for_log(&process, "\"url\"").await)?;
+        let token = read_secret(&old.files.path("wallet/gateway.token"))?;
+        Ok(Self { url: text(&started["url"]).into(), token, process })
+    }
+
+    /// Sends the order until its status is final, as a gateway does.
+    async fn order(&self, order: &Value) -> Result<Value> {
+        let http = headwater_http::client_builder(&self.url, None)?.build()?;
+        let attempt = || async {
+            let request = http.post(format!("{}/v1/payments", self.url)).bearer_auth(&self.token);
+            let reply: Value = request.json(order).send().await?.json().await?;
+            ensure!(reply["final"] == true, "the wallet says {reply}");
+            Ok(reply)
+        };
+        wait_for(Some(&self.process), attempt).await
+    }
+}
+
+async fn pays_each_old_id_once(journal: &str) -> Result<()> {
+    let old = upgrade().await?;
+    let (wallet, facts) = (Wallet::start(&old, journal).await?, old.facts());
+    for payment in &facts.payments {
+        let Some(order) = &payment.order else { continue };
+        let reply = wallet.order(order).await?;
+        let status = if payment.snapshot.is_some() { "saved" } else { &payment.stage };
+        assert_eq!(reply["status"], status, "{reply}");
+        assert!(payment.id.is_none_or(|id| reply["transfer"] == json!(id)), "{reply}");
+    }
+    let own_firm = json!({ "id": "after", "to": facts.addresses["acme"], "amount": "1" });
+    assert_eq!(wallet.order(&own_firm).await?["status"], "saved");
+    end(&old).await?;
+    old.net.wait_for_status(member(0), |status| status.condition == Condition::Settled).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wallet_carries_on_from_its_journal() -> Result<()> {
+    pays_each_old_id_once("journal").await
+}
+
+#[tokio::test]
+async fn a_wallet_carries_on_from_an_outdated_backup() -> Result<()> {
+    pays_each_old_id_once("old-journal").await
+}
