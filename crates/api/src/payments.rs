@@ -49,14 +49,14 @@ pub struct Payment {
 pub enum PaymentKind {
     /// In, from the main ledger.
     Deposit { number: u64, entry: EntryId },
-    /// In, from other addresses.
+    /// In: new money, beyond whatever this address itself paid into the transfer.
     Received {
         entry: EntryId,
         #[serde_as(as = "Hex")]
         reference: Vec<u8>,
         from: Vec<Address>,
     },
-    /// In, from this address alone: not new money.
+    /// In: what this address itself paid into the transfer. Not new money.
     Change {
         entry: EntryId,
         #[serde_as(as = "Hex")]

@@ -9,6 +9,8 @@ use headwater_format::{
 
 /// Positions that each ledger event and each transfer has to itself: more than its most movements.
 const STEP_POSITIONS: u64 = 1000;
+/// Past a transfer's debits and outputs: the change of outputs that are also partly new money.
+const SPLIT_CHANGE_POSITION: usize = 500;
 
 /// A place in a head's history, the same at every member. Written `snapshot.position`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,8 +84,9 @@ pub struct Movement {
 pub enum MovementKind {
     /// In: an entry of the deposit with this number.
     Deposit { number: u64, entry: EntryId },
-    /// In: an output, which may be the payer's own change.
-    Received { entry: EntryId, reference: Vec<u8>, from: Vec<Address> },
+    /// In: an output. It is change as far as the address itself paid into the transfer, and new
+    /// money beyond that. An output that is some of each is two movements.
+    Received { entry: EntryId, reference: Vec<u8>, from: Vec<Address>, is_change: bool },
     /// Out: all that the transfer took from the address. The lists are the whole transfer's.
     Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
     /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
@@ -188,20 +191,50 @@ impl Walk<'_> {
             }
         }
         let is_payer = !found.is_empty();
+        let (changes, mut split_changes) = (changes(&found, &body.outputs), Vec::new());
         for (index, output) in body.outputs.iter().enumerate() {
             let withdrawal = output.to_main_ledger.then(|| self.take_withdrawal_number(position));
-            if party.includes(&output.address) || (is_payer && withdrawal.is_some()) {
+            if !(party.includes(&output.address) || (is_payer && withdrawal.is_some())) {
+                continue;
+            }
+            let part = |item, amount, is_change| {
                 let (reference, from) = (output.reference.clone(), payers());
                 let kind = match withdrawal {
                     Some(number) => MovementKind::Withdrawal { number, reference, from },
                     None => {
                         let entry = EntryId::of_output(id, index);
-                        MovementKind::Received { entry, reference, from }
+                        MovementKind::Received { entry, reference, from, is_change }
                     }
                 };
-                found.push(movement(round, step, debits.len() + index, id, output.entry(), kind));
+                movement(round, step, item, id, Entry { amount, ..output.entry() }, kind)
+            };
+            let (item, change) = (debits.len() + index, changes.get(index).copied().unwrap_or(0));
+            if change == output.amount {
+                found.push(part(item, change, true));
+                continue;
+            }
+            found.push(part(item, output.amount - change, false));
+            if change > 0 {
+                split_changes.push(part(SPLIT_CHANGE_POSITION + index, change, true));
             }
         }
+        found.extend(split_changes);
         found
     }
+}
+
+/// How much of each output returns what its own address `spent`. Empty if none spent anything.
+fn changes(spent: &[Movement], outputs: &[Output]) -> Vec<u64> {
+    let mut changes = vec![0; if spent.is_empty() { 0 } else { outputs.len() }];
+    for debit in spent {
+        let mut left = debit.amount;
+        // Wallets put change last.
+        for (output, change) in outputs.iter().zip(&mut changes).rev() {
+            if output.address == debit.address && !output.to_main_ledger {
+                *change = left.min(output.amount);
+                left -= *change;
+            }
+        }
+    }
+    changes
 }

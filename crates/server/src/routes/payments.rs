@@ -85,10 +85,10 @@ fn page(mut found: store::Payments) -> Payments {
 fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) -> Payment {
     let kind = match kind {
         MovementKind::Deposit { number, entry } => PaymentKind::Deposit { number, entry },
-        MovementKind::Received { entry, reference, from } if from == [address] => {
+        MovementKind::Received { entry, reference, is_change: true, .. } => {
             PaymentKind::Change { entry, reference }
         }
-        MovementKind::Received { entry, reference, from } => {
+        MovementKind::Received { entry, reference, from, .. } => {
             PaymentKind::Received { entry, reference, from }
         }
         MovementKind::Spent { inputs, outputs } => PaymentKind::Spent { inputs, outputs },

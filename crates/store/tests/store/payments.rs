@@ -72,10 +72,35 @@ fn pages_of_any_size_give_the_same_movements_with_the_same_cursors() {
     assert_eq!(rest.unwrap().movements, own[1..]);
     assert!(read_all(&head, Party::Everyone, 9, 3).iter().all(|it| it.cursor.snapshot <= 3));
 
-    let MovementKind::Received { entry, reference, from } = &own[0].kind else { panic!() };
+    let MovementKind::Received { entry, reference, from, .. } = &own[0].kind else { panic!() };
     assert_eq!((&reference[..], &from[..]), (&b"invoice"[..], &[address(ALICE)][..]));
     assert!(head.state.entries(&desk(), None, 99).0.contains(&(*entry, 30)));
     assert_eq!(own[0].time_ms, 2000);
+}
+
+#[test]
+fn only_what_an_address_gains_from_a_transfer_is_new_money() {
+    // Alice pays in 100 and Bob 7. Each case has her outputs, and her new money.
+    for (amounts, gain) in
+        [(&[60][..], 0), (&[100], 0), (&[105], 5), (&[4, 100], 4), (&[50, 56], 6)]
+    {
+        let mut head = Head::new();
+        let bobs = head.deposit(vec![Entry { amount: 7, address: address(BOB) }]);
+        let mut outputs = vec![Output::new(107 - amounts.iter().sum::<u64>(), desk())];
+        outputs.extend(amounts.iter().map(|&amount| Output::new(amount, address(ALICE))));
+        let joint = Body::new(vec![head.coins[0], bobs[0]], outputs).sign([&key(ALICE), &key(BOB)]);
+        let last = head.save(&[&joint]);
+        let all = read_all(&head, Party::Address(address(ALICE)), 1, last);
+        assert!(all.is_sorted_by(|a, b| a.cursor < b.cursor));
+        let total = |wanted: bool| -> u64 {
+            let amount = |movement: &Movement| match movement.kind {
+                MovementKind::Received { is_change, .. } if is_change == wanted => movement.amount,
+                _ => 0,
+            };
+            all.iter().map(amount).sum()
+        };
+        assert_eq!((total(false), total(true) + gain), (gain, amounts.iter().sum()), "{amounts:?}");
+    }
 }
 
 #[test]
