@@ -92,3 +92,11 @@ def test_a_kept_transfer_is_prepared_once_and_its_folder_is_synced_each_time(tmp
     assert keep(path, lambda: pytest.fail("prepared twice")).id == TRANSFER.id
     assert synced == [path.stat().st_ino, tmp_path.stat().st_ino, tmp_path.stat().st_ino]
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_a_token_never_goes_unencrypted_to_another_host() -> None:
+    for host in ["node.example", "192.0.2.1", "127.0.0.1.example", "localhost@node.example"]:
+        with pytest.raises(ValueError, match="unencrypted"):
+            Client(f"http://{host}:7400", "token")
+    for url in ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://node.example"]:
+        Client(url, "token").close()

@@ -40,9 +40,7 @@ export class Client {
   readonly #timeoutMs: number;
 
   constructor(url: string, token: string, { timeoutMs = 30_000 }: ClientOptions = {}) {
-    if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
-      throw new TypeError(`${url} is not a member's URL: start it with http:// or https://`);
-    }
+    checkUrl(url);
     // fetch would quote a bad header, and so the secret, in its error.
     if (!/^[!-~]+$/.test(token.trim())) {
       throw new TypeError("a token is one word: the contents of its file");
@@ -205,6 +203,16 @@ export class Client {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
     }
+  }
+}
+
+function checkUrl(url: string): void {
+  if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
+    throw new TypeError(`${url} is not a member's URL: start it with http:// or https://`);
+  }
+  const { protocol, hostname } = new URL(url);
+  if (protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname)) {
+    throw new TypeError(`${url} would send the token unencrypted: use https`);
   }
 }
 

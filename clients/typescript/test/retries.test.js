@@ -102,3 +102,12 @@ test("of two transfers kept at once under one name, both callers get the same", 
   assert.equal((await keep(path, () => assert.fail("prepared again"))).id, both[0].id);
   assert.deepEqual(await readdir(folder), ["invoice.transfer"]);
 });
+
+test("a token never goes unencrypted to another host", () => {
+  for (const host of ["node.example", "192.0.2.1", "127.0.0.1.example", "localhost@node.example"]) {
+    assert.throws(() => new Client(`http://${host}:7400`, "token"), /unencrypted/);
+  }
+  for (const url of ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://a.example"]) {
+    assert.doesNotThrow(() => new Client(url, "token"));
+  }
+});

@@ -41,3 +41,19 @@ fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_never_goes_unencrypted_to_another_host() {
+        for host in ["node.example", "192.0.2.1", "127.0.0.1.example", "localhost@node.example"] {
+            let refusal = client_builder(&format!("http://{host}:7400"), None).unwrap_err();
+            assert!(refusal.to_string().contains("unencrypted"), "{host}");
+        }
+        for url in ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://a.example"] {
+            assert!(client_builder(url, None).is_ok(), "{url}");
+        }
+    }
+}

@@ -1,5 +1,6 @@
 """One member's HTTP API."""
 
+import ipaddress
 import os
 import random
 import ssl
@@ -76,8 +77,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 30,
     ) -> None:
-        if httpx.URL(url).scheme not in ("http", "https"):
-            raise ValueError(f"{url!r} is not a member's URL: start it with http:// or https://")
+        _check_url(url)
         token = token.strip()
         # The HTTP library would quote a bad header, and so the secret, in its error.
         if not (token and token.isascii() and token.isprintable()):
@@ -218,6 +218,21 @@ class Client:
             message = f"the reply (HTTP {response.status_code}) is not a member's: check the URL"
             raise Unreachable(message) from error
         raise ApiError(response.status_code, **problem.model_dump())
+
+
+def _check_url(text: str) -> None:
+    url = httpx.URL(text)
+    if url.scheme not in ("http", "https"):
+        raise ValueError(f"{text!r} is not a member's URL: start it with http:// or https://")
+    if url.scheme == "http" and not _is_loopback(url.host):
+        raise ValueError(f"{text} would send the token unencrypted: use https")
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _segment(text: str) -> str:
