@@ -2,10 +2,15 @@
 
 mod commands;
 mod output;
+mod stderr;
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::process::ExitCode;
+use std::time::Duration;
 
+use anyhow::Context;
 use clap::Parser;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
 use commands::Command;
 use output::Output;
@@ -25,15 +30,40 @@ struct Cli {
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// For the last lines on standard error. Past it, a supervisor's restart matters more.
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(2);
+
 fn main() -> ExitCode {
     headwater_devnet::die_with_parent();
     let cli = Cli::parse();
     let out = Output { json: cli.json };
-    match cli.command.run(out) {
+    report_panics(out);
+    let result = forbid_core_dumps().and_then(|()| cli.command.run(out));
+    let code = match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             out.error(&error);
             ExitCode::FAILURE
         }
-    }
+    };
+    stderr::flush(LAST_WORDS_PATIENCE);
+    code
+}
+
+/// Most commands read a key or a token. A limit on the dump's size would not do: the kernel
+/// ignores it when dumps are piped to a collector.
+fn forbid_core_dumps() -> anyhow::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot turn core dumps off")
+}
+
+/// The usual hook would wait for ever on a full pipe, and leave a broken process running.
+fn report_panics(out: Output) {
+    std::panic::set_hook(Box::new(move |panic| {
+        let trace = Backtrace::capture();
+        out.error(&match trace.status() {
+            BacktraceStatus::Captured => anyhow::anyhow!("{panic}\n{trace}"),
+            _ => anyhow::anyhow!("{panic}"),
+        });
+        stderr::flush(LAST_WORDS_PATIENCE);
+    }));
 }

@@ -3,10 +3,16 @@
 //! Results go to standard output. Progress, errors and logs go to standard error.
 
 use std::fmt::Display;
-use std::io::{IsTerminal, Write, stderr, stdout};
+use std::io::{IsTerminal, Write, stdout};
+use std::time::Duration;
 
 use serde::Serialize;
 use tracing::level_filters::LevelFilter;
+
+use crate::stderr::{self, QueuedStderr};
+
+/// For progress to appear before the result that follows it.
+const PROGRESS_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Output {
@@ -17,12 +23,19 @@ pub struct Output {
 impl Output {
     /// Prints `value` as one line of JSON, or else `text`.
     pub fn result(self, value: &impl Serialize, text: impl Display) {
+        stderr::flush(PROGRESS_PATIENCE);
         let _ = if self.json {
             let line = serde_json::to_string(value).expect("results have string keys");
             writeln!(stdout(), "{line}")
         } else {
             writeln!(stdout(), "{text}")
         };
+    }
+
+    /// The result of a service that has started. It may share a full pipe with the log, so this
+    /// does not wait.
+    pub fn announce(self, value: serde_json::Value, text: String) {
+        std::thread::spawn(move || self.result(&value, text));
     }
 
     pub fn progress(self, text: impl Display) {
@@ -34,11 +47,12 @@ impl Output {
     }
 
     fn aside(self, field: &str, prefix: &str, text: impl Display) {
-        let _ = if self.json {
-            writeln!(stderr(), "{}", serde_json::json!({ field: text.to_string() }))
+        let line = if self.json {
+            format!("{}\n", serde_json::json!({ field: text.to_string() }))
         } else {
-            writeln!(stderr(), "{prefix}{text}")
+            format!("{prefix}{text}\n")
         };
+        stderr::push(line.into());
     }
 
     /// For commands that keep running. `HEADWATER_LOG` sets the level, from `error` to `trace`.
@@ -47,12 +61,12 @@ impl Output {
         let logs = tracing_subscriber::fmt()
             .with_max_level(level.unwrap_or(LevelFilter::INFO))
             .with_target(false)
-            .with_writer(stderr)
+            .with_writer(|| QueuedStderr)
             .log_internal_errors(false);
         if self.json {
             logs.json().flatten_event(true).init();
         } else {
-            logs.with_ansi(stderr().is_terminal()).init();
+            logs.with_ansi(std::io::stderr().is_terminal()).init();
         }
     }
 }

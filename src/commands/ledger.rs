@@ -121,9 +121,9 @@ async fn serve(options: ServerOptions, out: Output) -> anyhow::Result<()> {
     let server = LedgerServer::bind(options).await?;
     let (url, info) = (server.url(), server.info()?);
     let (ledger, height, token_file) = (info.ledger, info.height, token_file.display().to_string());
-    out.result(
-        &json!({ "url": url, "ledger": ledger, "height": height, "admin_token_file": token_file }),
-        format_args!(
+    out.announce(
+        json!({ "url": url, "ledger": ledger, "height": height, "admin_token_file": token_file }),
+        format!(
             "url          {url}\nledger       {ledger}\nheight       {height}\n\
              admin token  in {token_file}"
         ),

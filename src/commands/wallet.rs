@@ -80,9 +80,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             start_logging(out);
             let shutdown = super::stop_signal()?;
             let service = Service::bind(setup).await?;
-            out.result(
-                &json!({ "url": service.url(), "accounts": accounts }),
-                format_args!("the wallet listens at {}{}", service.url(), lines(&accounts)),
+            out.announce(
+                json!({ "url": service.url(), "accounts": accounts }),
+                format!("the wallet listens at {}{}", service.url(), lines(&accounts)),
             );
             service.run(shutdown).await
         }),

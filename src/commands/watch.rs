@@ -64,9 +64,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let shutdown = super::stop_signal()?;
         let tower = Tower::bind(config).await?;
         let (url, token_file) = (tower.url(), token_file.display().to_string());
-        out.result(
-            &json!({ "head": head, "url": url, "token_file": token_file }),
-            format_args!("watching head {head}\nurl         {url}\ntoken file  {token_file}"),
+        out.announce(
+            json!({ "head": head, "url": url, "token_file": token_file }),
+            format!("watching head {head}\nurl         {url}\ntoken file  {token_file}"),
         );
         tower.run(shutdown).await
     })

@@ -4,6 +4,7 @@ mod api;
 mod bench;
 mod commands;
 mod exit;
+mod hosting;
 mod joining;
 mod links;
 mod reconcile;
