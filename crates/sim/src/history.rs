@@ -253,7 +253,9 @@ impl Truth<'_> {
             }
             Rejection::Unbalanced => {
                 let taken: Option<u64> = body.inputs.iter().map(|id| model.amounts.get(id)).sum();
-                taken.is_some_and(|taken| taken != body.outputs.iter().map(|out| out.amount).sum())
+                taken.is_some_and(|taken| {
+                    taken != body.outputs.iter().map(|out| out.amount).sum::<u64>()
+                })
             }
             Rejection::Spent { by } => {
                 body.inputs.iter().any(|input| model.spent_by.get(input) == Some(&by))

@@ -12,8 +12,8 @@ use crate::cache::Recent;
 use crate::checkpoint::Checkpoints;
 use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
-use crate::history::{History, Span};
 use crate::segment::{OpenFiles, Reader, Segment};
+use crate::spans::{Span, Spans};
 use crate::upkeep::Stock;
 use crate::{Disk, Record, StoreConfig, is_damage};
 
@@ -22,7 +22,7 @@ const CACHED_CERTIFICATE_BYTES: u64 = 256 << 10;
 
 /// Reads block, but never hold up the [`crate::Log`] while they touch the disk.
 ///
-/// A read that meets damage fails, and the history then starts after the damage.
+/// A read that meets damage fails, and the log then starts after the damage.
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) shared: Arc<Shared>,
@@ -42,7 +42,7 @@ pub(crate) struct Shared {
 
 /// All that the log and the readers share. Nobody touches the disk while holding it.
 pub(crate) struct Catalog {
-    pub history: History,
+    pub logged: Spans,
     pub stock: Stock,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     first: Option<Arc<Certificate>>,
@@ -74,7 +74,7 @@ impl Archive {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
         config: StoreConfig,
-        history: History,
+        logged: Spans,
         first: Option<Arc<Certificate>>,
         stock: Stock,
         checkpoints: Checkpoints,
@@ -84,7 +84,7 @@ impl Archive {
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
         let certificates = Recent::new(budget(CACHED_CERTIFICATE_BYTES));
         let (segments, last_read) = (BTreeMap::new(), None);
-        let catalog = Catalog { history, stock, segments, first, last_read, rounds, certificates };
+        let catalog = Catalog { logged, stock, segments, first, last_read, rounds, certificates };
         let shared = Shared {
             disk,
             config,
@@ -100,14 +100,14 @@ impl Archive {
 
     /// The logged rounds. `1..1` in a new store.
     pub fn rounds(&self) -> Range<u64> {
-        self.catalog().history.rounds.clone()
+        self.catalog().logged.rounds.clone()
     }
 
     /// The highest certificate that is still part of the log.
     pub fn certified(&self) -> Option<u64> {
-        let Catalog { history, first, .. } = &*self.catalog();
-        let at_start = history.rounds.start == 1 && first.is_some();
-        (at_start || history.rounds.contains(&history.certified)).then_some(history.certified)
+        let Catalog { logged, first, .. } = &*self.catalog();
+        let at_start = logged.rounds.start == 1 && first.is_some();
+        (at_start || logged.rounds.contains(&logged.certified)).then_some(logged.certified)
     }
 
     pub fn round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
@@ -139,13 +139,13 @@ impl Archive {
     fn record(&self, kind: Kind, number: u64) -> io::Result<Option<Record>> {
         loop {
             let mut catalog = self.catalog();
-            let Some(span) = catalog.history.span_of(kind, number).cloned() else {
+            let Some(span) = catalog.logged.span_of(kind, number).cloned() else {
                 return Ok(None);
             };
             if let Some(record) = catalog.cached(span.id, kind, number) {
                 return Ok(Some(record));
             }
-            let (id, start) = (span.id, catalog.history.rounds.start);
+            let (id, start) = (span.id, catalog.logged.rounds.start);
             let reader = self.reader(&mut catalog, span);
             drop(catalog);
             match reader.record(kind, number) {
@@ -177,7 +177,7 @@ impl Archive {
     }
 
     pub(crate) fn span(&self, id: SegmentId) -> Option<Span> {
-        let spans = &self.catalog().history.spans;
+        let spans = &self.catalog().logged.spans;
         spans.binary_search_by_key(&id, |span| span.id).ok().map(|index| spans[index].clone())
     }
 
@@ -185,17 +185,17 @@ impl Archive {
     pub(crate) fn cached_round(&self, id: SegmentId, number: u64) -> Option<Arc<Round>> {
         let catalog = self.catalog();
         catalog.rounds.get(number).filter(|_| {
-            catalog.history.span_of(Kind::Round, number).is_some_and(|span| span.id == id)
+            catalog.logged.span_of(Kind::Round, number).is_some_and(|span| span.id == id)
         })
     }
 
     /// Segment `id` has lost round `number`, or its certificate.
     pub(crate) fn forget_through(&self, id: SegmentId, number: u64) {
-        let history = &mut self.catalog().history;
+        let logged = &mut self.catalog().logged;
         let holds =
             |span: &Span| span.rounds.contains(&number) || span.certificates.contains(&number);
-        if history.spans.iter().any(|span| span.id == id && holds(span)) {
-            history.forget_below(number + 1);
+        if logged.spans.iter().any(|span| span.id == id && holds(span)) {
+            logged.forget_below(number + 1);
             self.ask_for_upkeep();
         }
     }
@@ -212,7 +212,7 @@ impl Archive {
         let segment = catalog.segments.entry(id).or_default().clone();
         for (frame, record) in frames {
             segment.note(frame);
-            catalog.history.apply(id, &frame);
+            catalog.logged.apply(id, &frame);
             let bytes = (frame.end - frame.offset) as usize;
             match (frame.kind, record) {
                 (_, Some(Record::Round(round))) => catalog.rounds.push(frame.number, bytes, round),

@@ -167,7 +167,8 @@ impl Archive {
         for hash in keep {
             match read_piece(&*partial.file, partial.end, hash) {
                 Err(error) if is_damage(&error) => break,
-                other => partial.note(*hash, other?.len()),
+                // A sync of it may have failed, and no later one would write it.
+                other => partial.put(&[other?])?,
             }
         }
         let kept = partial.pieces.hashes.len();

@@ -16,7 +16,7 @@ const CHECKED_BYTES: usize = HEADER_BYTES - 8;
 /// The log writes whole blocks, so that the system never has to read one first.
 pub const BLOCK_BYTES: usize = 4096;
 
-/// What a frame means to the history, which can so be rebuilt without decoding a round.
+/// What a frame means to the log, which can so be rebuilt without decoding a round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
     Opening,

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{EntryId, Invalid, Round, TransferId, encode, encoded_len, lane_order};
 
 use crate::frame::{Frame, HEADER_BYTES, Kind, checksum};
-use crate::history::Span;
+use crate::spans::Span;
 use crate::{DiskFile, damaged};
 
 const PAGE_BYTES: usize = 1024;

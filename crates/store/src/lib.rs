@@ -9,7 +9,6 @@ mod checkpoint;
 mod disk;
 mod files;
 mod frame;
-mod history;
 mod index;
 mod log;
 mod movement;
@@ -17,6 +16,7 @@ mod payments;
 mod record;
 mod recover;
 mod segment;
+mod spans;
 mod upkeep;
 mod verdict;
 

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
-use crate::history::Opening;
+use crate::spans::Opening;
 use crate::{Archive, DiskFile, Record, Summary, misuse};
 
 /// A buffer that grew past this is freed once appends are small again.
@@ -46,8 +46,8 @@ impl Log {
         failure: Option<io::Error>,
     ) -> Self {
         let (next_round, certified) = {
-            let history = &archive.catalog().history;
-            (history.rounds.end, history.certified)
+            let logged = &archive.catalog().logged;
+            (logged.rounds.end, logged.certified)
         };
         let failure = failure.map(|error| (error.kind(), error.to_string()));
         Self { archive, head, facts, next_round, certified, writer: None, failure }
@@ -117,13 +117,9 @@ impl Log {
         let (buffer, staged) = (Vec::new(), Vec::new());
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
-        let history = self.archive.catalog().history.clone();
-        let opening = Opening {
-            version: FORMAT_VERSION,
-            head: self.head,
-            facts: self.facts.clone(),
-            history,
-        };
+        let logged = self.archive.catalog().logged.clone();
+        let opening =
+            Opening { version: FORMAT_VERSION, head: self.head, facts: self.facts.clone(), logged };
         let frame = writer.put(Kind::Opening, 0, &opening)?;
         writer.staged.push((frame, None));
         // Many pending transfers must not make every append open a segment and copy them again.

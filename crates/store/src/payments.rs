@@ -41,7 +41,7 @@ impl Archive {
         at: Horizon,
     ) -> Result<Payments, HistoryError> {
         let limit = limit.clamp(1, MAX_MOVEMENTS);
-        let end = Self::saved_rounds(&self.catalog().history, at).end;
+        let end = Self::saved_rounds(&self.catalog().logged, at).end;
         let (mut found, mut next, mut work) = (Vec::new(), from.max(Cursor::start_of(1)), 0);
         if next.snapshot < self.rounds().start {
             return Err(self.pruned());
@@ -65,7 +65,7 @@ impl Archive {
 
     /// The last saved snapshot whose time is at or before `time_ms`. 0 is the empty head.
     pub fn snapshot_at(&self, time_ms: u64, at: Horizon) -> Result<u64, HistoryError> {
-        let rounds = Self::saved_rounds(&self.catalog().history, at);
+        let rounds = Self::saved_rounds(&self.catalog().logged, at);
         let (mut low, mut high) = (rounds.start, rounds.end);
         while low < high {
             let middle = low + (high - low) / 2;

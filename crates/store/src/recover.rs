@@ -8,7 +8,7 @@ use headwater_format::{CheckpointRef, HeadId, decode};
 use crate::checkpoint::Checkpoints;
 use crate::files::{self, SegmentId};
 use crate::frame::{Frame, Kind, Scan};
-use crate::history::{History, Opening};
+use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
 use crate::{Archive, Disk, Log, Record, StoreConfig, Summary, is_damage};
 
@@ -27,23 +27,23 @@ pub fn open(
     ids.sort();
 
     let mut recovery = Recovery::default();
-    let written = recovery.read_newest(&*disk, head, &ids)?;
+    let tails = recovery.read_newest(&*disk, head, &ids)?;
+    let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
-    let history = recovery.choose_run(&checkpoints.complete());
+    let logged = recovery.choose_run(&checkpoints.complete());
     let Recovery { facts, mut repairs, .. } = recovery;
     if !identified && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
     }
 
-    // A killed process may have left writes that can be read, and that a power cut would still take.
     let failure = (if identified { Ok(()) } else { files::write_identity(&*disk, head) })
-        .and_then(|()| written.iter().try_for_each(|id| disk.open(&id.log_name())?.sync()))
+        .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
         .and_then(|()| disk.sync_directory())
         .err();
     repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
 
     let stock = Stock::new(&ids, written);
-    let archive = Archive::new(disk, config, history, facts.first.clone(), stock, checkpoints);
+    let archive = Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints);
     let log = Log::new(archive.clone(), head, facts.clone(), failure);
     Ok((log, archive, Summary { repairs, ..facts }))
 }
@@ -52,7 +52,7 @@ pub fn open(
 struct Recovery {
     facts: Summary,
     /// Stretches of the log with no round missing, oldest first.
-    runs: Vec<History>,
+    runs: Vec<Spans>,
     /// The next frame follows the last run directly.
     in_run: bool,
     repairs: Vec<String>,
@@ -63,16 +63,34 @@ struct Contents {
     id: SegmentId,
     frames: Vec<(Frame, Option<Record>)>,
     has_broken_tail: bool,
+    tail: Tail,
+}
+
+/// The end of a segment, from where no frame shows that a sync succeeded.
+struct Tail {
+    id: SegmentId,
+    offset: u32,
+    bytes: Vec<u8>,
+}
+
+impl Tail {
+    /// These bytes can be read, yet a power cut may take them. A sync alone is not enough: after
+    /// one has failed, Linux keeps the pages and counts them as clean.
+    fn write_again(&self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.open(&self.id.log_name())?;
+        file.write_at(self.offset.into(), &self.bytes)?;
+        file.sync()
+    }
 }
 
 impl Recovery {
-    /// Replays from the newest whole opening. Returns the segments that this drew on.
+    /// Replays from the newest whole opening. Returns the tail of each segment that it drew on.
     fn read_newest(
         &mut self,
         disk: &dyn Disk,
         head: HeadId,
         ids: &[SegmentId],
-    ) -> io::Result<Vec<SegmentId>> {
+    ) -> io::Result<Vec<Tail>> {
         let mut segments = Vec::new();
         for &id in ids.iter().rev() {
             let (opening, contents) = match read_segment(disk, head, id) {
@@ -83,20 +101,20 @@ impl Recovery {
                 other => other?,
             };
             segments.push(contents);
-            if let Some(Opening { facts, history, .. }) = opening {
-                (self.facts, self.runs, self.in_run) = (facts, vec![history], true);
+            if let Some(Opening { facts, logged, .. }) = opening {
+                (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
                 break;
             }
         }
         segments.iter().rev().for_each(|contents| self.replay(contents));
         self.skip_missing_files(ids);
-        let written = segments.iter().filter(|contents| !contents.frames.is_empty());
-        Ok(written.map(|contents| contents.id).collect())
+        let written = segments.into_iter().filter(|contents| !contents.frames.is_empty());
+        Ok(written.map(|contents| contents.tail).collect())
     }
 
-    fn replay(&mut self, Contents { id, frames, has_broken_tail }: &Contents) {
+    fn replay(&mut self, Contents { id, frames, has_broken_tail, tail }: &Contents) {
         // A hole below this was once synced, so it is damage. One above is a write cut short.
-        let synced = frames.iter().map(|(frame, _)| frame.synced).max().unwrap_or(0);
+        let synced = tail.offset;
         let (mut expected, mut torn) = (0, false);
         for (index, (frame, record)) in frames.iter().enumerate() {
             if frame.offset != expected {
@@ -126,8 +144,8 @@ impl Recovery {
         let is_beyond = |limit: u64| next.is_none_or(|next| frame.number >= next + limit);
         match frame.kind {
             Kind::Certified if is_beyond(0) => return,
-            Kind::Round if is_beyond(1) => self.runs.push(History::starting_at(frame.number)),
-            Kind::Rebase if next.is_none() => self.runs.push(History::starting_at(frame.number)),
+            Kind::Round if is_beyond(1) => self.runs.push(Spans::starting_at(frame.number)),
+            Kind::Rebase if next.is_none() => self.runs.push(Spans::starting_at(frame.number)),
             _ if next.is_none() => return,
             _ => {}
         }
@@ -145,13 +163,13 @@ impl Recovery {
     }
 
     /// The newest run that a state can be rebuilt from, or failing that the newest.
-    fn choose_run(&mut self, checkpoints: &[CheckpointRef]) -> History {
-        let can_be_replayed = |run: &History| {
+    fn choose_run(&mut self, checkpoints: &[CheckpointRef]) -> Spans {
+        let can_be_replayed = |run: &Spans| {
             let mut states = checkpoints.iter().map(|checkpoint| checkpoint.number).chain([0]);
             states.any(|state| (run.rounds.start..=run.rounds.end).contains(&(state + 1)))
         };
         let chosen = self.runs.iter().rfind(|run| can_be_replayed(run)).or(self.runs.last());
-        let chosen = chosen.cloned().unwrap_or(History::starting_at(1));
+        let chosen = chosen.cloned().unwrap_or(Spans::starting_at(1));
         for run in self.runs.iter().filter(|run| **run != chosen && !run.rounds.is_empty()) {
             let (first, last) = (run.rounds.start, run.rounds.end - 1);
             self.repairs.push(format!("dropped rounds {first} to {last}, cut off by damage"));
@@ -167,6 +185,9 @@ fn read_segment(
 ) -> io::Result<(Option<Opening>, Contents)> {
     let scan = Scan::of(&*disk.open(&id.log_name())?, id.tag)?;
     let (mut opening, mut frames) = (None, Vec::new());
+    let offset = scan.frames.iter().map(|frame| frame.synced).max().unwrap_or(0);
+    let end = scan.frames.last().map_or(0, |frame| frame.end);
+    let tail = Tail { id, offset, bytes: scan.bytes[offset as usize..end as usize].to_vec() };
     for frame in scan.frames {
         let payload = frame.payload(&scan.bytes);
         let record = match frame.kind {
@@ -181,7 +202,7 @@ fn read_segment(
         };
         frames.push((frame, record));
     }
-    Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail }))
+    Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail, tail }))
 }
 
 /// The checksum has passed, so a failure is no damage, and nothing may be cut for it.

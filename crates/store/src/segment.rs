@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 
 use crate::files::{self, SCRATCH, SegmentId};
 use crate::frame::{self, Frame, Kind, Scan};
-use crate::history::Span;
 use crate::index::{IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
+use crate::spans::Span;
 use crate::{Archive, Disk, DiskFile, Record, damaged, is_damage};
 
 /// Enough for the indexes of the default history. Only look-ups open them.
@@ -104,7 +104,7 @@ impl OpenFiles {
     }
 }
 
-/// One segment, as it was when the reader looked at the history.
+/// One segment, as it was when the reader looked at the log.
 pub struct Reader<'a> {
     pub archive: &'a Archive,
     pub span: Span,
@@ -121,7 +121,7 @@ impl Reader<'_> {
         self.archive.shared.open_logs.get(id, OPEN_LOGS, || self.disk().open(&id.log_name()))
     }
 
-    /// Passes `result` on. If it shows damage, the history first starts after round `number`.
+    /// Passes `result` on. If it shows damage, the log first starts after round `number`.
     fn guard<T>(&self, number: u64, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
             if !is_damage(&error) {
@@ -214,7 +214,7 @@ impl Reader<'_> {
         self.archive.span(self.span.id).ok_or_else(pruned)
     }
 
-    /// Cuts the history so that it needs none of this segment's rounds outside `whole`. An index
+    /// Cuts the log so that it needs none of this segment's rounds outside `whole`. An index
     /// with a hole would pass for proof that a transfer was never saved.
     fn require(&self, whole: &Range<u64>) -> io::Result<()> {
         let needed = self.current_span()?.rounds;
@@ -278,7 +278,7 @@ impl Reader<'_> {
                     building.slots.add_transfers(self.span.id.tag, &frame, &round);
                     extend(&mut building.whole, frame.number);
                 }
-                // The history now starts after this round, unless the whole segment has left it.
+                // The log now starts after this round, unless the whole segment has left it.
                 Err(error) if is_damage(&error) => _ = self.current_span()?,
                 other => drop(other?),
             }

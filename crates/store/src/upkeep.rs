@@ -7,7 +7,7 @@ use std::sync::{Arc, atomic::Ordering};
 use crate::archive::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId};
 use crate::frame::BLOCK_BYTES;
-use crate::history::Span;
+use crate::spans::Span;
 use crate::{Archive, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
@@ -81,7 +81,7 @@ impl Catalog {
     }
 
     fn history_bytes(&self) -> u64 {
-        self.history.spans.iter().map(|span| self.span_bytes(span)).sum()
+        self.logged.spans.iter().map(|span| self.span_bytes(span)).sum()
     }
 
     /// How much of the next spare should be zeros in the end, and by now. It keeps pace with the
@@ -89,7 +89,7 @@ impl Catalog {
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
         let wanted_bytes = if stock.writes_are_large { 0 } else { planned_bytes };
-        let active = self.history.spans.last().filter(|span| Some(span.id) == stock.active);
+        let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
         let paced_bytes = planned_bytes * logged_bytes / stock.active_bytes.max(1) * 5 / 4;
@@ -98,7 +98,7 @@ impl Catalog {
 
     /// Segments that nothing refers to.
     fn free_segments(&self) -> Vec<SegmentId> {
-        let spans = &self.history.spans;
+        let spans = &self.logged.spans;
         let is_free = |id: &SegmentId| {
             !self.stock.is_pinned(*id) && spans.binary_search_by_key(id, |span| span.id).is_err()
         };
@@ -230,9 +230,9 @@ impl Archive {
         let mut catalog = self.catalog();
         let (mut bytes, mut count) = (catalog.history_bytes(), 0);
         // The newest may still grow.
-        for span in catalog.history.spans.split_last().map_or(&[][..], |(_, older)| older) {
+        for span in catalog.logged.spans.split_last().map_or(&[][..], |(_, older)| older) {
             let end = span.rounds.end.max(span.certificates.end);
-            let is_forgotten = end <= catalog.history.rounds.start;
+            let is_forgotten = end <= catalog.logged.rounds.start;
             let may_go = bytes > target && end <= checkpoint.saturating_add(1);
             if !is_forgotten && !may_go {
                 break;
@@ -240,12 +240,12 @@ impl Archive {
             bytes -= catalog.span_bytes(span).min(bytes);
             count += 1;
         }
-        catalog.history.drop_spans(count);
+        catalog.logged.drop_spans(count);
     }
 
     fn index_segments(&self) -> io::Result<()> {
         let mut catalog = self.catalog();
-        let (active, spans) = (catalog.stock.active, catalog.history.spans.clone());
+        let (active, spans) = (catalog.stock.active, catalog.logged.spans.clone());
         // The newest may still grow: also when the log has taken the next, but not yet opened it.
         let left = &spans[..spans.len().saturating_sub(active.is_some().into())];
         let readers: Vec<_> =
@@ -253,7 +253,7 @@ impl Archive {
         drop(catalog);
         for reader in readers.iter().filter(|reader| reader.segment.index_bytes().is_none()) {
             match reader.write_index() {
-                // The history is shorter now, and the next upkeep goes on from there.
+                // The log is shorter now, and the next upkeep goes on from there.
                 Err(error) if is_damage(&error) => self.ask_for_upkeep(),
                 other => other?,
             }
@@ -275,7 +275,7 @@ impl Archive {
     fn remove_unused(&self) -> io::Result<()> {
         let disk = &*self.shared.disk;
         let mut catalog = self.catalog();
-        let live: BTreeSet<_> = catalog.history.spans.iter().map(|span| span.id).collect();
+        let live: BTreeSet<_> = catalog.logged.spans.iter().map(|span| span.id).collect();
         let dropped: Vec<_> = catalog.segments.extract_if(.., |id, _| !live.contains(id)).collect();
         let last_read = catalog.last_read.take();
         let mut free = catalog.free_segments();

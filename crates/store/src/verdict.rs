@@ -207,18 +207,18 @@ impl Archive {
 
     /// The rounds that are both certified and within the horizon. A round that is only signed may
     /// yet be replaced, whatever its number.
-    pub(crate) fn saved_rounds(history: &crate::history::History, at: Horizon) -> Range<u64> {
-        history.rounds.start..(at.saved.min(history.certified) + 1).min(history.rounds.end)
+    pub(crate) fn saved_rounds(logged: &crate::spans::Spans, at: Horizon) -> Range<u64> {
+        logged.rounds.start..(at.saved.min(logged.certified) + 1).min(logged.rounds.end)
     }
 
     /// Runs `ask`, and again on the shorter history if damage or pruning got in its way.
     fn search<T>(&self, at: Horizon, ask: impl Fn(&Search) -> io::Result<T>) -> io::Result<T> {
         loop {
             let mut catalog = self.catalog();
-            let rounds = Self::saved_rounds(&catalog.history, at);
+            let rounds = Self::saved_rounds(&catalog.logged, at);
             let overlaps =
                 |held: &Range<u64>| held.start.max(rounds.start) < held.end.min(rounds.end);
-            let spans = catalog.history.spans.iter().rev().filter(|span| overlaps(&span.rounds));
+            let spans = catalog.logged.spans.iter().rev().filter(|span| overlaps(&span.rounds));
             let spans: Vec<_> = spans.cloned().collect();
             let readers = spans.into_iter().map(|span| self.reader(&mut catalog, span)).collect();
             drop(catalog);

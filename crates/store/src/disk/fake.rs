@@ -1,6 +1,6 @@
 //! A disk in memory that fails in every way a real one can, as its seed dictates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc};
 
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ struct Medium {
 #[derive(Clone, Default)]
 struct Content {
     synced: Vec<u8>,
+    /// What a failed sync did not write. The page cache still shows it, and takes it for clean.
+    lost: Unsynced,
     unsynced: Unsynced,
     handles: usize,
 }
@@ -59,7 +61,25 @@ impl Naming {
 
 impl Content {
     fn size(&self) -> u64 {
-        self.unsynced.size(self.synced.len() as u64)
+        self.unsynced.size(self.cached_size())
+    }
+
+    fn cached_size(&self) -> u64 {
+        self.lost.size(self.synced.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.unsynced.read_at(offset, buffer, self.cached_size(), |cached| {
+            self.lost.read_at(offset, cached, self.synced.len() as u64, |part| {
+                part.copy_from_slice(&self.synced[offset as usize..][..part.len()]);
+                Ok(())
+            })
+        })
+    }
+
+    /// The changes so far, as the page cache shows them once they no longer count as unsynced.
+    fn cache(&mut self) {
+        self.lost.0.extend(self.unsynced.0.iter().cloned());
     }
 
     fn put(&mut self, offset: usize, bytes: &[u8]) {
@@ -68,6 +88,9 @@ impl Content {
     }
 
     fn keep_all(&mut self) {
+        if !self.lost.0.is_empty() {
+            self.cache();
+        }
         for change in mem::take(&mut self.unsynced.0) {
             match change {
                 Change::Write { offset, bytes } => self.put(offset as usize, &bytes),
@@ -123,8 +146,8 @@ impl Medium {
     fn sync_names(&mut self) {
         self.synced_names = self.names.clone();
         self.unsynced_names.clear();
-        let named = |inode: &Inode| self.names.values().any(|other| other == inode);
-        self.contents.retain(|inode, content| content.handles > 0 || named(inode));
+        let named: BTreeSet<_> = self.names.values().collect();
+        self.contents.retain(|inode, content| content.handles > 0 || named.contains(inode));
     }
 
     fn kill_handles(&mut self) {
@@ -155,7 +178,10 @@ impl FakeDisk {
     /// failures but a full disk. Drop the store first, and open it again afterwards.
     pub fn crash(&self) {
         let medium = &mut *self.0.lock();
-        medium.contents.values_mut().for_each(|content| content.keep_some(&mut medium.rng));
+        for content in medium.contents.values_mut() {
+            content.keep_some(&mut medium.rng);
+            content.lost = Unsynced::default();
+        }
         medium.names = medium.synced_names.clone();
         for naming in &medium.unsynced_names {
             if medium.rng.random_bool(0.5) {
@@ -220,7 +246,8 @@ impl FakeDisk {
         self.0.lock().used_bytes()
     }
 
-    /// The next sync of a file fails and loses any of that file's unsynced bytes. Later ones work.
+    /// The next sync of a file fails, and no later one writes what it lost. As on Linux, reads show
+    /// those bytes all the same, until a power cut.
     pub fn fail_next_sync(&self) {
         self.0.lock().fail_next_sync = true;
     }
@@ -325,13 +352,7 @@ impl DiskFile for FakeFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with(|medium| {
-            let Content { synced, unsynced, .. } = &medium.contents[&self.inode];
-            unsynced.read_at(offset, buffer, synced.len() as u64, |part| {
-                part.copy_from_slice(&synced[offset as usize..][..part.len()]);
-                Ok(())
-            })
-        })
+        self.with(|medium| medium.contents[&self.inode].read_at(offset, buffer))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -347,6 +368,7 @@ impl DiskFile for FakeFile {
             medium.count_write()?;
             let content = medium.contents.entry(self.inode).or_default();
             if mem::take(&mut medium.fail_next_sync) {
+                content.cache();
                 content.keep_some(&mut medium.rng);
                 return Err(io::Error::other("the sync failed"));
             }

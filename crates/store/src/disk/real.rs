@@ -1,10 +1,12 @@
 //! A directory on the machine's file system.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use headwater_files::Readers;
 
 use super::{Disk, DiskFile};
 
@@ -27,12 +29,7 @@ impl RealDisk {
 
     fn lock(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        // Or a power cut could take the new directory, with everything synced inside it.
-        for parent in path.ancestors().skip(1).take(missing) {
-            File::open(parent)?.sync_all()?;
-        }
+        create_folder(&path)?;
         let directory = File::open(&path)?;
         if !directory.metadata()?.is_dir() {
             return Err(io::ErrorKind::NotADirectory.into());
@@ -52,6 +49,12 @@ impl RealDisk {
         options.read(true).write(true).create(new).truncate(new).mode(0o600);
         Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
     }
+}
+
+/// The error's kind tells a mistake in the configuration from a broken disk.
+fn create_folder(path: &Path) -> io::Result<()> {
+    headwater_files::create_folder(path, Readers::OwnerOnly)
+        .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))
 }
 
 impl Disk for RealDisk {

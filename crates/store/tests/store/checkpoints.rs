@@ -71,6 +71,19 @@ fn resuming_keeps_only_the_pieces_that_match() {
 }
 
 #[test]
+fn pieces_whose_sync_failed_are_written_again_when_resumed() {
+    for seed in 0..20 {
+        let disk = FakeDisk::new(seed);
+        let archive = open_fake(&disk, TINY).1;
+        disk.fail_next_sync();
+        assert!(write_checkpoint(&archive, 7).is_err());
+        write_checkpoint(&archive, 7).unwrap();
+        disk.crash();
+        assert_eq!(read_checkpoint(&open_fake(&disk, TINY).1, 7).unwrap(), pieces(7));
+    }
+}
+
+#[test]
 fn rot_anywhere_in_a_checkpoint_is_found_and_can_be_mended() {
     let whole = FakeDisk::new(1);
     write_checkpoint(&open_fake(&whole, TINY).1, 7).unwrap();

@@ -107,7 +107,7 @@ proptest! {
                 model.check_answers(&trial.archive);
             }
             trial.disk.set_capacity(None);
-            if fault == 2 {
+            if fault == 0 || fault == 2 {
                 // What a start shows after a mere kill must then survive a power cut.
                 trial.disk.kill();
                 trial.reopen();
@@ -136,6 +136,21 @@ fn a_failed_sync_is_never_followed_by_a_success() {
     assert!(log.append(&certified_round(2)).is_err());
     assert!(log.append(&[Record::Closing]).is_err());
     assert_eq!((archive.rounds(), archive.certified()), (1..2, Some(1)));
+}
+
+#[test]
+fn what_a_start_shows_after_a_failed_sync_survives_a_power_cut() {
+    for seed in 0..20 {
+        let disk = FakeDisk::new(seed);
+        let (mut log, ..) = open_fake(&disk, TINY);
+        log.append(&certified_round(1)).unwrap();
+        disk.fail_next_sync();
+        assert!(log.append(&certified_round(2)).is_err());
+        disk.kill();
+        assert_eq!(open_fake(&disk, TINY).1.certified(), Some(2));
+        disk.crash();
+        assert_eq!(open_fake(&disk, TINY).1.certified(), Some(2));
+    }
 }
 
 #[test]

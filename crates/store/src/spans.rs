@@ -17,7 +17,7 @@ pub struct Opening {
     pub version: u32,
     pub head: HeadId,
     pub facts: Summary,
-    pub history: History,
+    pub logged: Spans,
 }
 
 /// The part of one segment that counts. Its rounds are consecutive: replacing a round or rebasing
@@ -37,7 +37,7 @@ impl Span {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct History {
+pub struct Spans {
     /// Without gaps. A span may reach below this, and that part no longer counts.
     pub rounds: Range<u64>,
     /// The highest certified round since the last rebase, or 0.
@@ -46,7 +46,7 @@ pub struct History {
     pub spans: Vec<Span>,
 }
 
-impl History {
+impl Spans {
     pub fn starting_at(first: u64) -> Self {
         Self { rounds: first..first, certified: 0, spans: Vec::new() }
     }
@@ -87,7 +87,7 @@ impl History {
         }
     }
 
-    /// Makes the history start at `first`, or as near as it reaches.
+    /// Makes the log start at `first`, or as near as it reaches.
     pub fn forget_below(&mut self, first: u64) {
         self.rounds.start = first.clamp(self.rounds.start, self.rounds.end);
     }
