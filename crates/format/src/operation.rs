@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::PAGE_OWNERS;
 use crate::{
-    Address, Certificate, DepositId, Entry, Hash, HeadId, Manifest, OtherOwners, OwnerTotal,
-    PublicKey, merkle,
+    Address, Certificate, DepositId, Entry, Hash, HeadId, Header, Manifest, OtherOwners,
+    OwnerTotal, PublicKey, merkle,
 };
 
 /// An operation with a certificate is for the head that its header names.
@@ -55,6 +55,18 @@ impl Operation {
             Self::Deposit(deposit) => deposit.value(),
             _ => 0,
         }
+    }
+}
+
+impl Certificate {
+    /// The withdrawals to pay if this header replaces `on_ledger`, all of whose own are paid. None
+    /// if the two do not agree on what has been paid.
+    pub fn withdrawals_after(&self, on_ledger: &Header) -> Option<&[Entry]> {
+        let (old, new) = (&on_ledger.withdrawals, &self.header.withdrawals);
+        let listed_yet_paid = usize::try_from(old.count.checked_sub(new.first_unpaid)?).ok()?;
+        let due = self.unpaid.get(listed_yet_paid..)?;
+        let value: u128 = due.iter().map(|entry| u128::from(entry.amount)).sum();
+        (old.total.checked_add(value) == Some(new.total)).then_some(due)
     }
 }
 

@@ -1,10 +1,25 @@
 //! What the main ledger tells a follower about one head.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, PublicKey};
+use crate::limits::FINALITY_BLOCKS;
+use crate::{
+    Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, PublicKey, Terms,
+};
+
+/// A window ends only after this many counted blocks in a row, in or after its second half. That is
+/// the longest replacement after a rollback, a block in which to notice it, and one to contest in.
+pub const UNBROKEN_RUN_BLOCKS: u64 = FINALITY_BLOCKS + 3;
+
+impl Terms {
+    /// Whether the next block of a window with `blocks_left` is in or after its second half.
+    pub fn is_second_half(&self, blocks_left: u64) -> bool {
+        blocks_left <= self.window_blocks / 2
+    }
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
@@ -47,6 +62,8 @@ pub struct HeadView {
     /// The final height, unless there were too many events for one view.
     pub events_through: u64,
     pub events_after: u64,
+    /// The highest number that a final block has given the head's header.
+    pub final_number: u64,
 }
 
 impl HeadView {
@@ -86,10 +103,29 @@ pub struct HeadOnLedger {
     pub absorbed: u64,
 }
 
+impl HeadOnLedger {
+    /// Whether `certificate`'s header could replace the ledger's. A higher number is not enough: it
+    /// must follow on from the deposits and withdrawals that the ledger has seen.
+    pub fn accepts(&self, certificate: &Certificate) -> bool {
+        let (old, new) = (&self.certificate.header, &certificate.header);
+        let absorbed_total = u128::from(self.balance) + old.withdrawals.total;
+        // Every deposit is above zero, so counts and totals are in the same order.
+        let stands_to = |count: u64, total: u128| {
+            let order = new.deposits.count.cmp(&count);
+            (order == new.deposits.total.cmp(&total)).then_some(order)
+        };
+        new.number > old.number
+            && stands_to(old.deposits.count, old.deposits.total).is_some_and(Ordering::is_ge)
+            && stands_to(self.absorbed, absorbed_total).is_some_and(Ordering::is_le)
+            && certificate.withdrawals_after(old).is_some()
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
     Open,
     /// Closed at `height`. At `blocks_left` 0, the next block can `Settle` and cannot `Contest`.
+    /// Until then a block that does not count can raise it, to at most [`UNBROKEN_RUN_BLOCKS`].
     Closed {
         height: u64,
         blocks_left: u64,

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS};
 use headwater_format::{DepositId, HeadView, Terms};
 
+use crate::fuel::dispute_fee;
+
 /// Blocks that work waits at the least fee on a crowded ledger. Equal bids are served in order of
 /// arrival, so this is fair, lets work gather into batches, and keeps heads from bidding each other up.
 const PATIENCE_BLOCKS: u64 = 2;
@@ -21,7 +23,7 @@ const URGENT_BLOCKS: u64 = FINALITY_BLOCKS;
 
 /// The fees at one tip.
 #[derive(Clone, Copy)]
-pub(crate) struct Market {
+pub(crate) struct Fees {
     pub min_fee: u64,
     pub dispute_fee: u64,
     /// Below the dispute fee, so that routine work never stops a window's clock.
@@ -29,11 +31,11 @@ pub(crate) struct Market {
     crowded_out_fee: u64,
 }
 
-impl Market {
+impl Fees {
     pub fn new(view: &HeadView, terms: &Terms) -> Self {
         Self {
             min_fee: view.min_fee,
-            dispute_fee: terms.dispute_fee.max(view.min_fee),
+            dispute_fee: dispute_fee(view, terms),
             max_routine_fee: terms.dispute_fee.saturating_sub(1).max(view.min_fee),
             crowded_out_fee: view.crowded_out_fee,
         }
@@ -97,8 +99,9 @@ pub(crate) enum Work {
     Absorb(DepositId),
     /// By the withdrawal's number.
     Withdrawal(u64),
+    Publish,
     Refund(DepositId),
-    Upkeep,
+    Reshape,
 }
 
 /// The age of all work that is due. Work that nobody asks about for a whole tip is done.
@@ -109,11 +112,11 @@ pub(crate) struct Waits {
 }
 
 impl Waits {
-    pub fn begin_tip(&mut self, market: &Market) {
+    pub fn begin_tip(&mut self, fees: &Fees) {
         self.last_tip = std::mem::take(&mut self.this_tip);
         for wait in self.last_tip.values_mut() {
             wait.blocks += 1;
-            wait.blocks_with_room += u64::from(!market.is_crowded());
+            wait.blocks_with_room += u64::from(!fees.is_crowded());
         }
     }
 
@@ -125,20 +128,21 @@ impl Waits {
     }
 }
 
+/// A member's place in the order in which routine work is taken over.
 #[derive(Clone, Copy)]
-pub(crate) struct Rota {
-    pub seat: u64,
-    pub seats: u64,
+pub(crate) struct DutyOrder {
+    pub member: u64,
+    pub members: u64,
 }
 
-impl Rota {
-    pub fn new(seat: usize, seats: usize) -> Self {
-        Self { seat: seat as u64, seats: seats as u64 }
+impl DutyOrder {
+    pub fn new(member: usize, members: usize) -> Self {
+        Self { member: member as u64, members: members as u64 }
     }
 
     /// `turn` is any number that all members derive alike, and picks who is asked first.
     pub fn is_on_duty(&self, turn: u64, wait: Wait) -> bool {
-        let place = (self.seat + self.seats - turn % self.seats) % self.seats;
+        let place = (self.member + self.members - turn % self.members) % self.members;
         let missed = wait.blocks_with_room.max(wait.blocks.saturating_sub(CROWDED_TAKEOVER_BLOCKS));
         wait.urgency > 0 || place < power(TAKEOVER_GROWTH, missed)
     }

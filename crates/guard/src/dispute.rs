@@ -3,59 +3,109 @@
 //! They always bid the dispute fee. That outbids any cheaper flood, a dearer one stops the window's
 //! clock, and honest duplicates lose in the queue without paying.
 
-use headwater_format::{Certificate, FuelEntry, HeadOnLedger, Operation, Phase, PublicKey};
+use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase};
 use headwater_mutants::mutant;
 
-use crate::Scene;
-use crate::desk::{Desk, Job};
-use crate::fuel::{cover, spend};
+use crate::Context;
+use crate::fuel::{cover, cover_with, spend};
+use crate::outbox::{Job, Outbox};
 
-pub(crate) fn offer(scene: &Scene, desk: &mut Desk) {
-    let Some(operation) = due(scene, desk.closer()) else {
-        return desk.forget(|job| job == Job::Dispute);
-    };
-    if let Some(inputs) = fuel(scene, desk) {
-        let fee = scene.market.dispute_fee;
-        desk.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
+/// The number of the first contest of some kind that this guard offered.
+#[derive(Default, Clone, Copy)]
+struct FirstContest(Option<u64>);
+
+impl FirstContest {
+    /// False until the ledger has reached it, and again if a rollback erases that.
+    fn is_on_chain(self, on_ledger: &HeadOnLedger) -> bool {
+        self.0.is_some_and(|number| number <= on_ledger.certificate.number())
     }
 }
 
-fn due(scene: &Scene, closer: Option<PublicKey>) -> Option<Operation> {
-    let (head, on_ledger) = (scene.head, scene.view.head.as_ref()?);
-    let higher = scene.knows.best.filter(|best| raises(best, on_ledger));
-    let highest = higher.unwrap_or(&on_ledger.certificate);
-    match on_ledger.phase {
-        Phase::Settled { .. } => None,
-        _ if highest.header.last => Some(Operation::Settle { head, last: Some(highest.clone()) }),
-        Phase::Closed { blocks_left: 0, .. } => Some(Operation::Settle { head, last: None }),
-        Phase::Closed { .. } if mutant("no-contest") => None,
-        Phase::Closed { .. } => Some(Operation::Contest { certificate: higher?.clone() }),
-        Phase::Open if scene.knows.closing => {
-            Some(Operation::Close { head, by: closer?, certificate: higher.cloned() })
+#[derive(Default)]
+pub(crate) struct Disputes {
+    /// With a certificate of the owner's own.
+    own: FirstContest,
+    /// With one that others first showed after the close.
+    shown: FirstContest,
+}
+
+impl Disputes {
+    pub fn offer(&mut self, context: &Context, outbox: &mut Outbox) {
+        let Some(operation) = self.due(context, outbox) else {
+            return outbox.forget(|job| job == Job::Dispute);
+        };
+        if let Some(inputs) = inputs_for(&operation, context, outbox) {
+            let fee = context.fees.dispute_fee;
+            outbox.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
         }
-        Phase::Open => None,
+    }
+
+    fn due(&mut self, context: &Context, outbox: &Outbox) -> Option<Operation> {
+        let (head, knows, on_ledger) = (context.head, context.knows, context.view.head.as_ref()?);
+        let higher = knows.highest_accepted(on_ledger);
+        let highest = higher.unwrap_or(&on_ledger.certificate);
+        let can_spare = outbox.can_spare(Job::Dispute, &context.fuel, context.fees.dispute_fee);
+        let blocks_left = match on_ledger.phase {
+            Phase::Settled { .. } => return None,
+            _ if highest.header.last => {
+                return Some(Operation::Settle { head, last: Some(highest.clone()) });
+            }
+            Phase::Open => {
+                let by = outbox.closer().filter(|_| knows.closing && can_spare)?;
+                return Some(Operation::Close { head, by, certificate: higher.cloned() });
+            }
+            Phase::Closed { blocks_left: 0, .. } => {
+                return Some(Operation::Settle { head, last: None });
+            }
+            Phase::Closed { .. } if mutant("no-contest") => return None,
+            Phase::Closed { blocks_left, .. } => blocks_left,
+        };
+        let certificate = higher?;
+        let (first, is_due) = if knows.own.is_some_and(|own| on_ledger.accepts(own)) {
+            // Whoever has only one fee left had better save the money than hasten its theft.
+            let is_due = can_spare || !self.own.is_on_chain(on_ledger);
+            (&mut self.own, is_due)
+        } else {
+            // It was never saved, and liars can show such certificates one by one.
+            let is_time = context.manifest.terms.is_second_half(blocks_left);
+            let is_due = can_spare && is_time && !self.shown.is_on_chain(on_ledger);
+            (&mut self.shown, is_due)
+        };
+        is_due.then(|| {
+            first.0.get_or_insert(certificate.number());
+            Operation::Contest { certificate: certificate.clone() }
+        })
     }
 }
 
-/// Whether the ledger would take this header in place of its own. After a rollback deeper than
-/// finality, a higher one may rest on erased events, and a close must go ahead without it.
-pub(crate) fn raises(certificate: &Certificate, on_ledger: &HeadOnLedger) -> bool {
-    let (header, theirs) = (&certificate.header, &on_ledger.certificate.header);
-    header.number > theirs.number
-        && header.deposits.count <= on_ledger.absorbed
-        && header.withdrawals.first_unpaid <= theirs.withdrawals.count
+/// The disputes that it takes to get paid from this tip, if no higher certificate turns up.
+pub(crate) fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 {
+    let Some(on_ledger) = &view.head else { return 2 };
+    let higher = best.filter(|best| on_ledger.accepts(best));
+    match on_ledger.phase {
+        Phase::Settled { .. } => 0,
+        _ if higher.unwrap_or(&on_ledger.certificate).header.last => 1,
+        Phase::Open => 2,
+        Phase::Closed { blocks_left, .. } => 1 + u64::from(blocks_left > 0 && higher.is_some()),
+    }
 }
 
 /// The reserve if it can pay, and otherwise whatever there is: a dispute outbids any routine offer
 /// that was using it.
-fn fuel(scene: &Scene, desk: &Desk) -> Option<Vec<FuelEntry>> {
-    let (purse, fee) = (&scene.purse, scene.market.dispute_fee);
-    desk.former_fuel(Job::Dispute, purse.all(), fee)
+fn inputs_for(dispute: &Operation, context: &Context, outbox: &Outbox) -> Option<Vec<FuelEntry>> {
+    let (fuel, fee) = (&context.fuel, context.fees.dispute_fee);
+    outbox
+        .former_fuel(Job::Dispute, fuel.all(), fee)
         .or_else(|| {
             // Heads that share a fuel key start at different entries.
-            let start = usize::from(scene.head.0[0]) % purse.reserve.len().max(1);
-            let mut entries = purse.reserve[start..].iter().chain(&purse.reserve[..start]);
-            entries.find(|fuel| fuel.entry.amount >= fee).map(|fuel| vec![*fuel])
+            let start = usize::from(context.head.0[0]) % fuel.reserve.len().max(1);
+            let mut entries = fuel.reserve[start..].iter().chain(&fuel.reserve[..start]);
+            entries.find(|it| it.entry.amount >= fee).map(|it| vec![*it])
         })
-        .or_else(|| cover(purse.all(), fee))
+        .or_else(|| match dispute {
+            // What was kept for it may be dust, and with no certificate it has room for all that.
+            Operation::Settle { last: None, .. } => cover_with(MAX_INPUTS, fuel.all(), fee),
+            _ => cover(fuel.all(), fee),
+        })
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use headwater_format::{Address, Body, EntryId, FuelEntry, HeadView, Operation, Output, Terms};
 
 /// Dispute fees kept aside. A lone member pays for a close, a contest and a settle, and a rollback
-/// gives back the fees that it erases. The rest is for certificates that turn up one by one.
+/// gives back the fees that it erases. The rest is for pages, and for contests after restarts.
 pub const RESERVE_DISPUTES: u64 = 12;
 /// Several, so that two heads that share a fuel key can dispute in the same block.
 const RESERVE_ENTRIES: u64 = 3;
@@ -18,6 +18,25 @@ pub(crate) const MAX_FUEL_INPUTS: usize = 16;
 /// The final fuel that a member must have set aside before it signs.
 pub fn reserve_amount(terms: &Terms) -> u64 {
     RESERVE_DISPUTES * terms.dispute_fee
+}
+
+/// What a dispute costs on this ledger.
+pub(crate) fn dispute_fee(view: &HeadView, terms: &Terms) -> u64 {
+    terms.dispute_fee.max(view.min_fee)
+}
+
+/// What a fuel key has, and what the fees of leaving the head come to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ExitFuel {
+    pub has: u64,
+    pub needs: u64,
+}
+
+impl ExitFuel {
+    /// Without enough, a guard sends no `Close`.
+    pub fn is_enough(self) -> bool {
+        self.has >= self.needs
+    }
 }
 
 pub(crate) fn reserve_entry_amount(terms: &Terms) -> u64 {
@@ -42,9 +61,17 @@ pub(crate) fn cover(
     entries: impl IntoIterator<Item = FuelEntry>,
     amount: u64,
 ) -> Option<Vec<FuelEntry>> {
+    cover_with(MAX_FUEL_INPUTS, entries, amount)
+}
+
+pub(crate) fn cover_with(
+    most_entries: usize,
+    entries: impl IntoIterator<Item = FuelEntry>,
+    amount: u64,
+) -> Option<Vec<FuelEntry>> {
     let mut entries: Vec<_> = entries.into_iter().collect();
     entries.sort_by_key(|fuel| (Reverse(fuel.entry.amount), fuel.id));
-    let most = entries.len().min(MAX_FUEL_INPUTS);
+    let most = entries.len().min(most_entries);
     entries.truncate((1..=most).find(|&count| total(&entries[..count]) >= amount)?);
     Some(entries)
 }
@@ -73,15 +100,17 @@ pub(crate) fn spend(
 }
 
 /// One view's fuel, divided. The division depends on the view alone, so it survives a restart.
-pub(crate) struct Purse {
+pub(crate) struct FuelSplit {
     pub reserve: Vec<FuelEntry>,
     pub working: Vec<FuelEntry>,
-    /// What upkeep must add to the reserve.
+    /// What reshaping must add to the reserve.
     pub shortfall: u64,
+    /// What all fees but that of `Settle` may add up to.
+    pub spare: u64,
     has_reserve: bool,
 }
 
-impl Purse {
+impl FuelSplit {
     /// The reserve is the oldest entries of a fitting size. New entries are always younger, so
     /// they never push one out into the hands of routine work.
     pub fn new(view: &HeadView, terms: &Terms) -> Self {
@@ -110,14 +139,22 @@ impl Purse {
             reserve.push(working.remove(oldest));
             has_reserve = true;
         }
-        Self { reserve, working, shortfall, has_reserve }
+
+        // Another head may share the key, so the reserve goes to pages only when nothing else can.
+        let is_over = view.final_certificate().is_some();
+        if is_over && cover(working.iter().copied(), view.min_fee).is_none() {
+            working.append(&mut reserve);
+        }
+        let settle_fee = if is_over { 0 } else { dispute_fee(view, terms) };
+        let spare = total(&view.fuel).saturating_sub(settle_fee);
+        Self { reserve, working, shortfall, spare, has_reserve }
     }
 
     pub fn has_reserve(&self) -> bool {
         self.has_reserve
     }
 
-    /// Whether neither waiting nor upkeep is sure to bring the reserve.
+    /// Whether neither waiting nor reshaping is sure to bring the reserve.
     pub fn needs_more(&self, terms: &Terms) -> bool {
         let refill = self.shortfall.next_multiple_of(reserve_entry_amount(terms));
         let can_refill = cover(self.working.iter().copied(), refill + terms.dispute_fee).is_some();

@@ -3,29 +3,32 @@
 //! Ledger work is derived, not remembered: at every tip, [`Guard::offers`] works out from the
 //! ledger's state and the best certificate which transactions should exist. A rollback is just
 //! another tip, and a restart loses nothing. The little that a guard does remember only keeps its
-//! offers from competing with each other.
+//! offers from competing with each other, and counts its contests.
 
 mod bidding;
-mod desk;
 mod dispute;
 mod fanout;
 mod fuel;
 mod funding;
+mod outbox;
+mod reshape;
+mod rival;
 mod tower;
-mod upkeep;
 
 use headwater_format::{
-    BlockRef, Certificate, DepositId, Hash, HeadId, HeadView, Manifest, Page, Phase, SecretKey,
-    Transfer,
+    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, Manifest, Page, Phase,
+    SecretKey, Transfer,
 };
 
-use crate::bidding::{Market, Rota, Waits};
-use crate::desk::Desk;
+use crate::bidding::{DutyOrder, Fees, Waits};
+use crate::dispute::Disputes;
 use crate::fanout::Fanout;
-use crate::fuel::Purse;
+use crate::fuel::FuelSplit;
 use crate::funding::Funding;
+use crate::outbox::Outbox;
 
-pub use crate::fuel::{RESERVE_DISPUTES, fuel_plan, pay_for, reserve_amount};
+pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, fuel_plan, pay_for, reserve_amount};
+pub use crate::rival::{Rival, rival};
 pub use crate::tower::{Unwanted, supersedes};
 
 /// What the guard's owner knows about the head.
@@ -33,6 +36,9 @@ pub use crate::tower::{Unwanted, supersedes};
 pub struct Knowledge<'a> {
     /// The highest certificate on disk.
     pub best: Option<&'a Certificate>,
+    /// The highest that the owner had before the close, or has from its own disk, group or
+    /// watchtower. It is contested with at once. A higher `best` gets one contest, at mid-window.
+    pub own: Option<&'a Certificate>,
     /// Certificate 0, to open the head again if its opening is erased. While `best` is number 0,
     /// that will do.
     pub first: Option<&'a Certificate>,
@@ -40,6 +46,8 @@ pub struct Knowledge<'a> {
     pub approved: Option<(&'a Certificate, &'a [DepositId])>,
     /// The owner wants the head closed, or has seen a close.
     pub closing: bool,
+    /// The ledger should have a header with at least this number, as soon as there is one.
+    pub publish: Option<u64>,
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
 }
@@ -47,7 +55,13 @@ pub struct Knowledge<'a> {
 impl<'a> Knowledge<'a> {
     /// All that a watchtower or an exit kit knows.
     pub fn of_certificate(best: Option<&'a Certificate>, closing: bool) -> Self {
-        Self { best, first: None, approved: None, closing, page: &|_| None }
+        let (first, approved, publish) = (None, None, None);
+        Self { best, own: best, first, approved, closing, publish, page: &|_| None }
+    }
+
+    /// None if the ledger is as far, or holds a rival that these do not follow on from.
+    fn highest_accepted(&self, on_ledger: &HeadOnLedger) -> Option<&'a Certificate> {
+        self.best.into_iter().chain(self.own).find(|certificate| on_ledger.accepts(certificate))
     }
 }
 
@@ -55,29 +69,33 @@ pub struct Guard {
     manifest: Manifest,
     head: HeadId,
     /// None for a watchtower, which leaves routine work to the members.
-    rota: Option<Rota>,
-    desk: Desk,
+    duty: Option<DutyOrder>,
+    outbox: Outbox,
     waits: Waits,
+    disputes: Disputes,
     funding: Funding,
     fanout: Fanout,
-    considered: Option<Occasion>,
+    last_inputs: Option<OfferInputs>,
 }
 
 /// All that can change the offers. A busy head certifies hundreds of snapshots a second, and
 /// nearly all of them leave this as it was.
 #[derive(PartialEq, Eq)]
-struct Occasion {
+struct OfferInputs {
     tip: BlockRef,
     closing: bool,
     has_first: bool,
     /// The best certificate's number, while a dispute needs it.
     disputed: Option<u64>,
+    disputed_own: Option<u64>,
+    /// Once the best certificate has reached it.
+    publish: Option<u64>,
     /// Its deposits credited and withdrawals made.
     funding: Option<(u64, u64)>,
     approved: Option<(Hash, u64)>,
 }
 
-impl Occasion {
+impl OfferInputs {
     fn new(view: &HeadView, knows: &Knowledge) -> Self {
         let best = knows.best.map(|best| &best.header);
         let approving = knows.approved.map(|(certificate, _)| &certificate.header.deposits);
@@ -87,6 +105,8 @@ impl Occasion {
             closing: knows.closing,
             has_first: knows.first.is_some(),
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.number),
+            disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::number),
+            publish: knows.publish.filter(|&least| best.is_some_and(|best| best.number >= least)),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
             approved: approving.map(|deposits| (deposits.approved, deposits.count)),
         }
@@ -94,28 +114,29 @@ impl Occasion {
 }
 
 /// What every duty looks at.
-struct Scene<'a> {
+struct Context<'a> {
     manifest: &'a Manifest,
     head: HeadId,
     view: &'a HeadView,
     knows: &'a Knowledge<'a>,
-    market: Market,
-    purse: Purse,
+    fees: Fees,
+    fuel: FuelSplit,
 }
 
 impl Guard {
     /// `closer` is the member's head or funds key. A watchtower has none, and so cannot close.
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
-        let seat = closer.as_ref().and_then(|key| manifest.member_closing_with(&key.public()));
+        let member = closer.as_ref().and_then(|key| manifest.member_closing_with(&key.public()));
         Self {
             head: manifest.head_id(),
-            rota: seat.map(|seat| Rota::new(seat, manifest.members.len())),
+            duty: member.map(|member| DutyOrder::new(member, manifest.members.len())),
             manifest,
-            desk: Desk::new(fuel, closer),
+            outbox: Outbox::new(fuel, closer),
             waits: Waits::default(),
+            disputes: Disputes::default(),
             funding: Funding::default(),
             fanout: Fanout::default(),
-            considered: None,
+            last_inputs: None,
         }
     }
 
@@ -124,50 +145,60 @@ impl Guard {
     /// A new tip gives all that is still missing, as the ledger may have dropped it. Further calls
     /// at the same tip give only what is new or better.
     pub fn offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
-        let occasion = Occasion::new(view, knows);
-        if self.considered.as_ref() == Some(&occasion) || view.ledger != self.manifest.ledger {
+        let inputs = OfferInputs::new(view, knows);
+        if self.last_inputs.as_ref() == Some(&inputs) || view.ledger != self.manifest.ledger {
             return Vec::new();
         }
         let terms = &self.manifest.terms;
-        let (market, purse) = (Market::new(view, terms), Purse::new(view, terms));
-        let scene = Scene { manifest: &self.manifest, head: self.head, view, knows, market, purse };
-        let is_new_tip = self.considered.replace(occasion).is_none_or(|last| last.tip != view.tip);
-        let (desk, waits) = (&mut self.desk, &mut self.waits);
+        let (fees, fuel) = (Fees::new(view, terms), FuelSplit::new(view, terms));
+        let context =
+            Context { manifest: &self.manifest, head: self.head, view, knows, fees, fuel };
+        let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
+        let (outbox, waits) = (&mut self.outbox, &mut self.waits);
         if is_new_tip {
-            desk.begin_tip(&scene.purse);
-            waits.begin_tip(&scene.market);
+            outbox.begin_tip(&context.fuel);
+            waits.begin_tip(&context.fees);
             self.funding.begin_tip();
         }
 
-        dispute::offer(&scene, desk);
-        if !knows.closing && !view.shows_close() {
-            upkeep::offer(&scene, desk, waits);
+        self.disputes.offer(&context, outbox);
+        if let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) {
+            funding::offer_header(&context, head, outbox, waits);
         }
-        if let Some(rota) = self.rota {
+        if !knows.closing && !view.shows_close() {
+            reshape::offer(&context, outbox, waits);
+        }
+        if let Some(duty) = self.duty {
             match &view.head {
-                None => funding::offer_open(&scene, desk, waits),
+                None => funding::offer_open(&context, outbox, waits),
                 Some(head) if head.phase == Phase::Open => {
-                    self.funding.offer_sync(&scene, head, rota, desk, waits);
+                    self.funding.offer_sync(&context, head, duty, outbox, waits);
                 }
                 Some(_) => {}
             }
             if is_new_tip {
-                funding::offer_refunds(&scene, rota, desk, waits);
-                self.fanout.offer(&scene, rota, desk);
+                funding::offer_refunds(&context, duty, outbox, waits);
+                self.fanout.offer(&context, duty, outbox);
             }
         }
-        desk.take_outgoing()
+        outbox.take_outgoing()
     }
 
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must
     /// sign no snapshot.
     pub fn has_reserve(&self, view: &HeadView) -> bool {
-        Purse::new(view, &self.manifest.terms).has_reserve()
+        FuelSplit::new(view, &self.manifest.terms).has_reserve()
     }
 
     /// Whether the reserve waits for the operator's money, and not just for blocks.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
-        Purse::new(view, &self.manifest.terms).needs_more(&self.manifest.terms)
+        FuelSplit::new(view, &self.manifest.terms).needs_more(&self.manifest.terms)
+    }
+
+    pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
+        let fee = fuel::dispute_fee(view, &self.manifest.terms);
+        let needs = fee.saturating_mul(dispute::count_to_exit(view, best));
+        ExitFuel { has: fuel::total(&view.fuel), needs }
     }
 
     /// The deposits to propose, given the entries now in the head. Members that see the same tip

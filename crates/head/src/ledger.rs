@@ -217,6 +217,8 @@ impl Member {
         };
         let knows = Knowledge {
             best: self.votes.best.as_deref(),
+            own: self.votes.best.as_deref(),
+            publish: None,
             first: self.votes.first.as_deref(),
             approved: self.votes.approved.as_ref().map(|(it, list)| (it.as_ref(), list.as_slice())),
             closing: ledger.closing.is_some_and(|closing| closing.offer_at_us.is_none()),

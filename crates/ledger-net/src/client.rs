@@ -93,7 +93,7 @@ impl LedgerClient {
 
     /// With `wait_past`, answers once the tip is another or about a block has passed.
     pub async fn view(&self, query: &ViewQuery, wait_past: Option<BlockRef>) -> Answer<HeadView> {
-        let (request, wait_ms) = self.long_poll(Method::POST, "view");
+        let (request, wait_ms) = self.long_poll(Method::POST, "view?version=2");
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
         let body = encode(&ViewRequest { query, wait_past, wait_ms });
         let view: HeadView = self.binary(request.body(body)).await?;

@@ -27,7 +27,7 @@ use crate::service::{Failure, Service};
 use crate::turns::Turns;
 use crate::wire::{
     BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
-    MineRequest, RollbackRequest, ViewRequest,
+    MineRequest, RollbackRequest, ViewRequest, ViewVersion,
 };
 
 const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
@@ -133,10 +133,11 @@ async fn info(State(app): Shared, Query(query): Query<InfoQuery>) -> Reply {
     json(app.service.info()?)
 }
 
-async fn view(State(app): Shared, body: Bytes) -> Reply {
+async fn view(State(app): Shared, Query(version): Query<ViewVersion>, body: Bytes) -> Reply {
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
-    Ok(encode(&app.service.read(|ledger| ledger.view(&request.query))?).into_response())
+    let view = app.service.read(|ledger| ledger.view(&request.query))?;
+    Ok(version.encode(&view).map_err(bad_request)?.into_response())
 }
 
 async fn offer(State(app): Shared, body: Bytes) -> Reply {

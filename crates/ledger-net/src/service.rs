@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Entry, EntryId, Hash, LedgerId, Transfer, decode, encode};
 use headwater_ledger::{
-    Candidate, Config, ControlError, Flood, Ledger, OfferError, Offered, Rollback, Verified,
+    Candidate, Config, ControlError, Flood, Ledger, OfferError, Offered, Rollback, Rules, Verified,
 };
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -39,6 +39,8 @@ enum Record {
         hash: Hash,
     },
     RolledBack(Rollback),
+    /// The calls before this were made under [`Rules::V1`].
+    Upgraded,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +84,9 @@ impl Service {
             disk_error: watch::Sender::new(None),
             slowest_block_ms: AtomicU64::new(0),
         };
+        if service.read(Ledger::rules)? == Rules::V1 {
+            service.commit(|ledger| Ok((ledger.upgrade(), vec![Record::Upgraded])))?;
+        }
         // A plain restart keeps what was changed while running.
         if config != launched_with {
             service.commit(|ledger| {
@@ -207,7 +212,7 @@ impl Service {
 fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Result<()> {
     let Some((ledger, launched_with)) = replayed else {
         let Record::Created { id, config, genesis } = record else { bail!("it is not the first") };
-        replayed.insert((Ledger::new(id, config)?, config)).0.faucet(&genesis)?;
+        replayed.insert((Ledger::under(Rules::V1, id, config)?, config)).0.faucet(&genesis)?;
         return Ok(());
     };
     match record {
@@ -226,6 +231,7 @@ fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Re
             "it gives another block than before; use the version that wrote this journal"
         ),
         Record::RolledBack(rollback) => _ = ledger.roll_back(&rollback)?,
+        Record::Upgraded => ledger.upgrade(),
     }
     Ok(())
 }

@@ -1,7 +1,9 @@
 //! What the client and the server exchange. Views and offers are Borsh, and the rest is JSON.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
+use headwater_format::{
+    BlockRef, EntryId, Hash, HeadView, LedgerId, TransferId, ViewQuery, encode,
+};
 use headwater_ledger::{Config, Erased, Flood};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -75,6 +77,26 @@ pub(crate) struct ViewRequest {
     pub query: ViewQuery,
     pub wait_past: Option<Hash>,
     pub wait_ms: u64,
+}
+
+/// Borsh allows no trailing bytes, so a follower names the layout that it can read.
+#[derive(Deserialize)]
+pub(crate) struct ViewVersion {
+    version: Option<u8>,
+}
+
+impl ViewVersion {
+    pub fn encode(&self, view: &HeadView) -> Result<Vec<u8>, String> {
+        match self.version.unwrap_or(1) {
+            1 => Ok(encode(&(
+                (view.ledger, view.block_ms, view.tip, view.last_final, view.final_erased),
+                (view.min_fee, view.crowded_out_fee, &view.head, &view.deposits, &view.fuel),
+                (&view.events, view.events_through, view.events_after),
+            ))),
+            2 => Ok(encode(view)),
+            other => Err(format!("this ledger has views of versions 1 and 2, not {other}")),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

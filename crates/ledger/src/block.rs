@@ -22,9 +22,13 @@ pub struct Block {
     /// Outsiders' transactions, which take room and touch no entry of ours.
     pub outside_tx: u32,
     /// The highest valid bid left out, refused or evicted for lack of room since the block
-    /// before, or 0.
+    /// before, or 0. It only guides bidders.
     #[serde_as(as = "DisplayFromStr")]
     pub crowded_out_fee: u64,
+    /// The least that any of the room for sale was paid: 0 if some stayed empty, and `u64::MAX` if
+    /// there was none. The block counts toward the windows of heads with a higher dispute fee.
+    #[serde_as(as = "DisplayFromStr")]
+    pub clearing_fee: u64,
 }
 
 impl Block {

@@ -7,15 +7,26 @@ use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{BlockRef, Entry, EntryId, LedgerId};
 
 use crate::candidate::is_payable;
-use crate::contract::run_windows;
 use crate::error::require;
 use crate::fork::Orphan;
 use crate::queue::Queue;
 use crate::state::{Change, State};
+use crate::window::run_windows;
 use crate::{Block, Candidate, Config, ControlError, Flood, LedgerEntry};
+
+/// The rules for windows and the queue. A journal replays each call under those of its time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rules {
+    /// A bid that was left out stops a window, disputes compete for room in the queue, and one that
+    /// turns void wastes its room in the block. Bids can be taken back, so this is unsafe.
+    V1,
+    /// Only what was paid stops a window.
+    V2,
+}
 
 #[derive(Debug, Clone)]
 pub struct Ledger {
+    pub(crate) rules: Rules,
     pub(crate) config: Config,
     pub(crate) flood: Flood,
     pub(crate) state: State,
@@ -32,8 +43,13 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(id: LedgerId, config: Config) -> Result<Self, ControlError> {
+        Self::under(Rules::V2, id, config)
+    }
+
+    pub fn under(rules: Rules, id: LedgerId, config: Config) -> Result<Self, ControlError> {
         config.check()?;
         Ok(Self {
+            rules,
             config,
             flood: Flood::default(),
             state: State::new(id),
@@ -49,6 +65,16 @@ impl Ledger {
 
     pub fn id(&self) -> LedgerId {
         self.state.ledger
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
+    /// Goes on under the newest rules. No running window gets shorter, and none opens again.
+    pub fn upgrade(&mut self) {
+        self.rules = Rules::V2;
+        self.queue.exempt_disputes();
     }
 
     pub fn config(&self) -> Config {
@@ -97,40 +123,6 @@ impl Ledger {
         Ok(entries.iter().map(grant).collect())
     }
 
-    /// Makes the next block from the best-paying valid transfers.
-    pub fn mine(&mut self) -> Arc<Block> {
-        let mut block = self.next_block();
-        let mut queue = std::mem::take(&mut self.queue);
-        let flood_fee = (self.flood.blocks > 0).then_some(self.flood.fee);
-        self.flood.blocks = self.flood.blocks.saturating_sub(1);
-        let mut room = self.config.tx_per_block - self.config.background_tx;
-        let (mut disputes, mut left_out_fee) = (Vec::new(), 0);
-        let bids = queue.best_first().map(|verified| &verified.0);
-        for candidate in bids.filter(|candidate| !queue.is_suspended(candidate)) {
-            let Ok(plan) = self.plan(candidate) else { continue };
-            if room == 0 || flood_fee.is_some_and(|fee| fee >= candidate.fee()) {
-                left_out_fee = candidate.fee();
-                break;
-            }
-            room -= 1;
-            // Disputes run last, or one close would cancel any number of dear `Sync`s unpaid.
-            match candidate.disputed_head() {
-                Some(_) => disputes.push(candidate),
-                None => block.transactions.push(plan.apply(&mut self.state, candidate)),
-            }
-        }
-        disputes.into_iter().for_each(|dispute| self.include_if_valid(&mut block, dispute));
-        block.outside_tx = self.config.background_tx + flood_fee.map_or(0, |_| room);
-        block.crowded_out_fee = left_out_fee
-            .max(flood_fee.unwrap_or(0))
-            .max(std::mem::take(&mut queue.crowded_out_fee));
-        let block = self.append(block);
-        queue.extract_unless(|candidate| self.plan(candidate).is_ok());
-        self.queue = queue;
-        self.requeue_orphans();
-        block
-    }
-
     pub(crate) fn next_block(&self) -> Block {
         let BlockRef { height, hash: parent } = self.tip();
         Block { height: height + 1, parent, forks: self.forks, ..Block::default() }
@@ -144,7 +136,7 @@ impl Ledger {
 
     /// Ends a block whose transactions have been applied.
     pub(crate) fn append(&mut self, mut block: Block) -> Arc<Block> {
-        run_windows(&mut self.state, block.height, block.crowded_out_fee);
+        run_windows(&mut self.state, &block, self.rules);
         block.hash = block.digest();
         self.undo.push_back(self.state.take_changes());
         if self.undo.len() as u64 > FINALITY_BLOCKS {

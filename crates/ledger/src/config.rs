@@ -26,7 +26,7 @@ pub struct Config {
     pub max_tx_bytes: u32,
     #[serde_as(as = "DisplayFromStr")]
     pub min_fee: u64,
-    /// The most transfers that wait for a block.
+    /// The most transfers that wait for a block, besides one dispute for each head.
     pub queue_tx: u32,
 }
 

@@ -12,6 +12,7 @@ use headwater_mutants::mutant;
 
 use crate::error::require;
 use crate::state::{DepositRecord, HeadRecord, Stage, State};
+use crate::window::Window;
 use crate::{
     Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Violation,
 };
@@ -57,6 +58,7 @@ impl Plan {
             state.set_entry(id, Some(LedgerEntry { id, entry, height }));
         }
         if let Some(record) = self.head {
+            state.note_number(head, height, record.certificate.number());
             state.set_head(head, record);
         }
         if let Some(index) = self.page {
@@ -65,20 +67,6 @@ impl Plan {
         self.deposits.into_iter().for_each(|(id, record)| state.set_deposit(id, record));
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
         Included { id, transfer, payouts }
-    }
-}
-
-/// Counts the block at `height` toward each window that its congestion could not have eaten.
-pub(crate) fn run_windows(state: &mut State, height: u64, crowded_out_fee: u64) {
-    for id in state.running_windows.clone() {
-        let mut head = state.heads[&id].clone();
-        if let Stage::Closed { height: closed, blocks_left } = &mut head.stage
-            && *closed < height
-            && (crowded_out_fee < head.manifest.terms.dispute_fee || mutant("window-runs-in-flood"))
-        {
-            *blocks_left -= 1;
-            state.set_head(id, head);
-        }
     }
 }
 
@@ -165,17 +153,17 @@ impl<'a> Planner<'a> {
             return self.contest(certificate);
         }
         self.raise(&mut head, certificate)?;
-        let blocks_left = head.manifest.terms.window_blocks;
-        head.stage = Stage::Closed { height: self.plan.height, blocks_left };
+        let window = Window::new(&head.manifest.terms);
+        head.stage = Stage::Closed { height: self.plan.height, window };
         Ok(head)
     }
 
     fn contest(&mut self, certificate: Option<&Certificate>) -> Checked<HeadRecord> {
         let mut head = self.disputed_head()?;
-        let Stage::Closed { blocks_left, .. } = head.stage else {
+        let Stage::Closed { window, .. } = head.stage else {
             return Err(Violation::NotClosed);
         };
-        require(blocks_left > 0, Violation::WindowOver)?;
+        require(window.blocks_left() > 0, Violation::WindowOver)?;
         let raised = self.raise(&mut head, certificate)?;
         require(raised, Violation::NotHigher { number: head.certificate.number() })?;
         Ok(head)
@@ -190,8 +178,10 @@ impl<'a> Planner<'a> {
         require(is_current, Violation::NotHigher { number: header.number })?;
         match head.stage {
             _ if header.last => {}
-            Stage::Closed { blocks_left: 0, .. } => {}
-            Stage::Closed { blocks_left, .. } => Err(Violation::WindowRunning { blocks_left })?,
+            Stage::Closed { window, .. } => {
+                let blocks_left = window.blocks_left();
+                require(blocks_left == 0, Violation::WindowRunning { blocks_left })?;
+            }
             _ => Err(Violation::NotClosed)?,
         }
         let manifest = head.manifest.clone();
@@ -241,14 +231,8 @@ impl<'a> Planner<'a> {
         let is_credit_backed =
             new.deposits.count >= old.deposits.count && credited == Some(new.deposits.total);
         require(is_credit_backed, Violation::CreditMismatch)?;
-        let cursor = old.withdrawals.count;
-        let due = (cursor.checked_sub(new.withdrawals.first_unpaid))
-            .and_then(|paid| certificate.unpaid.get(usize::try_from(paid).ok()?..))
-            .ok_or(Violation::WithdrawalMismatch)?;
-        let value: u128 = due.iter().map(|entry| u128::from(entry.amount)).sum();
-        let adds_up = old.withdrawals.total + value == new.withdrawals.total;
-        require(adds_up, Violation::WithdrawalMismatch)?;
-        for (&entry, number) in due.iter().zip(cursor..) {
+        let due = certificate.withdrawals_after(old).ok_or(Violation::WithdrawalMismatch)?;
+        for (&entry, number) in due.iter().zip(old.withdrawals.count..) {
             self.pay(head, PayoutReason::Withdrawal { number }, entry)?;
         }
         if !due.is_empty() {

@@ -36,7 +36,7 @@ pub struct Rollback {
     pub depth: u64,
     pub erased: Erased,
     /// The transfers of each new block, at most one block more than `depth`. Those that are
-    /// invalid or do not fit are left out. The new blocks show no congestion, so windows run.
+    /// invalid or do not fit are left out. The new blocks all count toward windows.
     pub fork: Vec<Vec<Transfer>>,
 }
 

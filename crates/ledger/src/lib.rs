@@ -10,16 +10,18 @@ mod config;
 mod contract;
 mod error;
 mod fork;
+mod mining;
 mod offer;
 mod query;
 mod queue;
 mod state;
 #[cfg(feature = "testkit")]
 pub mod testkit;
+mod window;
 
 pub use block::{Block, Diversion, Included, LedgerEntry, Payout, PayoutReason};
 pub use candidate::{Candidate, Verified};
-pub use chain::Ledger;
+pub use chain::{Ledger, Rules};
 pub use config::{Config, Flood};
 pub use error::{ControlError, OfferError, Violation};
 pub use fork::{Erased, Rollback};

@@ -64,7 +64,7 @@ impl Ledger {
             return Ok(offered);
         }
         self.plan(&verified.0)?;
-        self.queue.insert(verified, &self.state, self.config.queue_tx as usize)?;
+        self.queue.insert(verified, &self.state, self.config.queue_tx as usize, self.rules)?;
         Ok(Offered::Queued)
     }
 

@@ -118,6 +118,7 @@ impl Ledger {
             events,
             events_through,
             events_after: query.events_after,
+            final_number: self.state.number_at(query.head, last_final.height),
         }
     }
 
@@ -125,7 +126,9 @@ impl Ledger {
         let head = self.state.heads.get(&id)?;
         let phase = match head.stage {
             Stage::Open => Phase::Open,
-            Stage::Closed { height, blocks_left } => Phase::Closed { height, blocks_left },
+            Stage::Closed { height, window } => {
+                Phase::Closed { height, blocks_left: window.blocks_left() }
+            }
             Stage::Settled { height } => {
                 Phase::Settled { height, paid_pages: self.paid_pages(id).collect() }
             }
@@ -138,7 +141,7 @@ impl Ledger {
         let head = self.state.heads.get(&id)?;
         let (blocks_left, settled_height) = match head.stage {
             Stage::Open => (None, None),
-            Stage::Closed { blocks_left, .. } => (Some(blocks_left), None),
+            Stage::Closed { window, .. } => (Some(window.blocks_left()), None),
             Stage::Settled { height } => (None, Some(height)),
         };
         Some(HeadStatus {
@@ -212,7 +215,7 @@ impl Ledger {
 
     /// The highest valid bid that the queue has refused or evicted since the last block, or 0.
     pub fn turned_away_fee(&self) -> u64 {
-        self.queue.crowded_out_fee
+        self.queue.turned_away_fee()
     }
 
     /// Adds up the whole ledger, so it takes time in proportion to it.

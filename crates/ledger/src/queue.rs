@@ -1,7 +1,8 @@
 //! The transfers that wait for a block, by fee and then arrival.
 //!
-//! A full queue stops contest windows, so filling it must cost what it bids: transfers that exclude
-//! each other never both compete for room, and none can be taken back without paying for it.
+//! A head's one dispute takes no room here, so nothing keeps it out. The other bids do, and filling
+//! the queue should cost what it bids: transfers that exclude each other never both take room, and
+//! none is taken back without being paid for.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use headwater_format::{Certificate, DepositId, EntryId, HeadId, Operation, Trans
 
 use crate::error::require;
 use crate::state::State;
-use crate::{Candidate, OfferError, Verified, Violation};
+use crate::{Candidate, OfferError, Rules, Verified, Violation};
 
 /// Something that only one queued transfer may use.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,19 +38,19 @@ pub(crate) struct Rank {
 #[derive(Debug, Clone)]
 struct Waiting {
     verified: Verified,
-    firm_rank: Rank,
+    /// None if it takes no room.
+    eviction_rank: Option<Rank>,
 }
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Queue {
     waiting: BTreeMap<Rank, Waiting>,
-    /// The order of eviction, by [`firm_fee`].
-    by_firm_fee: BTreeMap<Rank, Rank>,
+    /// The transfers that take room, by [`eviction_fee`]. The last is evicted first.
+    evictable: BTreeMap<Rank, Rank>,
     by_id: BTreeMap<TransferId, Rank>,
     by_place: BTreeMap<Place, Rank>,
     arrivals: u64,
-    /// The highest valid bid refused or evicted for lack of room since the last block.
-    pub crowded_out_fee: u64,
+    turned_away_fee: u64,
 }
 
 impl Queue {
@@ -61,14 +62,45 @@ impl Queue {
         self.by_id.contains_key(id)
     }
 
-    pub fn best_first(&self) -> impl Iterator<Item = &Verified> {
-        self.waiting.values().map(|waiting| &waiting.verified)
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
+        self.waiting.keys().copied()
     }
 
-    /// Whether a dispute has outbid `candidate` for one of its inputs.
-    pub fn is_suspended(&self, candidate: &Candidate) -> bool {
-        candidate.disputed_head().is_none()
-            && self.holders(inputs(candidate).map(Place::DisputeInput)).next().is_some()
+    pub fn get(&self, rank: Rank) -> &Candidate {
+        &self.waiting[&rank].verified.0
+    }
+
+    pub fn dispute_of(&self, head: HeadId) -> Option<Rank> {
+        self.by_place.get(&Place::Dispute(head)).copied()
+    }
+
+    /// The highest valid bid refused or evicted for lack of room since it was last taken.
+    pub fn turned_away_fee(&self) -> u64 {
+        self.turned_away_fee
+    }
+
+    pub fn take_turned_away_fee(&mut self) -> u64 {
+        std::mem::take(&mut self.turned_away_fee)
+    }
+
+    /// The disputes that have outbid `candidate`, if it is none itself, for one of its inputs.
+    pub fn suspenders(&self, candidate: &Candidate) -> impl Iterator<Item = Rank> {
+        let inputs = inputs(candidate).filter(|_| candidate.disputed_head().is_none());
+        self.holders(inputs.map(Place::DisputeInput))
+    }
+
+    pub fn suspended_by(&self, dispute: &Candidate) -> impl Iterator<Item = Rank> {
+        self.holders(inputs(dispute).map(Place::Input))
+    }
+
+    /// Frees the room of the disputes that were queued under [`Rules::V1`].
+    pub fn exempt_disputes(&mut self) {
+        for waiting in self.waiting.values_mut() {
+            let is_dispute = waiting.verified.0.disputed_head().is_some();
+            if let Some(rank) = waiting.eviction_rank.take_if(|_| is_dispute) {
+                self.evictable.remove(&rank);
+            }
+        }
     }
 
     /// The transfers that `candidate` replaces, if it beats them. Losing here is not lack of room.
@@ -78,12 +110,12 @@ impl Queue {
         state: &State,
     ) -> Result<BTreeSet<Rank>, OfferError> {
         // Or a liar could take a head's place, and then leave it empty.
-        require(!self.is_suspended(candidate), OfferError::InputInDispute)?;
+        require(self.suspenders(candidate).next().is_none(), OfferError::InputInDispute)?;
         let rivals: BTreeSet<_> = self.holders(places(candidate)).collect();
         let mut to_outbid = rivals.clone();
         if let Some(head) = candidate.disputed_head() {
-            for rank in &rivals {
-                let rival = &self.waiting[rank].verified.0;
+            for &rank in &rivals {
+                let rival = self.get(rank);
                 require(rival.disputed_head() == Some(head), OfferError::InputInDispute)?;
                 let (number, fee) = (resulting_number(rival, head, state), rival.fee());
                 let challenger = (resulting_number(candidate, head, state), candidate.fee());
@@ -91,7 +123,7 @@ impl Queue {
                 to_outbid.retain(|_| challenger.0 == number);
             }
             // These stay, suspended. If they left, a higher number would then cancel them unpaid.
-            to_outbid.extend(self.holders(inputs(candidate).map(Place::Input)));
+            to_outbid.extend(self.suspended_by(candidate));
         }
         let least_fee = to_outbid.iter().fold(1u64, |sum, rank| sum.saturating_add(rank.fee.0));
         require(candidate.fee() >= least_fee, OfferError::Outbid { least_fee })?;
@@ -105,27 +137,30 @@ impl Queue {
         verified: Verified,
         state: &State,
         capacity: usize,
+        rules: Rules,
     ) -> Result<(), OfferError> {
         let candidate = &verified.0;
         let rivals = self.displaced_by(candidate, state)?;
-        if rivals.is_empty()
-            && self.len() >= capacity
-            && let Some((&Rank { fee: Reverse(firm_fee), .. }, &weakest)) =
-                self.by_firm_fee.last_key_value()
+        let eviction_fee = eviction_fee(candidate, state, rules);
+        if eviction_fee.is_some()
+            && rivals.is_empty()
+            && self.evictable.len() >= capacity
+            && let Some((&Rank { fee: Reverse(weakest_fee), .. }, &weakest)) =
+                self.evictable.last_key_value()
         {
-            self.crowded_out_fee = self.crowded_out_fee.max(firm_fee.min(candidate.fee()));
-            let least_fee = firm_fee.saturating_add(1);
+            self.turned_away_fee = self.turned_away_fee.max(weakest_fee.min(candidate.fee()));
+            let least_fee = weakest_fee.saturating_add(1);
             require(candidate.fee() >= least_fee, OfferError::QueueFull { least_fee })?;
             self.remove(weakest);
         }
         rivals.into_iter().for_each(|rank| _ = self.remove(rank));
         self.arrivals += 1;
         let rank = Rank { fee: Reverse(candidate.fee()), arrival: self.arrivals };
-        let firm_rank = Rank { fee: Reverse(firm_fee(candidate, state)), ..rank };
+        let eviction_rank = eviction_fee.map(|fee| Rank { fee: Reverse(fee), ..rank });
         self.by_id.insert(candidate.id, rank);
-        self.by_firm_fee.insert(firm_rank, rank);
+        self.evictable.extend(eviction_rank.zip(Some(rank)));
         self.by_place.extend(places(candidate).map(|place| (place, rank)));
-        self.waiting.insert(rank, Waiting { verified, firm_rank });
+        self.waiting.insert(rank, Waiting { verified, eviction_rank });
         Ok(())
     }
 
@@ -137,9 +172,11 @@ impl Queue {
     }
 
     fn remove(&mut self, rank: Rank) -> Option<Verified> {
-        let Waiting { verified, firm_rank } = self.waiting.remove(&rank)?;
+        let Waiting { verified, eviction_rank } = self.waiting.remove(&rank)?;
         self.by_id.remove(&verified.0.id);
-        self.by_firm_fee.remove(&firm_rank);
+        if let Some(rank) = eviction_rank {
+            self.evictable.remove(&rank);
+        }
         places(&verified.0).for_each(|place| _ = self.by_place.remove(&place));
         Some(verified)
     }
@@ -164,11 +201,13 @@ fn resulting_number(dispute: &Candidate, head: HeadId, state: &State) -> u64 {
     dispute.certificate().map_or(0, Certificate::number).max(on_ledger)
 }
 
-/// The part of a bid that cannot be taken back. A higher number replaces a dispute at any fee that
-/// its head allows, so the rest of a dispute's bid must not keep others out of the queue.
-fn firm_fee(candidate: &Candidate, state: &State) -> u64 {
-    let head = candidate.disputed_head().and_then(|head| state.heads.get(&head));
-    head.map_or(candidate.fee(), |head| head.manifest.terms.dispute_fee)
+/// The fee with which a transfer holds its room in a full queue, or None if it takes no room.
+fn eviction_fee(candidate: &Candidate, state: &State, rules: Rules) -> Option<u64> {
+    match (candidate.disputed_head(), rules) {
+        (None, _) => Some(candidate.fee()),
+        (Some(head), Rules::V1) => Some(state.heads[&head].manifest.terms.dispute_fee),
+        (Some(_), Rules::V2) => None,
+    }
 }
 
 fn inputs(candidate: &Candidate) -> impl Iterator<Item = EntryId> + '_ {

@@ -11,11 +11,12 @@ use headwater_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerEntry;
+use crate::window::Window;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
     Open,
-    Closed { height: u64, blocks_left: u64 },
+    Closed { height: u64, window: Window },
     Settled { height: u64 },
 }
 
@@ -70,6 +71,7 @@ pub(crate) enum Change {
     Entry(EntryId, Option<LedgerEntry>),
     Head(HeadId, Option<HeadRecord>),
     Deposit(DepositId, Option<DepositRecord>),
+    Number(HeadId, u64),
     Absorption(HeadId, u64),
     Event(EventKey),
     Page(HeadId, u64),
@@ -83,6 +85,8 @@ pub(crate) struct State {
     /// Each address's entries, largest first.
     pub by_address: BTreeSet<(Address, Reverse<u64>, EntryId)>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
+    /// By head and height, the number of the header that each block raised it to.
+    numbers: BTreeMap<(HeadId, u64), u64>,
     /// The closed heads that have blocks left.
     pub running_windows: BTreeSet<HeadId>,
     pub deposits: BTreeMap<DepositId, DepositRecord>,
@@ -105,6 +109,18 @@ impl State {
     pub fn absorbed_total(&self, head: HeadId, count: u64) -> Option<u128> {
         let Some(last) = count.checked_sub(1) else { return Some(0) };
         self.absorptions.get(&(head, last)).map(|absorption| absorption.running_total)
+    }
+
+    /// The number of the head's header after the block at `height`.
+    pub fn number_at(&self, head: HeadId, height: u64) -> u64 {
+        self.numbers.range((head, 0)..=(head, height)).next_back().map_or(0, |(_, &number)| number)
+    }
+
+    pub fn note_number(&mut self, head: HeadId, height: u64, number: u64) {
+        if number > self.number_at(head, height) {
+            self.numbers.insert((head, height), number);
+            self.changes.push(Change::Number(head, height));
+        }
     }
 
     /// Makes an entry that no rollback erases.
@@ -162,6 +178,7 @@ impl State {
                 Change::Entry(id, old) => _ = self.swap_entry(id, old),
                 Change::Head(id, old) => _ = self.swap_head(id, old),
                 Change::Deposit(id, old) => _ = self.swap_deposit(id, old),
+                Change::Number(head, height) => _ = self.numbers.remove(&(head, height)),
                 Change::Absorption(head, number) => _ = self.absorptions.remove(&(head, number)),
                 Change::Event(key) => _ = self.events.remove(&key),
                 Change::Page(head, index) => _ = self.paid_pages.remove(&(head, index)),
@@ -178,7 +195,8 @@ impl State {
 
     fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {
         swap(&mut self.heads, &mut self.running_windows, id, new, |head| {
-            matches!(head.stage, Stage::Closed { blocks_left: 1.., .. }).then_some(id)
+            matches!(head.stage, Stage::Closed { window, .. } if window.blocks_left() > 0)
+                .then_some(id)
         })
     }
 

@@ -1,6 +1,7 @@
 use headwater_format::Phase;
-use headwater_guard::{fuel_plan, reserve_amount};
-use headwater_ledger::{Flood, testkit};
+use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_guard::{RESERVE_DISPUTES, fuel_plan, reserve_amount};
+use headwater_ledger::{Erased, Flood, testkit};
 
 use crate::world::{WINDOW, World};
 
@@ -10,7 +11,7 @@ fn has_reserve(world: &World) -> bool {
 }
 
 #[test]
-fn planned_fuel_has_its_reserve_at_once_and_needs_no_upkeep() {
+fn planned_fuel_has_its_reserve_at_once_and_needs_no_reshaping() {
     let mut world = World::unopened(&[2], &fuel_plan(&testkit::terms()));
     assert!(has_reserve(&world));
     world.run(15);
@@ -79,4 +80,103 @@ fn a_dispute_goes_out_with_whatever_fuel_there_is() {
     world.heads[0].members[0].closing = true;
     assert!(!has_reserve(&world));
     world.run_until(WINDOW + 3, World::are_all_settled);
+}
+
+/// Member 1 is alone, with `fuel`.
+fn alone_with(fuel: &[u64]) -> World {
+    let mut world = World::funded(&[2]);
+    let (script, key) = (world.heads[0].script.clone(), testkit::key("other fuel", 0));
+    let member = world.member(&script, key, Some(script.members[1].head.clone()), fuel);
+    world.heads[0].members[1] = member;
+    world.heads[0].leave_only(1);
+    world
+}
+
+fn only_the_reserve() -> Vec<u64> {
+    vec![reserve_amount(&testkit::terms()) / 3; 3]
+}
+
+fn close_on_best(world: &mut World) {
+    world.close_stale(0, world.heads[0].best.clone());
+    world.ledger.mine();
+}
+
+/// Makes a certificate in each block of the window. Returns the blocks, from 1, that had a contest.
+fn drip_certificates(world: &mut World) -> Vec<u64> {
+    let has_contest = |_: &u64| {
+        world.heads[0].certify();
+        !world.step().transactions.is_empty()
+    };
+    (1..=WINDOW).filter(has_contest).collect()
+}
+
+#[test]
+fn certificates_shown_after_the_close_earn_one_contest_at_mid_window() {
+    let mut world = alone_with(&only_the_reserve());
+    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
+    close_on_best(&mut world);
+    assert_eq!(drip_certificates(&mut world), [WINDOW / 2 + 1]);
+    world.run_until(1, World::are_all_settled);
+}
+
+#[test]
+fn that_contest_is_made_again_with_the_highest_if_a_rollback_erases_it() {
+    let mut world = alone_with(&only_the_reserve());
+    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
+    close_on_best(&mut world);
+    world.heads[0].certify();
+    world.run(WINDOW / 2 + 3);
+    world.heads[0].certify();
+    world.roll_back(5, Erased::Drop);
+    world.run_until(WINDOW, World::are_all_settled);
+    world.assert_all_paid_by_best();
+}
+
+#[test]
+fn own_certificates_are_contested_with_at_once_until_only_the_fee_for_settle_is_left() {
+    let mut world = alone_with(&only_the_reserve());
+    close_on_best(&mut world);
+    assert_eq!(drip_certificates(&mut world), Vec::from_iter(1..RESERVE_DISPUTES));
+    world.run_until(1, World::are_all_settled);
+}
+
+#[test]
+fn a_last_fee_goes_to_the_first_contest_rather_than_to_settling_a_theft() {
+    let fee = testkit::terms().dispute_fee;
+    let mut world = alone_with(&[fee]);
+    close_on_best(&mut world);
+    world.heads[0].script.pay(0, 1, 500);
+    world.heads[0].certify();
+    world.run(2 * WINDOW);
+    world.grant(&world.heads[0].members[1].fuel.clone(), &[fee]);
+    world.run_until(2, World::are_all_settled);
+    world.assert_all_paid_by_best();
+}
+
+#[test]
+fn neither_a_close_nor_routine_work_spends_the_fee_for_settle() {
+    let fee = testkit::terms().dispute_fee;
+    let mut world = alone_with(&[fee / 20; 20]);
+    world.heads[0].withdraw(9);
+    world.heads[0].members[1].closing = true;
+    let head = &world.heads[0];
+    let exit_fuel = head.members[1].guard.exit_fuel(&head.view(&world.ledger, 1), Some(&head.best));
+    assert_eq!((exit_fuel.has, exit_fuel.needs, exit_fuel.is_enough()), (fee, 2 * fee, false));
+    world.offers_sent = 0;
+    world.run(10);
+    assert_eq!(world.offers_sent, 0);
+    close_on_best(&mut world);
+    world.run_until(WINDOW + 1, World::are_all_settled);
+}
+
+#[test]
+fn the_reserve_pays_for_pages_once_the_settle_is_final() {
+    let mut world = alone_with(&only_the_reserve());
+    world.heads[0].give_pages(20);
+    world.heads[0].members[1].closing = true;
+    world.run_until(WINDOW + 2, World::are_all_settled);
+    let left = |world: &World| world.ledger.head(world.heads[0].script.id).unwrap().balance;
+    world.run(FINALITY_BLOCKS);
+    assert_eq!(left(&world), 20 * 256);
+    world.run_until(10, |world| left(world) == 0);
 }

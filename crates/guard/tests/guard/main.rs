@@ -3,5 +3,6 @@
 mod disputes;
 mod fuel;
 mod funding;
+mod rivals;
 mod scale;
 mod world;

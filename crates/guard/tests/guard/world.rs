@@ -18,6 +18,9 @@ pub struct Member {
     pub fuel: SecretKey,
     pub is_up: bool,
     pub closing: bool,
+    /// Set once higher certificates are only shown to it by others.
+    pub own: Option<Certificate>,
+    pub publish: Option<u64>,
 }
 
 /// A head whose members agree at once on all that the ledger shows them.
@@ -75,6 +78,8 @@ impl Head {
         member.closing |= view.shows_close();
         let knows = Knowledge {
             best: Some(&self.best),
+            own: Some(member.own.as_ref().unwrap_or(&self.best)),
+            publish: member.publish,
             first: Some(&self.first),
             approved: Some((&self.best, &self.script.approved)),
             closing: member.closing,
@@ -157,7 +162,7 @@ impl World {
     ) -> Member {
         self.grant(&fuel, amounts);
         let guard = Guard::new(script.manifest.clone(), fuel.clone(), closer);
-        Member { guard, fuel, is_up: true, closing: false }
+        Member { guard, fuel, is_up: true, closing: false, own: None, publish: None }
     }
 
     pub fn grant(&mut self, key: &SecretKey, amounts: &[u64]) {

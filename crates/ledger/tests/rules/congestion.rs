@@ -52,16 +52,17 @@ fn a_flood_at_the_dispute_fee_stops_the_window_and_takes_nothing() {
 }
 
 #[test]
-fn a_block_counts_unless_a_dear_bid_is_left_out_of_it() {
+fn a_block_counts_unless_all_its_room_paid_the_dispute_fee() {
     let (mut world, _) = closed_stale();
-    queue_payments(&mut world, ROOM, 5 * DISPUTE_FEE);
+    queue_payments(&mut world, ROOM - 1, 5 * DISPUTE_FEE);
     world.mine(1);
-    assert_eq!((world.view().crowded_out_fee, world.blocks_left()), (0, WINDOW - 1));
-    queue_payments(&mut world, ROOM + 1, DISPUTE_FEE);
-    world.mine(1);
-    assert_eq!((world.view().crowded_out_fee, world.blocks_left()), (DISPUTE_FEE, WINDOW - 1));
+    assert_eq!(world.blocks_left(), WINDOW - 1);
+    queue_payments(&mut world, ROOM - 1, 5 * DISPUTE_FEE);
+    queue_payments(&mut world, 2, DISPUTE_FEE - 1);
     world.mine(1);
     assert_eq!(world.blocks_left(), WINDOW - 2);
+    queue_payments(&mut world, ROOM, DISPUTE_FEE);
+    assert_eq!((world.ledger.mine().clearing_fee, world.blocks_left()), (DISPUTE_FEE, WINDOW - 2));
 }
 
 #[test]
@@ -74,28 +75,25 @@ fn outsiders_who_take_all_the_room_stop_a_waiting_contests_window() {
 }
 
 #[test]
-fn a_contest_refused_or_evicted_stops_the_window_even_if_the_queue_then_empties() {
-    for is_evicted in [false, true] {
+fn a_full_queue_neither_refuses_nor_evicts_a_contest() {
+    for is_early in [false, true] {
         let (mut world, fresh) = closed_stale();
-        let early = is_evicted.then(|| world.bid(DISPUTE_FEE, contest(fresh.clone())).unwrap());
+        let early = is_early.then(|| world.bid(DISPUTE_FEE, contest(fresh.clone())).unwrap());
         let coins: Vec<_> = (0..QUEUE).map(|_| world.coin(100 * DISPUTE_FEE)).collect();
         for &coin in &coins {
             world.ledger.offer(world.spend(&[coin], 2 * DISPUTE_FEE, None)).unwrap();
         }
-        match early {
-            Some(early) => assert!(!world.is_queued(&early)),
-            None => assert_eq!(
-                world.bid(DISPUTE_FEE, contest(fresh)),
-                Err(OfferError::QueueFull { least_fee: 2 * DISPUTE_FEE + 1 })
-            ),
-        }
+        let (payment, least_fee) = (world.payment(DISPUTE_FEE), 2 * DISPUTE_FEE + 1);
+        assert_eq!(world.ledger.offer(payment), Err(OfferError::QueueFull { least_fee }));
+        let honest = early.unwrap_or_else(|| world.bid(DISPUTE_FEE, contest(fresh)).unwrap());
+
         let least_fee = u64::from(QUEUE) * 2 * DISPUTE_FEE + 1;
         let cheap_cancel = world.spend(&coins, least_fee - 1, None);
         assert_eq!(world.ledger.offer(cheap_cancel), Err(OfferError::Outbid { least_fee }));
         world.ledger.offer(world.spend(&coins, least_fee, None)).unwrap();
-        assert_eq!(world.ledger.queued(), 1);
         world.mine(1);
-        assert_eq!(world.blocks_left(), WINDOW);
+        assert!(world.is_included(&honest));
+        assert_eq!(world.blocks_left(), WINDOW - 1);
     }
 }
 

@@ -147,7 +147,7 @@ proptest! {
             history.take(step);
             let ledger = &history.world.ledger;
             prop_assert!(ledger.supply().adds_up());
-            prop_assert!(ledger.queued() <= 5);
+            prop_assert!(ledger.queued() <= 5 + 1, "besides the head's dispute");
             prop_assert!(ledger.last_final().height >= last_final.height);
             prop_assert_eq!(ledger.block(last_final.height).unwrap().hash, last_final.hash);
             if is_rollback {

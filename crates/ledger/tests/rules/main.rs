@@ -9,4 +9,5 @@ mod limits;
 mod queue;
 mod rollbacks;
 mod views;
+mod window;
 mod world;

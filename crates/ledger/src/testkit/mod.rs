@@ -1,5 +1,7 @@
 //! Heads with seeded keys, for tests. Anyone can derive these keys.
 
+mod bidder;
+
 use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
     Address, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadId, Header, LedgerId,
@@ -7,6 +9,7 @@ use headwater_format::{
     Transfer, VERSION, approved_hash, hash_of, merkle, unpaid_hash,
 };
 
+pub use self::bidder::{Bidder, Move};
 use crate::{Config, Ledger};
 
 pub const LEDGER_ID: LedgerId = LedgerId([7; 32]);

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 
 use headwater_format::{Body, DepositId, FuelEntry, Operation, PublicKey, SecretKey, Transfer};
 
-use crate::fuel::{Purse, cover};
+use crate::fuel::{FuelSplit, cover};
 
 /// A guard has at most one offer in flight for each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Job {
     Dispute,
-    Upkeep,
+    Reshape,
     Open,
     Sync,
+    /// By the least number that the ledger should have.
+    Publish(u64),
     Recover(DepositId),
     Fanout(u64),
 }
@@ -22,16 +24,16 @@ struct Offer {
     is_sent_at_tip: bool,
 }
 
-pub(crate) struct Desk {
-    fuel: SecretKey,
+pub(crate) struct Outbox {
+    fuel_key: SecretKey,
     closer: Option<SecretKey>,
     in_flight: BTreeMap<Job, Offer>,
     outgoing: Vec<Transfer>,
 }
 
-impl Desk {
-    pub fn new(fuel: SecretKey, closer: Option<SecretKey>) -> Self {
-        Self { fuel, closer, in_flight: BTreeMap::new(), outgoing: Vec::new() }
+impl Outbox {
+    pub fn new(fuel_key: SecretKey, closer: Option<SecretKey>) -> Self {
+        Self { fuel_key, closer, in_flight: BTreeMap::new(), outgoing: Vec::new() }
     }
 
     pub fn closer(&self) -> Option<PublicKey> {
@@ -39,10 +41,10 @@ impl Desk {
     }
 
     /// Forgets offers whose fuel is spent or has joined the reserve, and those no longer wanted.
-    pub fn begin_tip(&mut self, purse: &Purse) {
+    pub fn begin_tip(&mut self, fuel: &FuelSplit) {
         self.in_flight.retain(|job, offer| {
             let may_use =
-                |id| if *job == Job::Dispute { purse.has(id) } else { purse.is_working(id) };
+                |id| if *job == Job::Dispute { fuel.has(id) } else { fuel.is_working(id) };
             std::mem::take(&mut offer.is_sent_at_tip)
                 && offer.transfer.body.inputs.iter().all(may_use)
         });
@@ -59,18 +61,37 @@ impl Desk {
     }
 
     /// The working entries that no other job is using.
-    pub fn free_fuel(&self, job: Job, purse: &Purse) -> Vec<FuelEntry> {
+    pub fn free_fuel(&self, job: Job, fuel: &FuelSplit) -> Vec<FuelEntry> {
         let others = || self.in_flight.iter().filter(|(other, _)| **other != job);
-        let is_taken = |fuel: &FuelEntry| {
-            others().any(|(_, offer)| offer.transfer.body.inputs.contains(&fuel.id))
-        };
-        purse.working.iter().filter(|fuel| !is_taken(fuel)).copied().collect()
+        let is_taken =
+            |it: &FuelEntry| others().any(|(_, offer)| offer.transfer.body.inputs.contains(&it.id));
+        fuel.working.iter().filter(|it| !is_taken(it)).copied().collect()
     }
 
-    /// Working fuel worth `amount`. A job keeps its entries if it can, so that its new offer
-    /// replaces its old one.
-    pub fn draw(&self, job: Job, purse: &Purse, amount: u64) -> Option<Vec<FuelEntry>> {
-        let free = self.free_fuel(job, purse);
+    /// Whether the fee for `Settle` is left if this job pays `fee`, and all others pay theirs.
+    pub fn can_spare(&self, job: Job, fuel: &FuelSplit, fee: u64) -> bool {
+        let others = self.in_flight.iter().filter(|(other, _)| **other != job);
+        others.fold(fee, |sum, (_, offer)| sum.saturating_add(offer.transfer.body.fee))
+            <= fuel.spare
+    }
+
+    /// Working fuel to pay `fee` with.
+    pub fn draw(&self, job: Job, fuel: &FuelSplit, fee: u64) -> Option<Vec<FuelEntry>> {
+        self.draw_with_change(job, fuel, fee, 0)
+    }
+
+    /// A job keeps its entries if it can, so that its new offer replaces its old one.
+    pub fn draw_with_change(
+        &self,
+        job: Job,
+        fuel: &FuelSplit,
+        fee: u64,
+        least_change: u64,
+    ) -> Option<Vec<FuelEntry>> {
+        if !self.can_spare(job, fuel, fee) {
+            return None;
+        }
+        let (free, amount) = (self.free_fuel(job, fuel), fee.saturating_add(least_change));
         self.former_fuel(job, free.iter().copied(), amount).or_else(|| cover(free, amount))
     }
 
@@ -81,7 +102,7 @@ impl Desk {
         amount: u64,
     ) -> Option<Vec<FuelEntry>> {
         let inputs = &self.in_flight(job)?.inputs;
-        cover(among.filter(|fuel| inputs.contains(&fuel.id)), amount)
+        cover(among.filter(|it| inputs.contains(&it.id)), amount)
     }
 
     /// Sends the job's offer again, unless it was sent at this tip.
@@ -106,8 +127,8 @@ impl Desk {
         if self.in_flight(job) != Some(&body) {
             let is_close = matches!(body.operation.as_deref(), Some(Operation::Close { .. }));
             let closer =
-                self.closer.iter().filter(|key| is_close && key.public() != self.fuel.public());
-            let transfer = body.sign([&self.fuel].into_iter().chain(closer));
+                self.closer.iter().filter(|key| is_close && key.public() != self.fuel_key.public());
+            let transfer = body.sign([&self.fuel_key].into_iter().chain(closer));
             self.in_flight.insert(job, Offer { transfer, is_sent_at_tip: false });
         }
         self.repeat(job);

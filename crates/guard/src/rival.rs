@@ -1,0 +1,42 @@
+//! Noticing a header on the ledger that is not on the owner's chain.
+
+use headwater_format::{Certificate, HeadView};
+
+/// All members signed headers on two chains, so one of them has signed twice for some number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the main ledger's snapshot {on_ledger} is not on the chain of our snapshot {own}")]
+pub struct Rival {
+    pub on_ledger: u64,
+    pub own: u64,
+}
+
+/// Whether the ledger's certificate contradicts `own`. Whoever has the headers between the two can
+/// tell more. It compares only what was signed, so an outdated view raises no false alarm.
+pub fn rival(view: &HeadView, own: &Certificate) -> Option<Rival> {
+    let theirs = &view.head.as_ref()?.certificate;
+    let (earlier, later) =
+        if theirs.number() <= own.number() { (theirs, own) } else { (own, theirs) };
+    let is_rival = match later.number() - earlier.number() {
+        0 => earlier.header != later.header,
+        1 if later.header.previous != earlier.header.hash() => true,
+        _ => !can_lead_to(earlier, later),
+    };
+    is_rival.then_some(Rival { on_ledger: theirs.number(), own: own.number() })
+}
+
+fn can_lead_to(earlier: &Certificate, later: &Certificate) -> bool {
+    let (old, new) = (&earlier.header, &later.header);
+    let grows = |(old_count, old_total): (u64, u128), (new_count, new_total): (u64, u128)| {
+        old_count <= new_count && old_count.cmp(&new_count) == old_total.cmp(&new_total)
+    };
+    let (old_out, new_out) = (&old.withdrawals, &new.withdrawals);
+    let Some(paid_between) = new_out.first_unpaid.checked_sub(old_out.first_unpaid) else {
+        return false;
+    };
+    let still_unpaid = earlier.unpaid.iter().skip(paid_between.try_into().unwrap_or(usize::MAX));
+    !old.last
+        && grows((old.deposits.count, old.deposits.total), (new.deposits.count, new.deposits.total))
+        && grows((old_out.count, old_out.total), (new_out.count, new_out.total))
+        && still_unpaid.zip(&later.unpaid).all(|(old, new)| old == new)
+        && (old_out.count < new_out.first_unpaid || later.withdrawals_after(old).is_some())
+}

@@ -1,0 +1,59 @@
+//! The contest window, which trusts only what blocks were paid.
+
+use headwater_format::{Terms, UNBROKEN_RUN_BLOCKS};
+use headwater_mutants::mutant;
+
+use crate::state::{Stage, State};
+use crate::{Block, Rules};
+
+/// What must still pass before a closed head can settle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Window {
+    count_left: u64,
+    /// A rollback's replacement blocks count, though no contest could get into them. So the second
+    /// half must also have an unbroken run of counted blocks that is longer than any replacement.
+    run_left: u64,
+}
+
+impl Window {
+    pub fn new(terms: &Terms) -> Self {
+        Self { count_left: terms.window_blocks, run_left: UNBROKEN_RUN_BLOCKS }
+    }
+
+    /// If every block from here on counts.
+    pub fn blocks_left(self) -> u64 {
+        self.count_left.max(self.run_left)
+    }
+
+    fn after(self, block: &Block, terms: &Terms, rules: Rules) -> Self {
+        let counts = |fee| fee < terms.dispute_fee || mutant("window-runs-in-flood");
+        let count_left = self.count_left.saturating_sub(1);
+        match rules {
+            Rules::V1 if counts(block.crowded_out_fee) => {
+                Self { count_left, run_left: self.run_left.min(count_left) }
+            }
+            Rules::V2 if counts(block.clearing_fee) => {
+                let extends_run = terms.is_second_half(self.count_left);
+                Self { count_left, run_left: self.run_left.saturating_sub(extends_run.into()) }
+            }
+            Rules::V2 if self.run_left > 0 && !mutant("no-unbroken-run") => {
+                Self { run_left: UNBROKEN_RUN_BLOCKS, ..self }
+            }
+            Rules::V1 | Rules::V2 => self,
+        }
+    }
+}
+
+/// Moves every running window past `block`, but for those that it started.
+pub(crate) fn run_windows(state: &mut State, block: &Block, rules: Rules) {
+    for id in state.running_windows.clone() {
+        let mut head = state.heads[&id].clone();
+        if let Stage::Closed { height, window } = head.stage
+            && height < block.height
+        {
+            let window = window.after(block, &head.manifest.terms, rules);
+            head.stage = Stage::Closed { height, window };
+            state.set_head(id, head);
+        }
+    }
+}
