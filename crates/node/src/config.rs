@@ -9,13 +9,15 @@ use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Manifest, SecretKey};
 use headwater_http::ServerConfig;
 use serde::Deserialize;
+use serde_with::{OneOrMany, Same, serde_as};
 
-use crate::link::Addresses;
+use crate::link::{Addresses, MAX_ADDRESSES};
 
 const MAX_CORES: usize = 256;
 const MAX_DEFAULT_CORES: usize = 8;
 const HISTORY_MIB: std::ops::RangeInclusive<u64> = 16..=1 << 30;
 
+#[serde_as]
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -31,8 +33,9 @@ pub struct Config {
     #[serde(default = "default_cores")]
     pub cores: usize,
     pub history_mib: Option<u64>,
-    /// `host:port` by member number.
-    pub peers: BTreeMap<String, String>,
+    /// A `host:port`, or a list of them, by member number.
+    #[serde_as(as = "BTreeMap<Same, OneOrMany<Same>>")]
+    pub peers: BTreeMap<String, Vec<String>>,
     pub api: ServerConfig,
     pub tower: Option<TowerConfig>,
     pub testing: Option<Testing>,
@@ -87,9 +90,9 @@ impl Setup {
         let head_key = read_key(&config.head_key).context("`head_key`")?;
         let fuel_key = read_key(&config.fuel_key).context("`fuel_key`")?;
         let member = member_of(&manifest, &head_key, &fuel_key)?;
-        let addresses = config.peers.iter().map(|(number, address)| {
-            let peer = check_peer(number, address, manifest.members.len());
-            Ok((peer.with_context(|| format!("`peers.{number}`"))?, address.clone()))
+        let addresses = config.peers.iter().map(|(number, addresses)| {
+            let peer = check_peer(number, addresses, manifest.members.len());
+            Ok((peer.with_context(|| format!("`peers.{number}`"))?, addresses.clone()))
         });
         let addresses = addresses.collect::<Result<_>>()?;
         Ok(Self { config, manifest, member, head_key, fuel_key, addresses })
@@ -125,10 +128,11 @@ pub fn member_of(manifest: &Manifest, head_key: &SecretKey, fuel_key: &SecretKey
     Ok(member)
 }
 
-fn check_peer(number: &str, address: &str, members: usize) -> Result<usize> {
+fn check_peer(number: &str, addresses: &[String], members: usize) -> Result<usize> {
     let peer = number.parse().ok().filter(|&peer| peer < members);
     let peer = peer.with_context(|| format!("members are numbered from 0 to {}", members - 1))?;
-    check_peer_address(address)?;
+    ensure!(addresses.len() <= MAX_ADDRESSES, "list at most {MAX_ADDRESSES} addresses");
+    addresses.iter().try_for_each(|address| check_peer_address(address).map(drop))?;
     Ok(peer)
 }
 

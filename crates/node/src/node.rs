@@ -87,9 +87,10 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
+    let mesh = Mesh::new(listener, addresses);
     let outlets = Outlets {
         inputs: inputs.clone(),
-        mesh: Mesh::spawn(identity, manifest.members.len(), listener, &addresses, inputs.clone()),
+        mesh: mesh.start(identity, inputs.clone()),
         log: stored.log,
         archive: stored.archive.clone(),
         pools,

@@ -82,6 +82,10 @@ impl Identity {
         self.member
     }
 
+    pub fn members(&self) -> usize {
+        self.manifest.members.len()
+    }
+
     pub async fn dial(&self, socket: TcpStream, peer: usize) -> Result<Session> {
         in_time(async {
             let socket = exchange_versions(socket).await?;

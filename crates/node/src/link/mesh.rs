@@ -1,6 +1,7 @@
 //! Keeps a link to every peer: accepts theirs, and dials those that have none.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -9,8 +10,8 @@ use anyhow::{Context, Result};
 use headwater_head::LinkId;
 use headwater_http::retry::{Backoff, jittered};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinSet;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -34,37 +35,87 @@ const STEADY_LINK: Duration = Duration::from_secs(1);
 const QUIET_FAILURES: u32 = 3;
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
-/// `host:port` by member number. Names are resolved at each dial.
-pub type Addresses = BTreeMap<usize, String>;
+/// One for each node of a group, and one for a node that is being moved.
+pub const MAX_ADDRESSES: usize = 4;
 
+/// Each member's `host:port`s, by its number. Names are resolved at each dial.
+pub type Addresses = BTreeMap<usize, Vec<String>>;
+type Arrival = (TcpStream, SocketAddr);
+
+/// The peer port. While the mesh is stopped, it hangs up on callers at once.
 pub struct Mesh {
+    addresses: watch::Receiver<Addresses>,
+    next_link: Arc<AtomicU64>,
+    arrivals: watch::Sender<Option<mpsc::Sender<Arrival>>>,
+    listening: AbortHandle,
+}
+
+/// What the tasks of one start share.
+struct Links {
     identity: Identity,
     inputs: Inputs,
-    next_link: AtomicU64,
+    next_link: Arc<AtomicU64>,
     /// How many links each member has.
     link_counts: Vec<watch::Sender<usize>>,
     last_refusal_log: Mutex<Option<Instant>>,
 }
 
 impl Mesh {
-    pub fn spawn(
-        identity: Identity,
-        members: usize,
-        listener: TcpListener,
-        addresses: &watch::Receiver<Addresses>,
-        inputs: Inputs,
-    ) -> JoinSet<()> {
-        let link_counts = (0..members).map(|_| watch::Sender::new(0)).collect();
-        let (next_link, last_refusal_log) = Default::default();
-        let mesh = Arc::new(Self { identity, inputs, next_link, link_counts, last_refusal_log });
-        let mut tasks = JoinSet::new();
-        for peer in (0..members).filter(|&peer| peer != mesh.identity.member()) {
-            tasks.spawn(mesh.clone().keep_dialling(peer, addresses.clone()));
-        }
-        tasks.spawn(mesh.keep_accepting(listener));
-        tasks
+    pub fn new(listener: TcpListener, addresses: watch::Receiver<Addresses>) -> Self {
+        let arrivals = watch::Sender::new(None);
+        let listening = tokio::spawn(listen(listener, arrivals.subscribe())).abort_handle();
+        Self { addresses, next_link: Arc::default(), arrivals, listening }
     }
 
+    /// Links to all peers, until the tasks are aborted or dropped. That ends their links and
+    /// handshakes too. Link ids go on rising from one start to the next.
+    pub fn start(&self, identity: Identity, inputs: Inputs) -> JoinSet<()> {
+        let (me, members) = (identity.member(), identity.members());
+        let links = Arc::new(Links {
+            identity,
+            inputs,
+            next_link: self.next_link.clone(),
+            link_counts: (0..members).map(|_| watch::Sender::new(0)).collect(),
+            last_refusal_log: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        for peer in (0..members).filter(|&peer| peer != me) {
+            // Each address has its own task, so that a frozen node delays no other.
+            for slot in 0..MAX_ADDRESSES {
+                tasks.spawn(links.clone().keep_dialling(peer, slot, self.addresses.clone()));
+            }
+        }
+        let (arrive, arrivals) = mpsc::channel(1);
+        self.arrivals.send_replace(Some(arrive));
+        tasks.spawn(links.keep_accepting(arrivals));
+        tasks
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        self.listening.abort();
+    }
+}
+
+async fn listen(listener: TcpListener, taker: watch::Receiver<Option<mpsc::Sender<Arrival>>>) {
+    loop {
+        match listener.accept().await {
+            Ok(arrival) => {
+                let taker = taker.borrow().clone();
+                if let Some(taker) = taker {
+                    let _ = taker.send(arrival).await;
+                }
+            }
+            Err(error) => {
+                warn!(%error, "cannot accept links");
+                sleep(LONGEST_REDIAL).await;
+            }
+        }
+    }
+}
+
+impl Links {
     /// Taken before the handshake, so that a slow old connection never outranks a newer one.
     fn new_link_id(&self) -> LinkId {
         self.next_link.fetch_add(1, Relaxed) + 1
@@ -77,19 +128,14 @@ impl Mesh {
         count.send_modify(|count| *count -= 1);
     }
 
-    async fn keep_accepting(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            let (socket, from) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    warn!(%error, "cannot accept links");
-                    sleep(LONGEST_REDIAL).await;
-                    continue;
-                }
-            };
+    async fn keep_accepting(self: Arc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
+        let (handshakes, mut tasks) = (Arc::new(Semaphore::new(MAX_HANDSHAKES)), JoinSet::new());
+        while let Ok(permit) = handshakes.clone().acquire_owned().await
+            && let Some((socket, from)) = arrivals.recv().await
+        {
+            while tasks.try_join_next().is_some() {}
             let (mesh, link) = (self.clone(), self.new_link_id());
-            tokio::spawn(async move {
+            tasks.spawn(async move {
                 let session = Box::pin(mesh.identity.accept(socket)).await;
                 drop(permit);
                 match session {
@@ -112,16 +158,25 @@ impl Mesh {
         due
     }
 
-    async fn keep_dialling(self: Arc<Self>, peer: usize, addresses: watch::Receiver<Addresses>) {
+    async fn keep_dialling(
+        self: Arc<Self>,
+        peer: usize,
+        slot: usize,
+        mut addresses: watch::Receiver<Addresses>,
+    ) {
         let mut links = self.link_counts[peer].subscribe();
         let mut backoff = Backoff::new(LONGEST_REDIAL);
         let (mut failures, mut logged) = (0u32, String::new());
-        loop {
+        let pick = |addresses: &Addresses| addresses.get(&peer)?.get(slot).cloned();
+        // A member that has just started is the one that the head waits for.
+        let mut is_first_dial = true;
+        while addresses.wait_for(|addresses| pick(addresses).is_some()).await.is_ok() {
             let began = Instant::now();
-            if *links.borrow() == 0 && self.identity.member() > peer {
+            let gives_way = !std::mem::take(&mut is_first_dial) && self.identity.member() > peer;
+            if gives_way && *links.borrow() == 0 {
                 sleep(jittered(HIGHER_MEMBER_DELAY)).await;
             }
-            let address = addresses.borrow().get(&peer).cloned();
+            let address = pick(&addresses.borrow());
             let mut failure = None;
             if let Some(address) = address.filter(|_| *links.borrow() == 0) {
                 match Box::pin(self.dial(peer, &address)).await {

@@ -5,10 +5,10 @@ use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION};
 use headwater_head::{Incarnation, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::handshake::{Session, Stream};
-use super::{Identity, Outbox, frame, pump};
+use super::{Addresses, Identity, Mesh, Outbox, frame, pump};
 use crate::driver::Input;
 
 fn key(seed: usize) -> SecretKey {
@@ -123,4 +123,34 @@ async fn a_peer_that_does_not_read_overflows_its_queue_and_is_let_go() {
     assert!(sends.any(|fits| !fits));
     drop(outbox);
     assert!(queue.recv().await.is_none());
+}
+
+#[tokio::test]
+async fn a_mesh_finds_the_live_address_of_a_peer_and_can_start_again() {
+    let bind = async || {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (listener.local_addr().unwrap().to_string(), listener)
+    };
+    let ((frozen_at, _frozen), (live_at, live)) = (bind().await, bind().await);
+    let addresses = watch::Sender::new(Addresses::from([(1, vec![frozen_at, live_at.clone()])]));
+    let near = Mesh::new(bind().await.1, addresses.subscribe());
+    let far = Mesh::new(live, watch::channel(Addresses::new()).1);
+    let ((near_inputs, mut near_queue), (far_inputs, mut far_queue)) =
+        (mpsc::channel(4), mpsc::channel(4));
+    let _dialling = near.start(identity(0, 0, 0), near_inputs);
+
+    let mut last_link = 0;
+    for _ in 0..2 {
+        let mut caller = TcpStream::connect(&live_at).await.unwrap();
+        assert_eq!(caller.read(&mut [0]).await.unwrap(), 0, "a stopped mesh hangs up");
+        let mut started = far.start(identity(0, 1, 1), far_inputs.clone());
+        let Some(Input::LinkUp { link, outbox: _far, .. }) = far_queue.recv().await else {
+            panic!("no link")
+        };
+        assert!(link > std::mem::replace(&mut last_link, link));
+        let near_end = near_queue.recv().await;
+        assert!(matches!(near_end, Some(Input::LinkUp { .. })));
+        started.shutdown().await;
+        assert!(matches!(near_queue.recv().await, Some(Input::LinkDown { .. })));
+    }
 }
