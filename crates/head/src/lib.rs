@@ -3,37 +3,45 @@
 //!
 //! [`Member::handle`] only records what happened. [`Member::poll`] then derives what to do from
 //! the member's state, so the order of events within a batch never matters.
+//!
+//! Each part keeps its state private, and may use only the parts of the groups above its own.
 
-mod admission;
-mod catch_up;
-mod checking;
-mod checkpoints;
-mod intake;
-mod interface;
-mod job;
-mod lanes;
-mod ledger;
-mod links;
-mod load;
-mod member;
-mod message;
-mod outcomes;
-mod pacing;
-mod reads;
-mod recovery;
-mod replaying;
-mod report;
+mod config;
 mod request;
-mod sealing;
-mod sources;
-mod tally;
-#[cfg(test)]
-mod tests;
-mod voting;
 
+mod message;
+
+mod notice;
+
+mod jobs;
+
+mod interface;
+
+mod outbox;
+
+mod links;
+mod phase;
+
+mod executor;
+mod ledger;
+mod votes;
+
+mod evidence;
+mod lanes;
+
+mod intake;
+mod reads;
+mod sync;
+
+mod report;
+
+mod member;
+
+pub use config::{Config, Incarnation, LinkId, Now, Tuning};
 pub use headwater_api::{Condition, LedgerStatus, Status};
 pub use interface::*;
-pub use job::{Done, Job, JobKind};
+pub use jobs::{Done, Job, JobKind};
 pub use member::Member;
 pub use message::*;
+pub use notice::*;
 pub use request::*;

@@ -1,9 +1,15 @@
-//! The one live link to each peer: fencing, greeting, pings, and where each message goes.
+//! The one live link to each peer: which link stands, pings, and sending.
+//!
+//! Invariant: a member has no link to itself.
 
-use headwater_format::Hold;
-use headwater_format::limits::MAX_OPEN_ROUNDS;
+use std::sync::Arc;
 
-use crate::{Effect, Incarnation, LinkId, Member, Message};
+use headwater_mutants::mutant;
+
+use crate::config::{Identity, Incarnation, LinkId};
+use crate::interface::Effect;
+use crate::message::Message;
+use crate::outbox::Outbox;
 
 const IDLE_PING_US: u64 = 4_000_000;
 /// In a stall, a dead link is worth finding quickly.
@@ -15,208 +21,193 @@ const EARLY_PING_US: u64 = 250_000;
 const SILENT_PINGS: u32 = 3;
 
 #[derive(Default)]
-pub(crate) struct Peer {
-    pub link: Option<Link>,
+struct Peer {
+    link: Option<Link>,
     newest: Option<(LinkId, Incarnation)>,
     /// It has handed back all that it has of this member's, since this member began to recover.
-    pub is_heard: bool,
-    /// Its newest hold, and the newest whose signature has been checked.
-    pub hold: Option<Hold>,
-    pub checked_hold: Option<Hold>,
+    has_synced: bool,
 }
 
-impl Peer {
-    pub fn newest_link(&self) -> Option<LinkId> {
-        self.newest.map(|(link, _)| link)
-    }
-}
-
-pub(crate) struct Link {
-    pub id: LinkId,
+struct Link {
+    id: LinkId,
     /// Until the greeting has gone out, nothing may be streamed on it.
-    pub is_greeted: bool,
-    pub hold_sent: u64,
-    pub heard_us: u64,
-    pub fetches_running: usize,
+    is_greeted: bool,
+    heard_us: u64,
     pinged_us: u64,
     pings: u32,
     silent_pings: u32,
 }
 
-impl Member {
-    pub(crate) fn on_link_up(&mut self, id: LinkId, peer: usize, incarnation: Incarnation) {
-        if peer == self.me || peer >= self.peers.len() {
-            return self.refuse_link(id, "it is not a peer");
-        }
-        if self.recovery.is_fenced {
-            return self.refuse_link(id, "another process has taken this member's place");
+pub(crate) struct Links {
+    identity: Arc<Identity>,
+    /// In the manifest's order.
+    peers: Vec<Peer>,
+}
+
+impl Links {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        Self { peers: (0..identity.members()).map(|_| Peer::default()).collect(), identity }
+    }
+
+    /// Makes `id` the link to `peer`, in place of any other, or says why not.
+    pub fn accept(
+        &mut self,
+        id: LinkId,
+        peer: usize,
+        incarnation: Incarnation,
+        out: &mut Outbox,
+    ) -> Result<(), &'static str> {
+        if peer == self.identity.me || peer >= self.peers.len() {
+            return Err("it is not a peer");
         }
         if let Some((newest, known)) = self.peers[peer].newest {
             let is_same_process = known == incarnation;
             // A slow handshake from a process that has since died must not displace its successor.
-            if id < newest && (!is_same_process || self.peers[peer].link.is_some()) {
-                return self.refuse_link(id, "a newer link exists");
+            if id < newest && (!is_same_process || self.is_linked(peer)) {
+                return Err("a newer link exists");
             }
             if !is_same_process {
-                self.send(peer, Message::Superseded(incarnation));
+                self.send(peer, Message::Superseded(incarnation), out);
             }
         }
-        self.disconnect(peer, "a newer link replaces it");
-        let now_us = self.now.mono_us;
-        let state = &mut self.peers[peer];
-        state.newest = Some((id, incarnation));
-        state.link = Some(Link {
+        self.disconnect(peer, "a newer link replaces it", out);
+        let now_us = out.now_us();
+        self.peers[peer].newest = Some((id, incarnation));
+        self.peers[peer].link = Some(Link {
             id,
             is_greeted: false,
-            hold_sent: 0,
             heard_us: now_us,
-            fetches_running: 0,
             pinged_us: now_us,
             pings: 0,
             silent_pings: 0,
         });
-        // The peer may be back with an older disk. Counting its old hold would save a snapshot
-        // that it can no longer enforce.
-        (state.hold, state.checked_hold) = (None, None);
-        self.votes.forget_signatures_of(peer);
-        self.pacer.forget(peer);
-    }
-
-    pub(crate) fn on_link_down(&mut self, link: LinkId) {
-        if let Some(peer) = self.peer_on(link) {
-            self.forget_link(peer);
-        }
-    }
-
-    pub(crate) fn on_message(&mut self, link: LinkId, message: Message) {
-        let Some(peer) = self.peer_on(link) else { return };
-        if let Some(link) = &mut self.peers[peer].link {
-            link.heard_us = self.now.mono_us;
-            link.silent_pings = 0;
-        }
-        if let Err(offence) = self.take_message(peer, message) {
-            self.blame(peer, offence);
-        }
-    }
-
-    fn take_message(&mut self, peer: usize, message: Message) -> Result<(), &'static str> {
-        match message {
-            Message::Certificates(certificates) => self.on_certificates(peer, certificates)?,
-            Message::Chunk(chunk) => self.on_chunk(peer, chunk)?,
-            Message::Seal { seal, signature } => self.on_seal(peer, seal, signature)?,
-            Message::Part { member, part } => self.on_part(peer, member.into(), part)?,
-            Message::Synced => self.peers[peer].is_heard = true,
-            Message::Signature { number, signature } => {
-                self.check_round_is_near(number)?;
-                self.votes.add_signature(number, peer, signature);
-            }
-            Message::Hold(hold) => {
-                let state = &mut self.peers[peer];
-                if state.hold.is_none_or(|known| known.number < hold.number) {
-                    state.hold = Some(hold);
-                }
-            }
-            Message::Ping(sent_us) => self.send(peer, Message::Pong(sent_us)),
-            Message::Pong(sent_us) => {
-                let round_trip_us = self.now.mono_us.checked_sub(sent_us);
-                self.pacer.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
-                self.reads.on_pong(sent_us);
-            }
-            Message::Superseded(by) => self.on_superseded(peer, by),
-            Message::Fetch(asked) => self.serve_fetch(peer, asked)?,
-            Message::Fetched { asked, found } => self.on_fetched(peer, asked, found),
-        }
         Ok(())
     }
 
-    /// An honest peer is at most a window past a round that this member signed.
-    pub(crate) fn check_round_is_near(&self, round: u64) -> Result<(), &'static str> {
-        let is_near = round <= self.votes.best_number().saturating_add(2 * MAX_OPEN_ROUNDS);
-        is_near.then_some(()).ok_or("it named a round too far ahead")
-    }
-
-    pub(crate) fn tend_links(&mut self) {
-        let now_us = self.now.mono_us;
-        let is_stalled = self.is_stalled();
-        for peer in self.other_members() {
-            let Some(link) = &self.peers[peer].link else { continue };
-            if !link.is_greeted && self.state.is_some() {
-                self.greet(peer);
-            }
-            let Some(link) = &self.peers[peer].link else { continue };
-            let is_early = link.pings < EARLY_PINGS && link.silent_pings == 0;
-            let gap_us = match (is_early, is_stalled) {
-                (true, _) => EARLY_PING_US,
-                (false, true) => STALLED_PING_US,
-                (false, false) => IDLE_PING_US,
-            };
-            // Aligned, so that an idle member wakes once for all of its peers.
-            let due_us = (link.pinged_us + gap_us).next_multiple_of(gap_us / 2);
-            // Pongs queue behind a large reply, which has a time-out of its own.
-            let is_silent =
-                link.silent_pings >= SILENT_PINGS && !self.catch_up.awaits_reply_on(link.id);
-            if !self.is_due(due_us) {
-                continue;
-            }
-            if is_silent {
-                self.disconnect(peer, "it has gone silent");
-            } else if let Some(link) = &mut self.peers[peer].link {
-                link.pinged_us = now_us;
-                link.pings = link.pings.saturating_add(1);
-                link.silent_pings += 1;
-                self.send(peer, Message::Ping(now_us));
-                self.is_due(now_us + gap_us);
-            }
+    pub fn disconnect(&mut self, peer: usize, why: &str, out: &mut Outbox) {
+        if let Some(link) = self.peers[peer].link.take() {
+            out.push(Effect::Disconnect { link: link.id, why: why.to_owned() });
         }
     }
 
-    pub(crate) fn peer_on(&self, link: LinkId) -> Option<usize> {
-        self.peers.iter().position(|peer| peer.link.as_ref().is_some_and(|live| live.id == link))
+    /// Returns the peer that has lost its link, unless that link was given up already.
+    pub fn on_down(&mut self, link: LinkId) -> Option<usize> {
+        self.peer_on(link).inspect(|&peer| self.peers[peer].link = None)
     }
 
-    pub(crate) fn send(&mut self, peer: usize, message: Message) {
-        if let Some(link) = &self.peers[peer].link {
-            self.effects.push(Effect::Send { links: vec![link.id], message });
+    /// Notes a sign of life. Returns the peer, unless the link was given up.
+    pub fn on_heard(&mut self, link: LinkId, now_us: u64) -> Option<usize> {
+        let peer = self.peer_on(link)?;
+        let link = self.peers[peer].link.as_mut()?;
+        (link.heard_us, link.silent_pings) = (now_us, 0);
+        Some(peer)
+    }
+
+    pub fn on_synced(&mut self, peer: usize) {
+        self.peers[peer].has_synced = true;
+    }
+
+    pub fn forget_synced(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.has_synced = false);
+    }
+
+    pub fn has_synced(&self, peer: usize) -> bool {
+        self.peers[peer].has_synced
+    }
+
+    pub fn have_all_synced(&self) -> bool {
+        match mutant("vote-before-hearing-peers") {
+            true => self.identity.peers().any(|peer| self.has_synced(peer)),
+            false => self.identity.peers().all(|peer| self.has_synced(peer)),
         }
     }
 
-    pub(crate) fn broadcast(&mut self, message: Message) {
-        self.broadcast_where(message, |_| true);
+    pub fn link_to(&self, peer: usize) -> Option<LinkId> {
+        self.peers[peer].link.as_ref().map(|link| link.id)
     }
 
-    /// Sends on each greeted link that `wants` it.
-    pub(crate) fn broadcast_where(
+    pub fn is_linked(&self, peer: usize) -> bool {
+        self.peers[peer].link.is_some()
+    }
+
+    pub fn peer_on(&self, link: LinkId) -> Option<usize> {
+        (0..self.peers.len()).find(|&peer| self.link_to(peer) == Some(link))
+    }
+
+    pub fn unreachable(&self) -> impl Iterator<Item = usize> {
+        self.identity.peers().filter(|&peer| !self.is_linked(peer))
+    }
+
+    pub fn last_heard(&self) -> Option<usize> {
+        self.identity.peers().max_by_key(|&it| self.peers[it].link.as_ref().map(|it| it.heard_us))
+    }
+
+    pub fn awaits_greeting(&self, peer: usize) -> bool {
+        self.peers[peer].link.as_ref().is_some_and(|link| !link.is_greeted)
+    }
+
+    pub fn greet(&mut self, peer: usize, greeting: Vec<Message>, out: &mut Outbox) {
+        greeting.into_iter().for_each(|message| self.send(peer, message, out));
+        self.peers[peer].link.iter_mut().for_each(|link| link.is_greeted = true);
+    }
+
+    /// Pings `peer` if it is time. Returns true instead if it has ignored too many, unless a large
+    /// reply is `awaited` on its link: pongs queue behind that, and it has a time-out of its own.
+    pub fn ping_or_give_up(
         &mut self,
+        peer: usize,
+        is_stalled: bool,
+        awaited: Option<LinkId>,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(link) = &mut self.peers[peer].link else { return false };
+        let gap_us = match (link.pings < EARLY_PINGS && link.silent_pings == 0, is_stalled) {
+            (true, _) => EARLY_PING_US,
+            (false, true) => STALLED_PING_US,
+            (false, false) => IDLE_PING_US,
+        };
+        // Aligned, so that an idle member wakes once for all of its peers.
+        if !out.reached_or_wake((link.pinged_us + gap_us).next_multiple_of(gap_us / 2)) {
+            return false;
+        }
+        if link.silent_pings >= SILENT_PINGS && awaited != Some(link.id) {
+            return true;
+        }
+        let now_us = out.now_us();
+        link.pinged_us = now_us;
+        link.pings = link.pings.saturating_add(1);
+        link.silent_pings += 1;
+        self.send(peer, Message::Ping(now_us), out);
+        out.wake_by(now_us + gap_us);
+        false
+    }
+
+    pub fn send(&self, peer: usize, message: Message, out: &mut Outbox) {
+        if let Some(link) = self.link_to(peer) {
+            out.push(Effect::Send { links: vec![link], message });
+        }
+    }
+
+    pub fn broadcast(&self, message: Message, out: &mut Outbox) {
+        self.broadcast_where(message, |_| true, out);
+    }
+
+    /// Sends to each greeted peer that `wants` it.
+    pub fn broadcast_where(
+        &self,
         message: Message,
-        mut wants: impl FnMut(&mut Link) -> bool,
+        mut wants: impl FnMut(usize) -> bool,
+        out: &mut Outbox,
     ) {
-        let live = self.peers.iter_mut().filter_map(|peer| peer.link.as_mut());
-        let wanted = live.filter_map(|link| (link.is_greeted && wants(link)).then_some(link.id));
-        let links: Vec<LinkId> = wanted.collect();
+        let live = (0..).zip(&self.peers).filter_map(|(at, peer)| Some((at, peer.link.as_ref()?)));
+        let wanted = live.filter(|(peer, link)| link.is_greeted && wants(*peer));
+        let links: Vec<LinkId> = wanted.map(|(_, link)| link.id).collect();
         if !links.is_empty() {
-            self.effects.push(Effect::Send { links, message });
+            out.push(Effect::Send { links, message });
         }
     }
 
-    /// Drops the link of a peer that broke the protocol.
-    pub(crate) fn blame(&mut self, peer: usize, offence: &str) {
-        self.warn(format!("member {peer} broke the protocol: {offence}"));
-        self.disconnect(peer, offence);
-    }
-
-    pub(crate) fn disconnect(&mut self, peer: usize, why: &str) {
-        if let Some(link) = &self.peers[peer].link {
-            self.refuse_link(link.id, why);
-            self.forget_link(peer);
-        }
-    }
-
-    fn forget_link(&mut self, peer: usize) {
-        self.peers[peer].link = None;
-        self.lanes.drop_tail(peer);
-    }
-
-    fn refuse_link(&mut self, link: LinkId, why: &str) {
-        self.effects.push(Effect::Disconnect { link, why: why.to_owned() });
+    pub fn check_invariants(&self) {
+        assert!(!self.is_linked(self.identity.me), "a member has no link to itself");
     }
 }

@@ -1,128 +1,136 @@
-//! The member's state, and the order in which it acts. Each stage has a file of its own.
+//! Routes events to the parts, runs their stages in order, and makes the changes of phase that
+//! touch several. Every decision of substance is some part's.
+
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
-use headwater_format::{HeadId, Manifest, SecretKey};
-use headwater_guard::Guard;
-use headwater_state::State;
+use headwater_format::{Certificate, HeadView, Proposals};
+use headwater_guard::{Guard, Knowledge};
+use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
-use crate::catch_up::CatchUp;
-use crate::checking::RoundSize;
-use crate::checkpoints::Checkpoints;
+use crate::config::{Config, Identity, Incarnation, LinkId, Now};
+use crate::evidence::Evidence;
+use crate::executor::{DiskTurns, Executor, StoreUpkeep};
 use crate::intake::Intake;
-use crate::job::{Finished, Task};
-use crate::lanes::Lanes;
-use crate::ledger::Follower;
-use crate::links::Peer;
-use crate::outcomes::Outcomes;
-use crate::pacing::Pacer;
-use crate::reads::Reads;
-use crate::recovery::Recovery;
-use crate::replaying::Replaying;
-use crate::sealing::Sealing;
-use crate::voting::Votes;
-use crate::{Config, Effect, Event, Incarnation, Job, Now, Tuning};
+use crate::interface::{Effect, Event};
+use crate::jobs::Finished;
+use crate::jobs::checkpoint::Downloaded;
+use crate::jobs::load::Loaded;
+use crate::lanes::{Lanes, Statement};
+use crate::ledger::{Countdown, Duties, LedgerView};
+use crate::links::Links;
+use crate::message::{Message, Offence};
+use crate::notice::{CloseReason, Halt, Notice};
+use crate::outbox::Outbox;
+use crate::phase::{Lifecycle, Phase};
+use crate::reads::{Reads, Sources};
+use crate::report::Report;
+use crate::request::{Failure, Reply, Request, Ticket};
+use crate::sync::{CatchUp, Conflict, Serving, Verified, greeting, replay};
+use crate::votes::{Outranked, Votes};
 
-/// With nothing to do, a member still looks around this often.
-const LONGEST_SLEEP_US: u64 = 10_000_000;
+/// After this many transfers, the effects so far go out before execution carries on.
+const TRANSFERS_PER_POLL: usize = 512;
 
 pub struct Member {
-    pub(crate) manifest: Arc<Manifest>,
-    pub(crate) head: HeadId,
-    pub(crate) me: usize,
-    pub(crate) key: SecretKey,
-    pub(crate) incarnation: Incarnation,
-    pub(crate) tuning: Tuning,
+    identity: Arc<Identity>,
+    out: Outbox,
+    life: Lifecycle,
+    links: Links,
+    intake: Intake,
+    lanes: Lanes,
+    executor: Executor,
+    upkeep: StoreUpkeep,
+    votes: Votes,
+    reads: Reads,
+    catch_up: CatchUp,
+    serving: Serving,
+    ledger: LedgerView,
+    duties: Duties,
+    countdown: Countdown,
+    proposes_end: bool,
+}
 
-    pub(crate) now: Now,
-    pub(crate) effects: Vec<Effect>,
-    wake_at_us: u64,
-    /// Records handed to the log, and how many of those are synced.
-    pub(crate) appended: u64,
-    pub(crate) durable: u64,
-    pub(crate) log_failed: bool,
-    /// Why this member has stopped signing until it is restarted.
-    pub(crate) halted: Option<String>,
+// These two are macros so that they borrow single fields, and leave the others free to change.
+macro_rules! evidence {
+    ($member:ident) => {
+        Evidence::new(&$member.executor, &$member.life, &$member.votes, &$member.ledger)
+    };
+}
 
-    /// After the newest executed round. None while it is being loaded.
-    pub(crate) state: Option<State>,
-    /// In the manifest's order. This member's own place never has a link.
-    pub(crate) peers: Vec<Peer>,
-    pub(crate) intake: Intake,
-    pub(crate) lanes: Lanes,
-    pub(crate) round_size: RoundSize,
-    pub(crate) pacer: Pacer,
-    pub(crate) sealing: Sealing,
-    pub(crate) votes: Votes,
-    pub(crate) outcomes: Outcomes,
-    pub(crate) reads: Reads,
-    pub(crate) recovery: Recovery,
-    pub(crate) catch_up: CatchUp,
-    pub(crate) replaying: Replaying,
-    pub(crate) checkpoints: Checkpoints,
-    pub(crate) ledger: Follower,
+macro_rules! read_sources {
+    ($member:ident) => {
+        Sources {
+            evidence: evidence!($member),
+            holds: $member.votes.holds().full_set(),
+            pending: &|id| $member.intake.pending(id),
+        }
+    };
 }
 
 impl Member {
     /// # Panics
     /// If the head key is not in the manifest.
     pub fn new(config: Config, summary: Summary, now: Now) -> Self {
-        let Config { manifest, head_key, fuel_key, incarnation, has_tower, tuning } = config;
-        let me = manifest.member_of(&head_key.public()).expect("the head key is in the manifest");
-        let members = manifest.members.len();
-        let guard = Guard::new(manifest.clone(), fuel_key, Some(head_key.clone()));
+        let identity = Arc::new(Identity::new(&config));
+        let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key));
+        let life = Lifecycle::new(summary.closing);
         let mut member = Self {
-            head: manifest.head_id(),
-            manifest: Arc::new(manifest),
-            me,
-            key: head_key,
-            incarnation,
-            tuning,
-            now,
-            effects: Vec::new(),
-            wake_at_us: now.mono_us,
-            appended: 0,
-            durable: 0,
-            log_failed: false,
-            halted: None,
-            state: None,
-            peers: (0..members).map(|_| Peer::default()).collect(),
-            intake: Intake::default(),
-            lanes: Lanes::new(members),
-            round_size: RoundSize::default(),
-            pacer: Pacer::new(members, tuning.tick_us),
-            sealing: Sealing::new(summary.ending),
-            votes: Votes::new(&summary, has_tower),
-            outcomes: Outcomes::default(),
-            reads: Reads::default(),
-            recovery: Recovery::default(),
-            catch_up: CatchUp::default(),
-            replaying: Replaying::default(),
-            checkpoints: Checkpoints::default(),
-            ledger: Follower::new(guard, &summary),
+            out: Outbox::new(now),
+            links: Links::new(identity.clone()),
+            intake: Intake::new(identity.clone()),
+            lanes: Lanes::new(identity.clone()),
+            executor: Executor::new(identity.clone()),
+            upkeep: StoreUpkeep::default(),
+            votes: Votes::new(identity.clone(), &summary, config.has_tower),
+            reads: Reads::new(identity.clone()),
+            catch_up: CatchUp::new(identity.clone()),
+            serving: Serving::default(),
+            ledger: LedgerView::default(),
+            duties: Duties::new(guard, life.is_closing()),
+            countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
+            proposes_end: summary.ending,
+            life,
+            identity,
         };
-        for repair in summary.repairs {
-            member.warn(format!("the log was repaired: {repair}"));
+        summary.repairs.into_iter().for_each(|it| member.out.notify(Notice::LogRepaired(it)));
+        if !mutant("forget-pending") {
+            member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
         }
-        member.restore_promises(summary.pending);
-        member.effects.push(Effect::Follow(member.view_query()));
+        member.follow_ledger();
         member
     }
 
     pub fn handle(&mut self, now: Now, event: Event) {
-        self.now = now;
+        self.out.set_now(now);
         match event {
             Event::LinkUp { link, peer, incarnation } => self.on_link_up(link, peer, incarnation),
-            Event::LinkDown { link } => self.on_link_down(link),
-            Event::Message { link, message } => self.on_message(link, message),
-            Event::Submit(transfers) => self.on_submit(transfers),
+            Event::LinkDown { link } => {
+                self.links.on_down(link).into_iter().for_each(|peer| self.lanes.on_link_lost(peer));
+            }
+            Event::Message { link, message } => {
+                if let Some(peer) = self.links.on_heard(link, now.mono_us)
+                    && let Err(offence) = self.on_message(peer, link, message)
+                {
+                    self.blame(peer, offence);
+                }
+            }
+            Event::Submit(transfers) => {
+                let (refusing, evidence) = (self.report().refusing(), evidence!(self));
+                self.intake.on_submit(transfers, refusing, &self.lanes, evidence, &mut self.out);
+            }
             Event::Request { ticket, request } => self.on_request(ticket, request),
-            Event::Ledger { sent_us, view } => self.on_view(sent_us, *view),
-            Event::Durable { records } => self.durable = self.durable.max(records),
+            Event::Ledger { sent_us, view } => {
+                self.on_view(sent_us, *view);
+                self.follow_ledger();
+            }
+            Event::Durable { records } => self.out.on_durable(records),
             Event::LogFailed(error) => {
-                self.log_failed = true;
-                self.halt(format!("its log cannot be written: {error}"));
+                self.out.on_log_failed();
+                self.halt(Halt::LogFailed(error));
             }
             Event::Done(done) => self.on_finished(done.0),
             Event::TowerHas(certificate) => self.on_tower(Some(certificate)),
@@ -133,110 +141,543 @@ impl Member {
     /// Does all that is now possible. `now` must be read after the events were handled, because
     /// the ledger lease is checked against it.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
-        self.now = now;
-        self.wake_at_us = now.mono_us + LONGEST_SLEEP_US;
-        self.replay_fetched();
+        self.out.begin_poll(now);
+        if let Some(verified) = self.catch_up.take_verified(&mut self.out) {
+            self.replay(verified);
+        }
         self.recover();
         self.tend_links();
-        self.check_submissions();
+        self.intake.advance(&mut self.lanes, &self.links, &mut self.out);
         self.seal();
-        self.check_lanes();
         self.execute();
-        self.sign();
-        self.certify();
-        self.hold();
-        self.save();
+        self.vote();
         self.settle();
-        self.check_votes();
+        self.votes.check_votes(self.lanes.round_size().is_tiny(), &mut self.out);
         self.fetch_missing();
-        self.answer_transfers();
-        self.answer_reads();
-        self.write_checkpoint();
-        self.keep_up_store();
+        self.answer();
+        self.write_in_background();
         self.guard();
-        std::mem::take(&mut self.effects)
+        self.check_invariants();
+        self.out.take_effects()
     }
 
     /// When to poll again if no event comes first.
     pub fn wake_at_us(&self) -> u64 {
-        self.wake_at_us
+        self.out.wake_at_us()
     }
 
     /// Another process has taken this member's place, so this one must make no more links.
     pub fn is_fenced(&self) -> bool {
-        self.recovery.is_fenced
+        self.life.is_fenced()
+    }
+
+    // Events
+
+    fn on_link_up(&mut self, link: LinkId, peer: usize, incarnation: Incarnation) {
+        let accepted = match self.life.is_fenced() {
+            true => Err("another process has taken this member's place"),
+            false => self.links.accept(link, peer, incarnation, &mut self.out),
+        };
+        if let Err(why) = accepted {
+            return self.out.push(Effect::Disconnect { link, why: why.to_owned() });
+        }
+        self.lanes.on_new_link(peer);
+        self.votes.on_new_link(peer);
+    }
+
+    fn on_message(&mut self, peer: usize, link: LinkId, message: Message) -> Result<(), Offence> {
+        let Self { out, life, links, lanes, votes, .. } = self;
+        match message {
+            Message::Certificates(all) => votes.on_certificates(peer, all, life, links, out)?,
+            Message::Chunk(chunk) => lanes.on_chunk(peer, chunk)?,
+            Message::Seal { seal, signature } => {
+                lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
+            }
+            Message::Part { member, part } => {
+                let (from, executed) = ((peer, member.into()), self.executor.executed());
+                let taken_back =
+                    lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
+                taken_back.into_iter().for_each(|round| self.reads.raise_floor(round));
+            }
+            Message::Synced => links.on_synced(peer),
+            Message::Signature { number, signature } => {
+                votes.on_signature(peer, number, signature)?
+            }
+            Message::Hold(hold) => votes.on_hold(peer, hold),
+            Message::Ping(sent_us) => links.send(peer, Message::Pong(sent_us), out),
+            Message::Pong(sent_us) => {
+                let round_trip_us = out.now_us().checked_sub(sent_us);
+                lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
+                self.reads.on_pong(sent_us);
+            }
+            // A liar can send this too, but it could stop the head anyway, and the guard runs on.
+            Message::Superseded(by) if by > self.identity.incarnation => {
+                self.halt(Halt::Superseded { peer });
+                self.disconnect_all("this process is fenced off");
+            }
+            Message::Superseded(_) => {}
+            Message::Fetch(asked) => self.serving.on_fetch(peer, link, asked, out)?,
+            Message::Fetched { asked, found } => self.catch_up.on_fetched(peer, asked, found),
+        }
+        Ok(())
+    }
+
+    fn on_request(&mut self, ticket: Ticket, request: Request) {
+        let reply = match request {
+            Request::Status => Reply::Status(Box::new(self.report().status())),
+            Request::Certificate => {
+                let best = self.votes.certificates().best();
+                Reply::Certificate(best.map(|best| Box::new(Certificate::clone(best))))
+            }
+            Request::Postpone { blocks } => {
+                self.countdown.postpone(blocks, &self.ledger);
+                Reply::Accepted
+            }
+            Request::Close => {
+                self.close(CloseReason::Operator);
+                return self.reads.accept(ticket, &self.out);
+            }
+            Request::End => {
+                self.proposes_end = true;
+                self.out.append(Record::Ending);
+                return self.reads.accept(ticket, &self.out);
+            }
+            read => return self.reads.on_read(ticket, read, read_sources!(self), &mut self.out),
+        };
+        self.out.reply(ticket, reply);
+    }
+
+    fn on_tower(&mut self, certificate: Option<Arc<Certificate>>) {
+        self.votes.on_tower(certificate, &self.life, &self.links, &mut self.out);
+    }
+
+    fn on_view(&mut self, sent_us: u64, view: HeadView) {
+        if view.ledger != self.identity.manifest.ledger {
+            return self.out.notify(Notice::WrongLedger(view.ledger));
+        }
+        let now_us = self.out.now_us();
+        let Some(view) = self.ledger.on_view(sent_us, view, now_us) else { return };
+        self.duties.on_view(view, self.executor.entry_count());
+        if let Some(head) = &view.head {
+            let certificate = Arc::new(head.certificate.clone());
+            self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
+        }
+        let (is_broken, is_closed) = (view.final_erased, view.shows_close());
+        self.drop_taken_events();
+        self.countdown.on_view(self.report().oldest_work_us(), &self.ledger, now_us);
+        if is_broken {
+            self.halt(Halt::FinalityBroken);
+            self.close(CloseReason::FinalityBroken);
+        } else if is_closed {
+            self.close(CloseReason::OnLedger);
+        } else if self.report().closes_in_blocks() == Some(0) {
+            self.close(CloseReason::Stalled);
+        }
     }
 
     fn on_finished(&mut self, finished: Finished) {
+        let out = &mut self.out;
         match finished {
-            Finished::Submissions { batch, checked } => self.on_checked(batch, checked),
+            Finished::Submissions { batch, checked } => {
+                self.intake.on_checked(batch, checked, evidence!(self), out);
+            }
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
-            Finished::Votes(counted) => self.on_counted(counted),
+            Finished::Votes(false_ones) => {
+                for peer in self.votes.on_votes_checked(&false_ones, out) {
+                    self.blame(peer, "its hold has a false signature");
+                }
+            }
             Finished::Freed => {}
-            Finished::Verdicts { asker, verdicts } => self.on_verdicts(asker, verdicts),
-            Finished::Lookup { read, found } => self.on_lookup(*read, found),
+            Finished::Verdicts { asker, verdicts } => self.intake.on_verdicts(asker, verdicts, out),
+            Finished::Lookup { read, found } => {
+                self.reads.on_lookup(read, found, read_sources!(self), out);
+            }
             Finished::Loaded(loaded) => self.on_loaded(*loaded),
-            Finished::Served { link, asked, found } => self.on_served(link, asked, found),
-            Finished::VerifiedRounds(rounds) => self.on_verified_rounds(rounds),
-            Finished::Checkpoint(progress) => self.on_checkpoint_progress(progress),
-            Finished::Upkeep(result) => self.on_upkeep(result),
+            Finished::Served { peer, link, asked, found } => {
+                self.serving.on_served((peer, link), asked, found, &self.links, out);
+            }
+            Finished::VerifiedRounds(rounds) => {
+                self.catch_up.on_verified(rounds, out).into_iter().for_each(|it| self.replay(it));
+            }
+            Finished::CheckpointWritten(written) => {
+                let best = self.votes.certificates().best();
+                let certified = best.map_or(0, |best| best.header.checkpoint.number);
+                self.executor.on_checkpoint_written(&written, certified);
+                match written {
+                    Ok(None) => {}
+                    Ok(Some(_)) => self.upkeep.on_checkpoint_finished(),
+                    Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
+                }
+            }
+            Finished::Downloaded(downloaded) => {
+                self.catch_up.on_downloaded(downloaded.as_ref().ok(), out);
+                match downloaded {
+                    Ok(Downloaded::Wholly) if !self.life.is_settled() => self.reload(u64::MAX),
+                    Ok(_) => {}
+                    Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
+                }
+            }
+            Finished::Upkeep(upkeep) => {
+                let is_due = self.executor.pending_checkpoint().is_some();
+                self.upkeep.on_done(upkeep.as_ref().ok(), self.executor.executed(), is_due);
+                match upkeep {
+                    Ok(upkeep) if upkeep.is_log_cut_off => self.repair_log(),
+                    Ok(_) => {}
+                    Err(error) => self.halt(Halt::UpkeepFailed(error.to_string())),
+                }
+            }
         }
     }
 
-    /// Whether the time `at_us` has come. If not, the member wakes then.
-    pub(crate) fn is_due(&mut self, at_us: u64) -> bool {
-        let due = at_us <= self.now.mono_us;
-        if !due {
-            self.wake_at_us = self.wake_at_us.min(at_us);
+    fn on_loaded(&mut self, loaded: Loaded) {
+        if !self.executor.on_load_ended() {
+            return;
         }
-        due
-    }
-
-    pub(crate) fn poll_again(&mut self) {
-        self.wake_at_us = self.now.mono_us;
-    }
-
-    /// Returns the count of durable records at which this one is on disk.
-    pub(crate) fn append(&mut self, record: Record) -> u64 {
-        if !self.log_failed {
-            self.effects.push(Effect::Append(record));
+        loaded.troubles.into_iter().for_each(|trouble| self.out.notify(trouble));
+        let number = loaded.state.header().number;
+        if loaded.needs_rebase {
+            let is_over = self.ledger.final_certificate().is_some();
+            if is_over && number < self.votes.certificates().certified() {
+                // Rebasing would erase history that nobody will ever write again.
+                return self.halt(Halt::FinalStateLost);
+            }
+            self.out.append(Record::Rebase(number));
         }
-        self.appended += 1;
-        self.appended
+        self.executor.install(loaded.state, loaded.checkpoints);
+        self.upkeep.on_loaded(loaded.history_from);
+        self.votes.on_loaded(loaded.log_end, number, &mut self.out);
+        self.life.begin_catching_up();
     }
 
-    pub(crate) fn run(&mut self, task: Task) {
-        self.effects.push(Effect::Run(Job(task)));
+    // Stages
+
+    fn replay(&mut self, Verified { rounds, turn }: Verified) {
+        let (certified, last) =
+            (self.votes.certificates().certified(), self.ledger.last_snapshot());
+        let rounds = rounds.into_iter().filter(|(round, _)| round.header.number <= last);
+        let Self { executor, votes, life, links, out, .. } = self;
+        match replay(rounds, executor, votes, life, links, out) {
+            Ok(()) => {}
+            Err(Conflict::Outranked { number }) => self.give_way(Outranked { number }),
+            Err(Conflict::Diverged { round }) => {
+                self.halt(Halt::Diverged { round });
+                self.reload(self.votes.certificates().certified());
+            }
+        }
+        let has_progressed = self.votes.certificates().certified() > certified;
+        self.catch_up.on_replayed(turn, has_progressed, &mut self.out);
     }
 
-    pub(crate) fn note(&mut self, text: String) {
-        self.effects.push(Effect::Notice { serious: false, text });
-    }
-
-    pub(crate) fn warn(&mut self, text: String) {
-        self.effects.push(Effect::Notice { serious: true, text });
-    }
-
-    /// Stops signing and holding. The guard carries on.
-    pub(crate) fn halt(&mut self, why: String) {
-        if self.halted.is_none() {
-            self.warn(format!("this member has stopped signing, because {why}"));
-            self.halted = Some(why);
+    /// A member votes only once it has loaded its state, heard from every peer on a fresh link, and
+    /// reached the highest certificate that anyone showed it.
+    fn recover(&mut self) {
+        // In a close, this member's own state matters more than helping a peer.
+        let best = self.votes.certificates().best().filter(|_| !self.life.is_closing());
+        let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
+        self.executor.load_if_wanted(checkpoint, &mut self.out);
+        let is_behind = self.votes.certificates().best_number() > self.executor.executed();
+        if self.life.is_caught_up() && is_behind && self.ledger.final_certificate().is_none() {
+            self.out.notify(Notice::FellBehind);
+            self.life.begin_catching_up();
+            self.start_afresh();
+        }
+        if self.life.is_caught_up() || is_behind || !self.has_heard_everyone() {
+            return;
+        }
+        self.certify();
+        let certificates = self.votes.certificates();
+        let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
+        if self.executor.is_loaded() && is_level {
+            self.life.finish_catching_up();
+            self.out.notify(Notice::Recovered { round: self.executor.executed() });
+            // Only one peer may have had each part that was taken back.
+            let me = self.identity.me;
+            for part in self.lanes.parts().parts_of(me) {
+                self.links.broadcast(Message::Part { member: me as u8, part }, &mut self.out);
+            }
         }
     }
 
-    /// Whether this member may seal, sign and hold.
-    pub(crate) fn may_vote(&self) -> bool {
-        self.recovery.is_done && self.halted.is_none() && self.ledger.closing.is_none()
+    fn has_heard_everyone(&self) -> bool {
+        !self.votes.tower().is_unheard() && self.links.have_all_synced()
     }
 
-    /// The number of the newest executed round.
-    pub(crate) fn executed(&self) -> u64 {
-        self.state.as_ref().map_or(0, |state| state.header().number)
+    fn tend_links(&mut self) {
+        self.drop_taken_events();
+        let (is_stalled, awaited) = (self.report().is_stalled(), self.catch_up.awaited_link());
+        for peer in self.identity.peers() {
+            if self.links.awaits_greeting(peer) && self.executor.is_loaded() {
+                let greeting = greeting(self.identity.me, peer, &self.votes, self.lanes.parts());
+                self.links.greet(peer, greeting, &mut self.out);
+            }
+            if self.links.ping_or_give_up(peer, is_stalled, awaited, &mut self.out) {
+                self.disconnect(peer, "it has gone silent");
+            }
+        }
     }
 
-    pub(crate) fn other_members(&self) -> impl Iterator<Item = usize> + use<> {
-        let me = self.me;
-        (0..self.peers.len()).filter(move |&member| member != me)
+    fn seal(&mut self) {
+        let (executed, certificates) = (self.executor.executed(), self.votes.certificates());
+        self.lanes.drop_rounds_through(executed.max(certificates.best_number()));
+        let has_ended = self.executor.header().is_some_and(|header| header.last);
+        if !self.life.may_vote() || has_ended || certificates.best().is_none() {
+            return;
+        }
+        let checkpoint = self.executor.checkpoint_to_propose();
+        let deposits = self.duties.approvable().to_vec();
+        let proposals = Proposals { deposits, checkpoint, end: self.proposes_end };
+        let statement = Statement { final_height: self.ledger.final_height(), proposals };
+        let last = self.upkeep.last_round_with_room(checkpoint.is_some());
+        loop {
+            let round = self.lanes.next_to_seal(executed);
+            let has_news = self.intake.has_ready() || self.lanes.is_news(&statement, &self.ledger);
+            if round > last || !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out)
+            {
+                return;
+            }
+            self.intake.stream(&mut self.lanes, &self.links, &mut self.out);
+            self.lanes.seal(round, statement.clone(), &self.links, &mut self.out);
+        }
+    }
+
+    fn execute(&mut self) {
+        self.lanes.check_chunks(self.executor.executed(), &mut self.out);
+        let mut transfers = 0;
+        while self.life.may_vote() {
+            match self.lanes.run_next(&mut self.executor, &self.ledger, &mut self.out) {
+                Ok(Some(ran)) => {
+                    transfers += ran.transfers;
+                    self.intake.on_executed(&ran);
+                    self.votes.on_executed(ran.executed, ran.logged_at, &mut self.out);
+                }
+                Ok(None) => break,
+                Err(liar) => self.blame(liar, "its chunks are not those that it sealed"),
+            }
+            if transfers >= TRANSFERS_PER_POLL {
+                return self.out.poll_again();
+            }
+        }
+        // The round just executed may have been all that held back the next one's check.
+        self.lanes.check_chunks(self.executor.executed(), &mut self.out);
+    }
+
+    fn vote(&mut self) {
+        if self.life.may_vote() && self.duties.has_reserve() {
+            self.votes.sign(&self.links, &mut self.out);
+        }
+        self.certify();
+        self.votes.feed_tower(&mut self.out);
+        if self.life.may_vote() && (self.ledger.is_leased(&self.out) || mutant("no-lease")) {
+            self.votes.hold(&self.links, &mut self.out);
+        }
+        // The window has moved, which may let the next round start.
+        if self.votes.save(&mut self.out) {
+            self.seal();
+        }
+    }
+
+    fn certify(&mut self) {
+        let may_skip = self.has_heard_everyone() || self.ledger.final_certificate().is_some();
+        if let Err(by) = self.votes.certify(may_skip, &self.life, &self.links, &mut self.out) {
+            self.give_way(by);
+        }
+        self.drop_taken_events();
+    }
+
+    /// Brings state and history to the snapshot that the head finally settled on.
+    fn settle(&mut self) {
+        let (Some(last), Some(own)) = (self.ledger.final_certificate(), self.executor.header())
+        else {
+            return;
+        };
+        let snapshot = last.number();
+        if self.life.is_settled() || self.life.has_lost_final_state() {
+            return;
+        }
+        if own.number > snapshot {
+            return self.reload(snapshot);
+        }
+        // Outcomes are read from the log, so it must have caught up.
+        if *own == last.header && self.out.is_all_durable() {
+            self.life.settle();
+            self.out.notify(Notice::Settled { snapshot });
+            self.reads.forget_values();
+            self.votes.mark_saved(snapshot, &mut self.out);
+        }
+    }
+
+    fn fetch_missing(&mut self) {
+        let certificates = self.votes.certificates();
+        if let Some(target) = self.ledger.final_certificate().or(certificates.best()) {
+            let Self { catch_up, executor, links, out, .. } = self;
+            catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);
+        }
+    }
+
+    fn answer(&mut self) {
+        let out = &mut self.out;
+        let is_over = self.life.is_settled()
+            || self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
+        let saved_us = self.votes.holds().saved_us();
+        self.intake.answer(is_over, saved_us, &self.lanes, evidence!(self), out);
+        self.reads.answer(self.life.is_caught_up(), read_sources!(self), out);
+        for ticket in self.reads.take_overdue(out) {
+            let mut waiting_for = self.report().waiting_for();
+            if waiting_for.is_empty() {
+                waiting_for.extend(self.identity.peers());
+            }
+            self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
+        }
+        self.reads.confirm_link(&self.links, &mut self.out);
+    }
+
+    fn write_in_background(&mut self) {
+        let is_lull = self.out.is_all_durable() && self.votes.signing().oldest().is_none();
+        let turns = DiskTurns::new(&self.identity, is_lull);
+        let is_blocked = self.catch_up.is_downloading() || self.life.halted().is_some();
+        // Waiting for the certificate to be logged means that every checkpoint on disk is true.
+        let may_write = |number, out: &Outbox| {
+            !is_blocked && self.votes.certificates().is_durably_certified(number, out)
+        };
+        self.executor.write_checkpoint(may_write, turns, &mut self.out);
+        if self.executor.is_loaded() {
+            self.upkeep.run_if_wanted(turns, &mut self.out);
+        }
+    }
+
+    fn guard(&mut self) {
+        let certificates = self.votes.certificates();
+        self.executor.forget_pages_below(certificates.certified());
+        let head = self.ledger.view().and_then(|view| view.head.as_ref());
+        let knows = Knowledge {
+            best: certificates.best().map(Arc::as_ref),
+            own: certificates.best().map(Arc::as_ref),
+            publish: None,
+            first: certificates.first(),
+            approved: certificates.approved(),
+            closing: false,
+            page: &self.executor.pages_of(head.map(|head| &head.certificate.header)),
+        };
+        self.duties.run(&self.ledger, knows, &mut self.out);
+    }
+
+    /// A member in a state that it cannot account for must stop, and recover from its disk.
+    fn check_invariants(&self) {
+        self.out.check_invariants();
+        self.links.check_invariants();
+        self.intake.check_invariants();
+        self.lanes.parts().check_invariants();
+        self.votes.check_invariants();
+        self.ledger.check_invariants();
+        match self.life.phase() {
+            Phase::Loading => assert!(!self.executor.is_loaded(), "a loaded state is put to use"),
+            Phase::Closing { is_caught_up: false } => {}
+            _ => assert!(self.executor.is_loaded(), "only a loading member lacks its state"),
+        }
+        if self.executor.is_loaded() {
+            let certified = self.votes.certificates().certified();
+            assert!(certified <= self.executor.executed(), "the state has run all that is logged");
+        }
+    }
+
+    // Changes of phase, and of links
+
+    /// Forgets all that is not on disk, as a restart would, but keeps the clients' transfers.
+    fn start_afresh(&mut self) {
+        self.disconnect_all("this member is recovering again");
+        self.links.forget_synced();
+        self.lanes.clear();
+        self.intake.offer_again(&mut self.lanes);
+        self.reads.forget_values();
+        self.out.poll_again();
+    }
+
+    /// Builds the state anew from the disk, leaving out the rounds above `through`.
+    fn reload(&mut self, through: u64) {
+        if self.life.is_caught_up() || self.votes.signing().oldest().is_some() {
+            self.start_afresh();
+        }
+        self.life.begin_loading();
+        self.executor.unload(through);
+        self.votes.on_unloaded();
+        self.out.poll_again();
+    }
+
+    fn give_way(&mut self, Outranked { number }: Outranked) {
+        self.out.notify(Notice::Outranked { number });
+        self.reload(self.votes.certificates().certified());
+    }
+
+    /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
+    /// afresh, so it waits for a moment when every round that this member signed is certified.
+    fn repair_log(&mut self) {
+        if self.upkeep.is_fresh(&self.out)
+            && self.links.unreachable().next().is_none()
+            && self.life.may_vote()
+            && self.votes.signing().oldest().is_none()
+        {
+            self.out.notify(Notice::LogCutOff);
+            self.reload(u64::MAX);
+        }
+    }
+
+    /// From here on this member signs and holds nothing.
+    fn close(&mut self, why: CloseReason) {
+        if self.life.is_closing() {
+            return;
+        }
+        self.life.begin_closing();
+        self.out.notify(Notice::Closing(why));
+        self.duties.decide_to_close(&self.ledger, &mut self.out);
+        // Each peer with a higher one replies with it.
+        let best = self.votes.certificates().best().cloned();
+        self.links.broadcast(Message::Certificates(best.into_iter().collect()), &mut self.out);
+    }
+
+    fn halt(&mut self, why: Halt) {
+        self.life.halt(why, &mut self.out);
+    }
+
+    fn blame(&mut self, peer: usize, offence: Offence) {
+        self.out.notify(Notice::ProtocolBroken { peer, offence });
+        self.disconnect(peer, offence);
+    }
+
+    fn disconnect(&mut self, peer: usize, why: &str) {
+        self.links.disconnect(peer, why, &mut self.out);
+        self.lanes.on_link_lost(peer);
+    }
+
+    fn disconnect_all(&mut self, why: &str) {
+        self.identity.peers().for_each(|peer| self.disconnect(peer, why));
+    }
+
+    fn drop_taken_events(&mut self) {
+        if let Some(best) = self.votes.certificates().best() {
+            self.ledger.on_best(&best.header);
+        }
+    }
+
+    fn follow_ledger(&mut self) {
+        self.drop_taken_events();
+        self.out.push(Effect::Follow(self.ledger.query(&self.identity)));
+    }
+
+    fn report(&self) -> Report<'_> {
+        Report {
+            identity: &self.identity,
+            out: &self.out,
+            life: &self.life,
+            links: &self.links,
+            intake: &self.intake,
+            lanes: &self.lanes,
+            executor: &self.executor,
+            upkeep: &self.upkeep,
+            votes: &self.votes,
+            ledger: &self.ledger,
+            duties: &self.duties,
+            countdown: &self.countdown,
+            proposes_end: self.proposes_end,
+        }
     }
 }

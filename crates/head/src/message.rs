@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Certificate, Chunk, Hash, Header, Hold, Part, RoundInputs, Seal, Signature,
 };
 
-use crate::Incarnation;
+use crate::config::Incarnation;
 
 /// Room for a fetched round in which every member's part is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
+pub(crate) const MAX_LISTED_CERTIFICATES: usize = 2 * MAX_OPEN_ROUNDS as usize;
+
+/// How a peer broke the protocol.
+pub type Offence = &'static str;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {

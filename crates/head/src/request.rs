@@ -1,10 +1,9 @@
 //! What clients and operators ask a member, apart from submitting transfers.
 
+use headwater_api::Status;
 use headwater_format::{
     Address, Answer, Certificate, Entry, EntryId, Page, PublicKey, Receipt, TransferId,
 };
-
-use crate::Status;
 
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use headwater_format::{Certificate, Transfer, ViewQuery};
-use headwater_head::{Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message};
+use headwater_head::{Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message, Notice};
 use headwater_server::Call;
 use headwater_store::{Archive, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
@@ -231,6 +231,8 @@ impl Driver {
                 JobKind::Quick => self.quick_jobs.push(job),
                 JobKind::Compute => outlets.run_on(&outlets.pools.compute, job),
                 JobKind::Disk => outlets.run_on(&outlets.pools.disk, job),
+                JobKind::ClientDisk => outlets.run_on(&outlets.pools.client_disk, job),
+                JobKind::PeerDisk => outlets.run_on(&outlets.pools.peer_disk, job),
             },
             Effect::Answers(answers) => self.tickets.answer(answers),
             Effect::Reply { ticket, reply } => self.tickets.reply(ticket, reply),
@@ -238,8 +240,8 @@ impl Driver {
             Effect::Offer(transfer) => _ = outlets.offers.send(Arc::new(transfer)),
             Effect::Follow(query) => _ = outlets.queries.send_replace(Some(query)),
             Effect::ToTower(certificate) => _ = outlets.to_tower.send_replace(Some(certificate)),
-            Effect::Notice { serious: true, text } => warn!("{}", escaped(&text)),
-            Effect::Notice { serious: false, text } => info!("{}", escaped(&text)),
+            Effect::Notice(notice) if notice.is_serious() => warn!("{}", escaped(&notice)),
+            Effect::Notice(notice) => info!("{}", escaped(&notice)),
         }
     }
 }
@@ -268,7 +270,7 @@ fn log_stage(effect: &Effect) {
 }
 
 /// A notice may quote a peer, who must not be able to forge log lines.
-fn escaped(text: &str) -> String {
+fn escaped(notice: &Notice) -> String {
     let plain = |c: char| if c.is_control() { c.escape_default().collect() } else { c.to_string() };
-    text.chars().map(plain).collect()
+    notice.to_string().chars().map(plain).collect()
 }

@@ -16,7 +16,10 @@ pub struct Threads {
     /// Links, the client API and the ledger's follower.
     network: Runtime,
     compute: Runtime,
+    /// Apart, so that neither clients nor peers can keep the head's own disk work waiting.
     disk: Runtime,
+    client_disk: Runtime,
+    peer_disk: Runtime,
 }
 
 /// Use `spawn_blocking` on these.
@@ -24,6 +27,8 @@ pub struct Threads {
 pub struct Pools {
     pub compute: Handle,
     pub disk: Handle,
+    pub client_disk: Handle,
+    pub peer_disk: Handle,
 }
 
 impl Threads {
@@ -38,11 +43,18 @@ impl Threads {
             network: build(network, "network", BLOCKING_THREADS)?,
             compute: build(Builder::new_current_thread(), "compute", cores)?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
+            client_disk: build(Builder::new_current_thread(), "client-disk", cores.div_ceil(2))?,
+            peer_disk: build(Builder::new_current_thread(), "peer-disk", DISK_THREADS)?,
         })
     }
 
     pub fn pools(&self) -> Pools {
-        Pools { compute: self.compute.handle().clone(), disk: self.disk.handle().clone() }
+        Pools {
+            compute: self.compute.handle().clone(),
+            disk: self.disk.handle().clone(),
+            client_disk: self.client_disk.handle().clone(),
+            peer_disk: self.peer_disk.handle().clone(),
+        }
     }
 
     /// Runs `main` on the calling thread, and abandons whatever else is running when it ends.
@@ -53,7 +65,9 @@ impl Threads {
         } else {
             self.network.block_on(main)
         };
-        [self.network, self.compute, self.disk].into_iter().for_each(Runtime::shutdown_background);
+        [self.network, self.compute, self.disk, self.client_disk, self.peer_disk]
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
         result
     }
 }

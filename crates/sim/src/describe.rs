@@ -1,32 +1,32 @@
 //! Short words for traces, and the rare paths that a member's notices reveal.
 
-use headwater_head::{Found, Message};
+use headwater_head::{CloseReason, Found, Halt, Message, Notice, ReplyKind};
 use headwater_store::Record;
 
-/// A phrase of a notice, and the path that it shows.
-const NOTICES: [(&str, &str); 18] = [
-    ("cut the log off", "damage found while running, and repaired"),
-    ("outranks", "a certificate outranked the member's own log"),
-    ("has appeared", "a certificate appeared for a round that the member lacked"),
-    ("fetching checkpoint", "checkpoint fetched"),
-    ("sent rounds that", "false rounds refused"),
-    ("checkpoint index that", "false checkpoint index refused"),
-    ("checkpoint piece that", "false checkpoint piece refused"),
-    ("is damaged, and is dropped", "damaged checkpoint dropped"),
-    ("will be fetched", "damaged round fetched again"),
-    ("did not sign", "two versions of a round were signed"),
-    ("broke the protocol", "a peer was caught lying"),
-    ("newer process", "process fenced off by a newer one"),
-    ("log cannot be written", "stopped signing: the log failed"),
-    ("cannot be written", "stopped signing: a checkpoint failed"),
-    ("cannot be kept", "stopped signing: upkeep failed"),
-    ("cannot rebuild", "the final snapshot could not be rebuilt"),
-    ("stalled for longer", "closed after a stall"),
-    ("cannot be read", "damage met while serving a peer"),
-];
-
-pub fn path_of_notice(text: &str) -> Option<&'static str> {
-    NOTICES.iter().find(|(phrase, _)| text.contains(phrase)).map(|(_, path)| *path)
+pub fn path_of_notice(notice: &Notice) -> Option<&'static str> {
+    Some(match notice {
+        Notice::LogCutOff => "damage found while running, and repaired",
+        Notice::Outranked { .. } => "a certificate outranked the member's own log",
+        Notice::FellBehind => "a certificate appeared for a round that the member lacked",
+        Notice::FetchingCheckpoint { .. } => "checkpoint fetched",
+        Notice::FalseReply { what, .. } => match what {
+            ReplyKind::Rounds => "false rounds refused",
+            ReplyKind::CheckpointIndex => "false checkpoint index refused",
+            ReplyKind::CheckpointPiece => "false checkpoint piece refused",
+        },
+        Notice::CheckpointDamaged { .. } => "damaged checkpoint dropped",
+        Notice::RoundsLost { .. } => "damaged round fetched again",
+        Notice::OtherVersionSigned { .. } => "two versions of a round were signed",
+        Notice::ProtocolBroken { .. } => "a peer was caught lying",
+        Notice::Halted(Halt::Superseded { .. }) => "process fenced off by a newer one",
+        Notice::Halted(Halt::LogFailed(_)) => "stopped signing: the log failed",
+        Notice::Halted(Halt::CheckpointFailed(_)) => "stopped signing: a checkpoint failed",
+        Notice::Halted(Halt::UpkeepFailed(_)) => "stopped signing: upkeep failed",
+        Notice::Halted(Halt::FinalStateLost) => "the final snapshot could not be rebuilt",
+        Notice::Closing(CloseReason::Stalled) => "closed after a stall",
+        Notice::CannotServe(_) => "damage met while serving a peer",
+        _ => return None,
+    })
 }
 
 pub fn record(record: &Record) -> String {

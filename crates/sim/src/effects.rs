@@ -59,7 +59,7 @@ impl World {
                 self.deliver(node, Event::Done(done));
             }
             Effect::Run(job) => {
-                let is_disk = job.kind() == JobKind::Disk;
+                let is_disk = job.kind() != JobKind::Compute;
                 let delay_us =
                     if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
                 self.schedule(node, delay_us, Task::Run(job));
@@ -97,9 +97,9 @@ impl World {
                 let delay_us = self.latency_us(self.setup.delay_us);
                 self.schedule(node, delay_us, Task::CallTower);
             }
-            Effect::Notice { text, .. } => {
-                trace!(self, "node {node}: says: {text}");
-                if let Some(path) = crate::describe::path_of_notice(&text).filter(|_| !lies) {
+            Effect::Notice(notice) => {
+                trace!(self, "node {node}: says: {notice}");
+                if let Some(path) = crate::describe::path_of_notice(&notice).filter(|_| !lies) {
                     self.paths.reach(path);
                 }
             }

@@ -48,11 +48,27 @@ macro_rules! caught_by_seeds {
 
 caught_by_seeds! {
     events_before_final: "events-before-final",
+    forget_closing: "forget-closing",
+    forget_pending: "forget-pending",
     guess_rejected: "guess-rejected",
+    hold_before_sync: "hold-before-sync",
+    hold_before_tower: "hold-before-tower",
     no_contest: "no-contest",
+    no_lease: "no-lease",
     no_log_sync: "no-log-sync",
+    no_read_barrier: "no-read-barrier",
     no_refund_at_settle: "no-refund-at-settle",
     no_signature_check: "no-signature-check",
+    no_taking_back: "no-taking-back",
+    pending_before_sync: "pending-before-sync",
+    read_without_peer: "read-without-peer",
+    save_without_holds: "save-without-holds",
+    sign_before_sync: "sign-before-sync",
+    trust_certificates: "trust-certificates",
+    trust_fetched_pieces: "trust-fetched-pieces",
+    trust_fetched_rounds: "trust-fetched-rounds",
+    vote_after_close: "vote-after-close",
+    vote_before_hearing_peers: "vote-before-hearing-peers",
     window_runs_in_flood: "window-runs-in-flood",
 }
 

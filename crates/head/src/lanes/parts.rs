@@ -4,17 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use headwater_format::limits::MAX_PART_BYTES;
 use headwater_format::{Chunk, Hash, Part, Seal, Signature};
-use headwater_state::Checked;
 
-/// Twice what an honest member lets its clients have waiting.
-const MAX_TAIL_WEIGHT: usize = 2 * crate::intake::MAX_OPEN_WEIGHT;
+use crate::jobs::checks::{CheckedChunk, ChunkId};
+use crate::message::Offence;
 
-pub(crate) type ChunkId = u64;
-
-pub(crate) struct CheckedChunk {
-    pub hash: Hash,
-    pub transfers: Vec<Checked>,
-}
+/// The most that a member lets its clients have waiting.
+pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
+const MAX_TAIL_WEIGHT: usize = 2 * MAX_OPEN_WEIGHT;
 
 /// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
 pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
@@ -49,7 +45,7 @@ pub(crate) struct FullRound {
     pub checked: Vec<Vec<CheckedChunk>>,
 }
 
-pub(crate) struct Lanes {
+pub(crate) struct Parts {
     stored: BTreeMap<ChunkId, Stored>,
     next_id: ChunkId,
     tails: Vec<Tail>,
@@ -57,12 +53,12 @@ pub(crate) struct Lanes {
     rounds: BTreeMap<u64, Vec<Option<Sealed>>>,
     unchecked: Vec<ChunkId>,
     /// Transfers not yet handed out for checking.
-    pub unchecked_transfers: usize,
+    unchecked_transfers: usize,
     /// Transfers in all lanes that are not yet executed.
-    pub backlog: usize,
+    backlog: usize,
 }
 
-impl Lanes {
+impl Parts {
     pub fn new(members: usize) -> Self {
         Self {
             stored: BTreeMap::new(),
@@ -73,6 +69,21 @@ impl Lanes {
             unchecked_transfers: 0,
             backlog: 0,
         }
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
+    pub fn unchecked_transfers(&self) -> usize {
+        self.unchecked_transfers
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.backlog >= self.stored.len(), "a chunk has at least one transfer");
+        assert!(self.backlog == 0 || !self.stored.is_empty(), "the backlog is of stored chunks");
+        let is_weighed = |tail: &Tail| tail.chunks.is_empty() == (tail.weight == 0);
+        assert!(self.tails.iter().all(is_weighed), "a tail weighs what its chunks do");
     }
 
     pub fn tail_has_room(&self, member: usize, chunk: &Chunk) -> bool {
@@ -121,7 +132,7 @@ impl Lanes {
         member: usize,
         seal: Seal,
         signature: Signature,
-    ) -> Result<(), &'static str> {
+    ) -> Result<(), Offence> {
         let tail = &mut self.tails[member];
         if seal.chunks.len() > tail.chunks.len() {
             return Err("it sealed chunks that it never sent");
@@ -131,7 +142,7 @@ impl Lanes {
         self.place(member, Sealed { seal, signature, chunks })
     }
 
-    pub fn add_part(&mut self, member: usize, part: Part) -> Result<(), &'static str> {
+    pub fn add_part(&mut self, member: usize, part: Part) -> Result<(), Offence> {
         if self.has_part(part.seal.round, member) {
             return Ok(());
         }
@@ -214,7 +225,7 @@ impl Lanes {
     }
 
     /// The first version of a part stands.
-    fn place(&mut self, member: usize, sealed: Sealed) -> Result<(), &'static str> {
+    fn place(&mut self, member: usize, sealed: Sealed) -> Result<(), Offence> {
         let total: usize =
             sealed.chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum();
         let round = sealed.seal.round;

@@ -1,14 +1,14 @@
 //! One member, with the test as its peers: what the simulator does not see.
 
-use headwater_format::{Chunk, Domain, Hash, Proposals, Seal};
-use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
-use headwater_store::Summary;
+use headwater_format::{Chunk, Domain, Hash, Seal};
+use headwater_ledger::testkit::TestHead;
+use headwater_store::{FakeDisk, StoreConfig};
 
-use crate::{Config, Effect, Event, Incarnation, LinkId, Member, Message, Now, Tuning};
+use super::*;
+use crate::config::tests::{PROCESS, two_members};
 
 const LINK: LinkId = 1;
 const SECOND_US: u64 = 1_000_000;
-const PROCESS: Incarnation = Incarnation { started_ms: 0, nonce: 0 };
 
 fn at(mono_us: u64) -> Now {
     Now { mono_us, wall_ms: 0 }
@@ -16,22 +16,21 @@ fn at(mono_us: u64) -> Now {
 
 /// Member 0 on an empty disk, which member 1 has shown a far later certificate.
 fn far_behind() -> (Member, TestHead) {
-    let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
-    let config = Config {
-        manifest: head.manifest.clone(),
-        head_key: head.members[0].head.clone(),
-        fuel_key: testkit::key("fuel", 0),
-        incarnation: PROCESS,
-        has_tower: false,
-        tuning: Tuning::default(),
-    };
-    let mut member = Member::new(config, Summary::default(), at(0));
-    member.state = Some(headwater_state::State::new(&head.manifest, 0));
+    let (config, mut head) = two_members();
+    let disk = Arc::new(FakeDisk::new(0));
+    let opened = headwater_store::open(disk, config.manifest.head_id(), StoreConfig::default());
+    let (_, archive, summary) = opened.unwrap();
+    let mut member = Member::new(config, summary, at(0));
+    for effect in member.poll(at(0)) {
+        if let Effect::Run(load) = effect {
+            member.handle(at(0), Event::Done(load.run(&archive)));
+        }
+    }
     member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: PROCESS });
     head.header.number = 1_000_000;
     let message = Message::Certificates(vec![head.certify().into()]);
     member.handle(at(0), Event::Message { link: LINK, message });
-    member.handle(at(0), Event::Durable { records: member.appended });
+    member.handle(at(0), Event::Durable { records: 1 });
     (member, head)
 }
 
@@ -52,7 +51,8 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
         }
     }
     member.poll(at(0));
-    assert_eq!((member.lanes.backlog, member.votes.signatures.len()), (0, 0));
+    assert_eq!(member.lanes.parts().backlog(), 0);
+    assert!((1..1_000).all(|round| !member.votes.signing().has_signature(round, 1)));
 }
 
 #[test]
@@ -76,18 +76,4 @@ fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
         }
     }
     panic!("it never waited that long");
-}
-
-#[test]
-fn false_rounds_count_against_their_own_source_and_not_the_next() {
-    for was_passed_over in [false, true] {
-        let (mut member, _) = far_behind();
-        let turn = member.catch_up.turn;
-        member.catch_up.verifying = Some(turn);
-        if was_passed_over {
-            member.try_next_source();
-        }
-        member.on_verified_rounds(None);
-        assert_eq!(member.catch_up.turn, turn + 1);
-    }
 }

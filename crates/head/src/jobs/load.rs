@@ -10,24 +10,43 @@ use headwater_format::{
 use headwater_state::{State, recall_checks};
 use headwater_store::Archive;
 
-use crate::voting::MAX_LISTED_CERTIFICATES;
+use crate::message::MAX_LISTED_CERTIFICATES;
+use crate::notice::Notice;
 
 const READ_AHEAD_ROUNDS: usize = 4;
 
-pub(crate) struct Loaded {
-    pub state: State,
+/// A round, with the lists that its header names only by their hashes.
+pub(crate) struct Executed {
+    pub round: Arc<Round>,
+    pub unpaid: Vec<Entry>,
+    pub approved: Vec<DepositId>,
+}
+
+impl Executed {
+    /// `state` has just run `round`.
+    pub fn new(round: Arc<Round>, state: &State) -> Self {
+        Self { round, unpaid: state.unpaid(), approved: state.approved() }
+    }
+}
+
+/// What the log says of the rounds at the end of a loaded state.
+pub(crate) struct LogEnd {
     pub certified: u64,
     /// The newest certificates up to `certified`, rising.
     pub certificates: Vec<Arc<Certificate>>,
     /// The approved list of the last of those.
     pub approved: Option<Vec<DepositId>>,
-    /// The rounds above `certified`, each with its unpaid and approved lists.
-    pub uncertified: Vec<(Arc<Round>, Vec<Entry>, Vec<DepositId>)>,
+    pub uncertified: Vec<Executed>,
+}
+
+pub(crate) struct Loaded {
+    pub state: State,
+    pub log_end: LogEnd,
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
     pub checkpoints: Vec<CheckpointRef>,
     pub history_from: u64,
-    pub troubles: Vec<String>,
+    pub troubles: Vec<Notice>,
 }
 
 /// Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
@@ -47,7 +66,7 @@ pub(crate) fn load(
         return loaded;
     }
     let Loaded { mut troubles, .. } = { loaded };
-    troubles.push(format!("rounds above {anchor} will be fetched from peers: the log has a gap"));
+    troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
     let loaded = load_through(archive, manifest, hash_seed, anchor);
     let history_from = loaded.state.header().number + 1;
     troubles.extend(loaded.troubles);
@@ -78,7 +97,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         if round.header.number == logged_certified {
             approved = state.approved();
         } else if round.header.number > logged_certified {
-            uncertified.push((round, state.unpaid(), state.approved()));
+            uncertified.push(Executed::new(round, state));
         }
     });
     if let Err(error) = replayed {
@@ -86,7 +105,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         // the checkpoint is fetched again.
         drop(state);
         let mut loaded = load_through(archive, manifest, hash_seed, base);
-        troubles.push(format!("rounds above {base} will be fetched from peers: {error}"));
+        troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
         loaded.troubles.extend(troubles);
         let history_from = loaded.state.header().number + 1;
         return Loaded { needs_rebase: true, history_from, ..loaded };
@@ -98,12 +117,10 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         recent.filter_map(|number| archive.certificate(number).ok().flatten()).collect();
     let newest = certificates.last().map(|certificate| certificate.number());
     let needs_rebase = is_rival || !(logged.start..=logged.end).contains(&(number + 1));
+    let approved = (newest == Some(logged_certified)).then_some(approved);
     Loaded {
         state,
-        certified,
-        certificates,
-        approved: (newest == Some(logged_certified)).then_some(approved),
-        uncertified,
+        log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: archive.checkpoints(),
         history_from: if needs_rebase { number + 1 } else { logged.start },
@@ -150,16 +167,16 @@ fn newest_checkpoint(
     manifest: &Manifest,
     hash_seed: u64,
     through: u64,
-    troubles: &mut Vec<String>,
+    troubles: &mut Vec<Notice>,
 ) -> State {
     let numbers = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.rev().filter(|&number| number <= through) {
         match restore(archive, manifest, hash_seed, number) {
             Ok(state) => return state,
             Err(error) => {
-                troubles.push(format!("checkpoint {number} is damaged, and is dropped: {error}"));
+                troubles.push(Notice::CheckpointDamaged { number, why: error.to_string() });
                 if let Err(error) = archive.drop_checkpoint(number) {
-                    troubles.push(format!("checkpoint {number} cannot be dropped: {error}"));
+                    troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
                 }
             }
         }

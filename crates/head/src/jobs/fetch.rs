@@ -1,42 +1,15 @@
-//! Both ends of a fetch: reading history for a peer, and checking what a peer has sent.
+//! Both ends of a fetch: reading rounds and checkpoints for a peer, and checking what one has sent.
 
 use std::io;
 
 use headwater_format::{Manifest, Part, all_true, encoded_len};
+use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Archive;
 
-use crate::job::Task;
-use crate::{Fetch, FetchedRound, Found, LinkId, Member, Message};
+use crate::message::{Fetch, FetchedRound, Found};
 
 const REPLY_BYTES: usize = 4 * 1024 * 1024;
-/// An honest peer waits for each reply, but asks again after a time-out.
-const MAX_RUNNING_FETCHES: usize = 8;
-
-impl Member {
-    pub(crate) fn serve_fetch(&mut self, peer: usize, asked: Fetch) -> Result<(), &'static str> {
-        let Some(link) = &mut self.peers[peer].link else { return Ok(()) };
-        if link.fetches_running >= MAX_RUNNING_FETCHES {
-            return Err("it asked for too much history at once");
-        }
-        link.fetches_running += 1;
-        let link = link.id;
-        self.run(Task::Serve { link, asked });
-        Ok(())
-    }
-
-    pub(crate) fn on_served(&mut self, link: LinkId, asked: Fetch, found: io::Result<Found>) {
-        let found = found.unwrap_or_else(|error| {
-            self.warn(format!("history that a peer asked for cannot be read: {error}"));
-            Found::Nothing
-        });
-        let Some(peer) = self.peer_on(link) else { return };
-        if let Some(link) = &mut self.peers[peer].link {
-            link.fetches_running -= 1;
-        }
-        self.send(peer, Message::Fetched { asked, found });
-    }
-}
 
 pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
     match asked {
@@ -103,5 +76,5 @@ fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
     }
     rounds.last().is_some_and(|last| last.certificate.is_some())
         && rounds.windows(2).all(|pair| pair[0].header.hash() == pair[1].header.previous)
-        && all_true(&claims)
+        && (all_true(&claims) || mutant("trust-fetched-rounds"))
 }

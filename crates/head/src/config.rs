@@ -1,0 +1,118 @@
+//! Who a member is, and how it is tuned.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{HeadId, Manifest, SecretKey};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Now {
+    /// From a clock that runs through pauses and suspends: the ledger lease is timed on it.
+    pub mono_us: u64,
+    pub wall_ms: u64,
+}
+
+pub struct Config {
+    pub manifest: Manifest,
+    /// Must be one of the manifest's head keys.
+    pub head_key: SecretKey,
+    pub fuel_key: SecretKey,
+    pub incarnation: Incarnation,
+    pub has_tower: bool,
+    pub tuning: Tuning,
+}
+
+/// Tells one run of a member's process from another. The later start wins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Incarnation {
+    pub started_ms: u64,
+    /// Random. It also keys the member's hash tables.
+    pub nonce: u64,
+}
+
+/// Settings that affect speed and memory, never safety.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The time between rounds under load.
+    pub tick_us: u64,
+    /// This member's clients' transfers that may wait at once. More are refused.
+    pub max_open_transfers: usize,
+    /// How long the head must have stood still before waiting transfers are answered `pending`.
+    pub pending_after_ms: u64,
+    /// How long a read waits for the barrier before it fails.
+    pub read_timeout_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick_us: 2_000,
+            max_open_transfers: 50_000,
+            pending_after_ms: 500,
+            read_timeout_ms: 5_000,
+        }
+    }
+}
+
+/// Rises in the order in which connections were accepted or made.
+pub type LinkId = u64;
+
+/// What never changes while a process runs. Every part may read it.
+pub(crate) struct Identity {
+    pub manifest: Arc<Manifest>,
+    pub head: HeadId,
+    /// This member's place in the manifest.
+    pub me: usize,
+    pub key: SecretKey,
+    pub incarnation: Incarnation,
+    pub tuning: Tuning,
+}
+
+impl Identity {
+    pub fn new(config: &Config) -> Self {
+        let Config { manifest, head_key, incarnation, tuning, .. } = config;
+        Self {
+            manifest: Arc::new(manifest.clone()),
+            head: manifest.head_id(),
+            me: manifest.member_of(&head_key.public()).expect("the head key is in the manifest"),
+            key: head_key.clone(),
+            incarnation: *incarnation,
+            tuning: *tuning,
+        }
+    }
+
+    pub fn members(&self) -> usize {
+        self.manifest.members.len()
+    }
+
+    /// The other members.
+    pub fn peers(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+        let me = self.me;
+        (0..self.members()).filter(move |&member| member != me)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+
+    use super::*;
+
+    pub const PROCESS: Incarnation = Incarnation { started_ms: 0, nonce: 0 };
+
+    /// The first member's configuration, and the keys of both.
+    pub fn two_members() -> (Config, TestHead) {
+        let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+        let config = Config {
+            manifest: head.manifest.clone(),
+            head_key: head.members[0].head.clone(),
+            fuel_key: testkit::key("fuel", 0),
+            incarnation: PROCESS,
+            has_tower: false,
+            tuning: Tuning::default(),
+        };
+        (config, head)
+    }
+}

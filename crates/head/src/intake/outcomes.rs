@@ -1,0 +1,254 @@
+//! The transfers in this member's lane, until their clients have been told how they ended.
+//!
+//! Invariant: they are in lane order, so those that have run, and those that are `pending`, come
+//! first. None is called `pending` before it is on disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
+use headwater_mutants::mutant;
+use headwater_store::Record;
+
+use super::verdicts::Verdicts;
+use crate::evidence::Evidence;
+use crate::jobs::checks::ChunkId;
+use crate::jobs::verdicts::{Asker, Question};
+use crate::lanes::{Lanes, MAX_OPEN_WEIGHT, Ran, weight};
+use crate::outbox::{LogPosition, Outbox};
+use crate::request::Ticket;
+
+/// Outdated `pending` records are dropped from the log once they weigh this much. A restart offers
+/// them again with the live ones, and together they must fit a lane's tail.
+const MAX_STALE_WEIGHT: usize = MAX_OPEN_WEIGHT / 2;
+
+/// The transfers of one chunk.
+struct Open {
+    chunk_id: ChunkId,
+    chunk: Chunk,
+    /// No ticket once it is answered, or if its client was connected to an earlier process.
+    waiting: Vec<(Option<Ticket>, TransferId)>,
+    since_us: u64,
+    /// The round that ran it, and its first position there.
+    placed: Option<(Arc<Round>, u32)>,
+    pending: Pending,
+}
+
+/// How far a chunk is on its way to being answered `pending`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pending {
+    No,
+    Writing { logged_at: LogPosition },
+    Told,
+}
+
+impl Open {
+    fn weight(&self) -> usize {
+        weight(self.chunk.byte_len(), self.chunk.count())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Outcomes {
+    open: VecDeque<Open>,
+    transfers: usize,
+    weight: usize,
+    /// What look-ups answer `pending` for, with the number of open copies.
+    pending: BTreeMap<TransferId, (usize, Bytes)>,
+    /// Of the transfers in the log's `pending` records that have had their outcome.
+    stale_weight: usize,
+}
+
+impl Outcomes {
+    pub fn transfers(&self) -> usize {
+        self.transfers
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn oldest_us(&self) -> Option<u64> {
+        self.open.front().map(|open| open.since_us)
+    }
+
+    pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
+        self.pending.get(id).map(|(_, bytes)| bytes.clone())
+    }
+
+    pub fn open(
+        &mut self,
+        chunk_id: ChunkId,
+        chunk: Chunk,
+        waiting: Vec<(Option<Ticket>, TransferId)>,
+        since_us: u64,
+    ) {
+        let open = Open { chunk_id, chunk, waiting, since_us, placed: None, pending: Pending::No };
+        self.transfers += open.chunk.count();
+        self.weight += open.weight();
+        self.open.push_back(open);
+    }
+
+    /// Offers again what an earlier process answered `pending`.
+    pub fn restore(&mut self, chunk: Chunk, lanes: &mut Lanes, now_us: u64) {
+        let id_of = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
+        let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
+        self.open(lanes.extend_own(chunk.clone(), None), chunk, waiting, now_us);
+        self.mark_told(self.open.len() - 1);
+    }
+
+    /// A copy that already ran does no harm: this one is skipped, and history gives the answer.
+    pub fn offer_again(&mut self, lanes: &mut Lanes) {
+        for open in &mut self.open {
+            (open.chunk_id, open.placed) = (lanes.extend_own(open.chunk.clone(), None), None);
+        }
+    }
+
+    /// Notes where a round ran this member's chunks.
+    pub fn place(&mut self, ran: &Ran) {
+        let mut position = ran.own_start;
+        // A part that was taken back from peers has no open chunks.
+        let unplaced = self.open.iter_mut().skip_while(|open| open.placed.is_some());
+        for (open, _) in unplaced.zip(&ran.own_chunks).take_while(|(it, id)| it.chunk_id == **id) {
+            open.placed = Some((ran.executed.round.clone(), position));
+            position += open.chunk.count() as u32;
+        }
+    }
+
+    /// Answers those whose rounds are saved, or all if no more will be, which is when it `is_over`.
+    /// Tells `on_answered` how many each chunk had, and since when they waited.
+    pub fn answer_finished(
+        &mut self,
+        is_over: bool,
+        evidence: Evidence,
+        verdicts: &mut Verdicts,
+        mut on_answered: impl FnMut(usize, u64),
+        out: &mut Outbox,
+    ) {
+        let (mut answers, mut questions) = (Vec::new(), Vec::new());
+        let is_saved =
+            |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
+        let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
+        while let Some(open) = self.open.pop_front_if(is_finished) {
+            self.transfers -= open.chunk.count();
+            self.weight -= open.weight();
+            on_answered(open.chunk.count(), open.since_us);
+            // After a settlement these bytes are all that can prove a look-up's `rejected`.
+            if !evidence.horizon.settled {
+                self.retire_pending(&open);
+            }
+            let placed = open.placed.filter(is_saved);
+            let transfers = open.waiting.iter().zip(open.chunk.transfers());
+            for (offset, (&(ticket, _), bytes)) in (0..).zip(transfers) {
+                let Some(ticket) = ticket else { continue };
+                let ran = placed.as_ref().map(|(round, first)| {
+                    (round.header.number, round.results.skip_reason(first + offset))
+                });
+                match ran {
+                    Some((snapshot, None)) => answers.push((ticket, Answer::Saved { snapshot })),
+                    _ => questions.push((ticket, Question::ran(bytes, ran.and_then(|it| it.1)))),
+                }
+            }
+        }
+        out.answer(answers);
+        verdicts.ask_for_clients(questions, evidence, out);
+    }
+
+    /// Writes the waiting transfers to the log, once nothing has moved for `wait_us`.
+    pub fn log_if_stalled(&mut self, saved_us: u64, wait_us: u64, out: &mut Outbox) {
+        self.drop_stale_records(out);
+        let unlogged = self.open.partition_point(|open| open.pending != Pending::No);
+        if let Some(oldest_us) = self.oldest_us()
+            && unlogged < self.open.len()
+            && !out.has_log_failed()
+            && out.reached_or_wake(oldest_us.max(saved_us).saturating_add(wait_us))
+        {
+            let chunks = self.open.range(unlogged..).map(|it| it.chunk.clone()).collect();
+            let logged_at = out.append(Record::Pending { replaces: false, chunks });
+            let written = self.open.range_mut(unlogged..);
+            written.for_each(|open| open.pending = Pending::Writing { logged_at });
+        }
+    }
+
+    /// Answers `pending` for those that have reached the disk.
+    pub fn tell_pending(&mut self, evidence: Evidence, verdicts: &mut Verdicts, out: &mut Outbox) {
+        let mut next = self.open.partition_point(|open| open.pending == Pending::Told);
+        while let Some(open) = self.open.get(next)
+            && let Pending::Writing { logged_at } = open.pending
+            && (out.is_durable(logged_at) || mutant("pending-before-sync"))
+        {
+            let (mut answers, mut offsets, mut questions) = (Vec::new(), Vec::new(), Vec::new());
+            for (offset, bytes) in open.chunk.transfers().enumerate() {
+                if evidence.has_unspent_input(bytes) {
+                    answers.extend(open.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
+                } else {
+                    offsets.push(offset);
+                    questions.push(Question::ran(bytes, None));
+                }
+            }
+            if !questions.is_empty() {
+                let asker = Asker::Pending { chunk_id: open.chunk_id, offsets };
+                verdicts.ask(asker, questions, evidence, out);
+            }
+            out.answer(answers);
+            self.mark_told(next);
+            next += 1;
+        }
+    }
+
+    /// The answers for transfers that were about to be called `pending`, given what history says.
+    pub fn pending_unless_final(
+        &mut self,
+        chunk_id: ChunkId,
+        verdicts: impl Iterator<Item = (usize, Answer)>,
+    ) -> Vec<(Ticket, Answer)> {
+        let Some(open) = self.open.iter_mut().find(|open| open.chunk_id == chunk_id) else {
+            return Vec::new();
+        };
+        let answer = |(offset, verdict): (usize, Answer)| {
+            let ticket = &mut open.waiting[offset].0;
+            match verdict.is_final() {
+                true => Some((ticket.take()?, verdict)),
+                false => Some(((*ticket)?, Answer::Pending)),
+            }
+        };
+        verdicts.filter_map(answer).collect()
+    }
+
+    fn mark_told(&mut self, index: usize) {
+        let open = &mut self.open[index];
+        open.pending = Pending::Told;
+        for ((_, id), bytes) in open.waiting.iter().zip(open.chunk.transfers()) {
+            self.pending.entry(*id).or_insert_with(|| (0, Bytes::copy_from_slice(bytes))).0 += 1;
+        }
+    }
+
+    fn retire_pending(&mut self, open: &Open) {
+        if open.pending != Pending::No {
+            self.stale_weight += open.weight();
+        }
+        for (_, id) in open.waiting.iter().filter(|_| open.pending == Pending::Told) {
+            if let Some((copies, _)) = self.pending.get_mut(id) {
+                *copies -= 1;
+                if *copies == 0 {
+                    self.pending.remove(id);
+                }
+            }
+        }
+    }
+
+    fn drop_stale_records(&mut self, out: &mut Outbox) {
+        let is_all_stale = self.open.front().is_none_or(|open| open.pending == Pending::No);
+        if self.stale_weight > if is_all_stale { 0 } else { MAX_STALE_WEIGHT } {
+            self.stale_weight = 0;
+            let live = self.open.iter().take_while(|open| open.pending != Pending::No);
+            let chunks = live.map(|open| open.chunk.clone()).collect();
+            out.append(Record::Pending { replaces: true, chunks });
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.open.is_empty(), self.transfers == 0, "the count is of the open transfers");
+    }
+}

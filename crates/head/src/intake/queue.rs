@@ -1,0 +1,84 @@
+//! Submissions from their arrival until their signatures have been checked.
+//!
+//! Invariant: they leave in the order in which they came, which a chained transfer relies on.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use headwater_state::Checked;
+
+use crate::jobs::Task;
+use crate::lanes::{Lanes, weight};
+use crate::outbox::Outbox;
+use crate::request::Ticket;
+
+/// Fewer submissions than this wait for the check that is running.
+const SECOND_BATCH: usize = 256;
+
+pub(super) type Submission = (Ticket, Bytes);
+
+/// Submissions that are being checked together.
+struct Batch {
+    submissions: Vec<Submission>,
+    checked: Option<Vec<Checked>>,
+}
+
+#[derive(Default)]
+pub(super) struct CheckQueue {
+    unchecked: Vec<Submission>,
+    /// The first has the number `first_batch`.
+    checking: VecDeque<Batch>,
+    first_batch: u64,
+    transfers: usize,
+    weight: usize,
+}
+
+impl CheckQueue {
+    pub fn transfers(&self) -> usize {
+        self.transfers
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn push(&mut self, submission: Submission) {
+        self.transfers += 1;
+        self.weight += weight(submission.1.len(), 1);
+        self.unchecked.push(submission);
+    }
+
+    pub fn check(&mut self, usual_batch: usize, lanes: &Lanes, out: &mut Outbox) {
+        let full_batch = usual_batch.max(SECOND_BATCH);
+        // While one check runs, the next batch grows, and larger batches are cheaper.
+        while self.unchecked.len() >= full_batch
+            || (self.checking.is_empty() && !self.unchecked.is_empty())
+        {
+            let count = self.unchecked.len().min(full_batch);
+            let submissions: Vec<_> = self.unchecked.drain(..count).collect();
+            let transfers = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
+            let batch = self.first_batch + self.checking.len() as u64;
+            self.checking.push_back(Batch { submissions, checked: None });
+            let is_light = lanes.round_size().is_light(count);
+            out.run(Task::CheckSubmissions { batch, transfers, is_light });
+        }
+    }
+
+    /// Returns all that no earlier batch holds back.
+    pub fn on_checked(&mut self, batch: u64, checked: Vec<Checked>) -> Vec<(Submission, Checked)> {
+        self.checking[(batch - self.first_batch) as usize].checked = Some(checked);
+        let mut released = Vec::new();
+        while let Some(done) = self.checking.pop_front_if(|it| it.checked.is_some()) {
+            self.first_batch += 1;
+            released.extend(done.submissions.into_iter().zip(done.checked.into_iter().flatten()));
+        }
+        self.transfers -= released.len();
+        self.weight -= released.iter().map(|((_, it), _)| weight(it.len(), 1)).sum::<usize>();
+        released
+    }
+
+    pub fn check_invariants(&self) {
+        let is_empty = self.unchecked.is_empty() && self.checking.is_empty();
+        assert_eq!(is_empty, self.transfers == 0, "the count is of the queued transfers");
+    }
+}

@@ -1,0 +1,185 @@
+//! Work that a member hands out, because it reads the disk or takes a processor for long.
+//!
+//! A job owns all of its inputs, and touches no part of the member.
+
+pub(crate) mod checkpoint;
+pub(crate) mod checks;
+pub(crate) mod fetch;
+pub(crate) mod load;
+pub(crate) mod upkeep;
+pub(crate) mod verdicts;
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use headwater_format::{Answer, CheckpointRef, Chunk, Claim, Hash, Manifest, false_claims};
+use headwater_state::{Checked, check_transfers};
+use headwater_store::{Archive, Horizon};
+
+use self::checkpoint::{Downloaded, Pieces};
+use self::checks::{CheckedChunk, ChunkId};
+use self::fetch::VerifiedRound;
+use self::load::Loaded;
+use self::upkeep::Upkeep;
+use self::verdicts::{Asker, Lookup, LookupResult, Question};
+use crate::config::LinkId;
+use crate::message::{Fetch, FetchedRound, Found};
+
+/// Jobs may run in any order, and at the same time.
+pub struct Job(pub(crate) Task);
+
+/// A job's result, to be handed back to the member.
+pub struct Done(pub(crate) Finished);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum JobKind {
+    /// Cheaper to run at once than to pass to another thread.
+    Quick,
+    Compute,
+    /// Keeps the head moving, so it must never wait behind the two kinds below.
+    Disk,
+    /// Reads history for clients.
+    ClientDisk,
+    /// Reads for a peer that is catching up.
+    PeerDisk,
+}
+
+pub(crate) enum Task {
+    CheckSubmissions {
+        batch: u64,
+        transfers: Vec<Bytes>,
+        is_light: bool,
+    },
+    CheckChunks {
+        chunks: Vec<(ChunkId, Chunk)>,
+        is_light: bool,
+    },
+    CheckVotes(Vec<Claim>),
+    /// Freeing a large round's transfers takes a tenth as long as executing them.
+    Free(Vec<Vec<CheckedChunk>>),
+    Judge {
+        asker: Asker,
+        questions: Vec<Question>,
+        at: Horizon,
+    },
+    Lookup {
+        read: u64,
+        lookup: Lookup,
+    },
+    Load {
+        manifest: Arc<Manifest>,
+        hash_seed: u64,
+        through: u64,
+        checkpoint: u64,
+    },
+    Serve {
+        peer: usize,
+        link: LinkId,
+        asked: Fetch,
+    },
+    VerifyRounds {
+        manifest: Arc<Manifest>,
+        rounds: Vec<FetchedRound>,
+    },
+    WriteCheckpoint(Pieces),
+    ResumeDownload {
+        number: u64,
+        index: Vec<Hash>,
+    },
+    StoreDownload {
+        number: u64,
+        stored: usize,
+        wanted: Vec<Hash>,
+        pieces: Vec<Vec<u8>>,
+    },
+    Upkeep,
+}
+
+pub(crate) enum Finished {
+    Submissions {
+        batch: u64,
+        checked: Vec<Checked>,
+    },
+    Chunks(Vec<(ChunkId, CheckedChunk)>),
+    /// The places of the false ones.
+    Votes(Vec<usize>),
+    Freed,
+    Verdicts {
+        asker: Asker,
+        verdicts: Vec<Answer>,
+    },
+    Lookup {
+        read: u64,
+        found: io::Result<LookupResult>,
+    },
+    Loaded(Box<Loaded>),
+    Served {
+        peer: usize,
+        link: LinkId,
+        asked: Fetch,
+        found: io::Result<Found>,
+    },
+    /// None if they were false.
+    VerifiedRounds(Option<Vec<VerifiedRound>>),
+    /// The checkpoint, if those were its last pieces.
+    CheckpointWritten(io::Result<Option<CheckpointRef>>),
+    Downloaded(io::Result<Downloaded>),
+    Upkeep(io::Result<Upkeep>),
+}
+
+impl Job {
+    pub fn kind(&self) -> JobKind {
+        match self.0 {
+            Task::CheckVotes(_)
+            | Task::CheckSubmissions { is_light: true, .. }
+            | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
+            Task::CheckSubmissions { .. }
+            | Task::CheckChunks { .. }
+            | Task::Free(_)
+            | Task::VerifyRounds { .. } => JobKind::Compute,
+            Task::Load { .. }
+            | Task::WriteCheckpoint(_)
+            | Task::ResumeDownload { .. }
+            | Task::StoreDownload { .. }
+            | Task::Upkeep => JobKind::Disk,
+            Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
+            Task::Serve { .. } => JobKind::PeerDisk,
+        }
+    }
+
+    pub fn run(self, archive: &Archive) -> Done {
+        Done(match self.0 {
+            Task::CheckSubmissions { batch, transfers, .. } => {
+                let checked = check_transfers(transfers.iter().map(|bytes| &bytes[..]));
+                Finished::Submissions { batch, checked }
+            }
+            Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
+            Task::CheckVotes(claims) => Finished::Votes(false_claims(&claims)),
+            Task::Free(_checked) => Finished::Freed,
+            Task::Judge { asker, questions, at } => {
+                let verdicts = questions.iter().map(|it| it.judge(archive, at)).collect();
+                Finished::Verdicts { asker, verdicts }
+            }
+            Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(archive) },
+            Task::Load { manifest, hash_seed, through, checkpoint } => {
+                let loaded = load::load(archive, &manifest, hash_seed, through, checkpoint);
+                Finished::Loaded(Box::new(loaded))
+            }
+            Task::Serve { peer, link, asked } => {
+                Finished::Served { peer, link, asked, found: fetch::find(archive, asked) }
+            }
+            Task::VerifyRounds { manifest, rounds } => {
+                Finished::VerifiedRounds(fetch::verify(&manifest, rounds))
+            }
+            Task::WriteCheckpoint(pieces) => Finished::CheckpointWritten(pieces.write(archive)),
+            Task::ResumeDownload { number, index } => {
+                Finished::Downloaded(checkpoint::resume_download(archive, number, &index))
+            }
+            Task::StoreDownload { number, stored, wanted, pieces } => Finished::Downloaded(
+                checkpoint::store_download(archive, number, stored, &wanted, pieces),
+            ),
+            Task::Upkeep => Finished::Upkeep(upkeep::run(archive)),
+        })
+    }
+}

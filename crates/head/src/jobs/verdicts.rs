@@ -1,0 +1,86 @@
+//! Asks history what became of a transfer.
+
+use std::io;
+
+use bytes::Bytes;
+use headwater_format::{
+    Answer, Flaw, Hold, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
+};
+use headwater_store::{Archive, Horizon};
+
+use super::checks::ChunkId;
+use crate::request::Ticket;
+
+/// Who wants a list of verdicts.
+pub(crate) enum Asker {
+    Clients(Vec<Ticket>),
+    /// Before these transfers of an open chunk are answered `pending`, in case they are resends.
+    Pending {
+        chunk_id: ChunkId,
+        offsets: Vec<usize>,
+    },
+}
+
+/// A submitted transfer whose answer depends on history, as another copy may have been saved.
+pub(crate) struct Question {
+    pub bytes: Bytes,
+    /// The head's final state shows that it was never applied.
+    pub is_left_out: bool,
+    skipped: Option<Invalid>,
+    /// Stands unless history has a final answer.
+    refusal: Option<Refusal>,
+}
+
+impl Question {
+    pub fn refused(bytes: Bytes, refusal: Refusal) -> Self {
+        Self { bytes, is_left_out: false, skipped: None, refusal: Some(refusal) }
+    }
+
+    pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
+        Self { bytes: Bytes::copy_from_slice(bytes), is_left_out: false, skipped, refusal: None }
+    }
+
+    pub(super) fn judge(&self, archive: &Archive, at: Horizon) -> Answer {
+        let Ok((id, _)) = Transfer::decode_with_id(&self.bytes) else {
+            return Answer::for_invalid(Flaw::Undecodable.into());
+        };
+        // History that cannot be read proves nothing either way.
+        let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
+        match (verdict.unwrap_or(Answer::Unknown), self.refusal) {
+            (verdict, _) if verdict.is_unsure() && self.is_left_out => {
+                Answer::Rejected(Rejection::Settled)
+            }
+            (verdict, Some(refusal)) if !verdict.is_final() && !at.settled => {
+                Answer::Refused(refusal)
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}
+
+pub(crate) struct Lookup {
+    pub id: TransferId,
+    pub bytes: Option<Bytes>,
+    pub at: Horizon,
+    /// Given if a receipt is wanted.
+    pub holds: Option<Vec<Hold>>,
+}
+
+/// A receipt, or else what a look-up says.
+pub(crate) type LookupResult = Result<Box<Receipt>, Answer>;
+
+impl Lookup {
+    pub(super) fn run(self, archive: &Archive) -> io::Result<LookupResult> {
+        let Self { id, bytes, at, holds } = self;
+        if let Some(holds) = holds
+            && let Some(mut receipt) = archive.receipt(id, at, holds)?
+        {
+            let number = receipt.certificate.number();
+            if receipt.holds.iter().any(|hold| hold.number < number) {
+                receipt.holds.clear();
+            }
+            return Ok(Ok(Box::new(receipt)));
+        }
+        archive.verdict(id, bytes.as_deref(), None, at).map(Err)
+    }
+}

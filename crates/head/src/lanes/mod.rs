@@ -1,0 +1,307 @@
+//! From streamed transfers to a full round: takes in peers' parts, and seals this member's own.
+//!
+//! Invariant: a process seals each round once, and in order.
+
+mod pacing;
+mod parts;
+mod round_size;
+
+use std::sync::Arc;
+
+use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
+use headwater_format::{
+    Chunk, Claim, Domain, HeadEvent, Part, Proposals, Seal, Signature, lane_order,
+    next_ledger_height,
+};
+use headwater_state::Checked;
+
+use self::pacing::{Demand, Pacer, Progress};
+use self::parts::FullRound;
+pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts, weight};
+use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize, good_batch};
+use crate::config::Identity;
+use crate::executor::Executor;
+use crate::jobs::Task;
+use crate::jobs::checks::{CheckedChunk, ChunkId};
+use crate::jobs::load::Executed;
+use crate::ledger::LedgerView;
+use crate::links::Links;
+use crate::message::{Message, Offence};
+use crate::outbox::{LogPosition, Outbox};
+use crate::votes::Votes;
+
+/// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
+const BACKLOG_WEIGHT: usize = MAX_PART_BYTES / 4;
+/// A round's signatures are checked in about this many batches, side by side.
+const BATCHES_PER_ROUND: usize = 4;
+
+/// What a member's seals say besides their transfers.
+#[derive(Clone, Default)]
+pub(crate) struct Statement {
+    pub final_height: u64,
+    pub proposals: Proposals,
+}
+
+/// A round that has just run.
+pub(crate) struct Ran {
+    pub executed: Executed,
+    pub logged_at: LogPosition,
+    /// This member's chunks in it, and the position of their first transfer.
+    pub own_chunks: Vec<ChunkId>,
+    pub own_start: u32,
+    pub transfers: usize,
+}
+
+pub(crate) struct Lanes {
+    identity: Arc<Identity>,
+    parts: Parts,
+    pacer: Pacer,
+    round_size: RoundSize,
+    /// This member has sealed every round up to here.
+    sealed: u64,
+    /// What each member's newest seal said.
+    said: Vec<Statement>,
+}
+
+impl Lanes {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        let members = identity.members();
+        Self {
+            parts: Parts::new(members),
+            pacer: Pacer::new(members, identity.tuning.tick_us),
+            round_size: RoundSize::default(),
+            sealed: 0,
+            said: vec![Statement::default(); members],
+            identity,
+        }
+    }
+
+    pub fn parts(&self) -> &Parts {
+        &self.parts
+    }
+
+    pub fn pacer(&self) -> &Pacer {
+        &self.pacer
+    }
+
+    pub fn round_size(&self) -> RoundSize {
+        self.round_size
+    }
+
+    pub fn said_by(&self, member: usize) -> &Statement {
+        &self.said[member]
+    }
+
+    pub fn on_new_link(&mut self, peer: usize) {
+        self.parts.drop_tail(peer);
+        self.pacer.forget(peer);
+    }
+
+    pub fn on_link_lost(&mut self, peer: usize) {
+        self.parts.drop_tail(peer);
+    }
+
+    pub fn on_round_trip(&mut self, peer: usize, round_trip_us: u64) {
+        self.pacer.on_round_trip(peer, round_trip_us);
+    }
+
+    /// Forgets all that a restart would.
+    pub fn clear(&mut self) {
+        self.parts.drop_rounds_through(u64::MAX);
+        (0..self.said.len()).for_each(|member| self.parts.drop_tail(member));
+        self.said.fill(Statement::default());
+        self.sealed = 0;
+    }
+
+    /// Certified rounds are fetched whole. Keeping parts of them would let a liar fill memory.
+    pub fn drop_rounds_through(&mut self, last: u64) {
+        self.parts.drop_rounds_through(last);
+    }
+
+    /// Adds to this member's own lane. Peers get it with their greeting, if not from the caller.
+    pub fn extend_own(&mut self, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
+        self.parts.extend_tail(self.identity.me, chunk, checked)
+    }
+
+    pub fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), Offence> {
+        if !self.parts.tail_has_room(peer, &chunk) {
+            return Err("it streamed too much without sealing");
+        }
+        self.parts.extend_tail(peer, chunk, None);
+        Ok(())
+    }
+
+    /// The link vouches for the sender, so the signature only matters when the seal is handed back.
+    pub fn on_seal(
+        &mut self,
+        peer: usize,
+        seal: Seal,
+        signature: Signature,
+        votes: &Votes,
+        now_us: u64,
+    ) -> Result<(), Offence> {
+        check_seal(&seal, votes)?;
+        let proposals = seal.proposals.clone();
+        self.said[peer] = Statement { final_height: seal.final_height, proposals };
+        self.pacer.on_peer_seal(peer, seal.round, !seal.chunks.is_empty(), now_us);
+        self.parts.seal_tail(peer, seal, signature)
+    }
+
+    /// Takes a part that `peer` sends again: its own, or one of this member's that it `takes_back`.
+    /// Returns the round of one that was taken back.
+    pub fn on_part(
+        &mut self,
+        (peer, author): (usize, usize),
+        part: Part,
+        takes_back: bool,
+        executed: u64,
+        votes: &Votes,
+    ) -> Result<Option<u64>, Offence> {
+        check_seal(&part.seal, votes)?;
+        let (round, is_own) = (part.seal.round, author == self.identity.me);
+        if author != peer && !is_own {
+            return Err("it passed on another member's part");
+        }
+        if round <= executed || self.parts.has_part(round, author) || (is_own && !takes_back) {
+            return Ok(None);
+        }
+        if is_own {
+            let (hash, key) = (part.seal.digest(self.identity.head), self.identity.key.public());
+            let claim = Claim { domain: Domain::Seal, hash, key, signature: part.signature };
+            if !claim.is_true() || !part.matches_seal() {
+                return Err("it handed back a part that this member never sealed");
+            }
+        }
+        self.parts.add_part(author, part)?;
+        Ok(is_own.then_some(round))
+    }
+
+    pub fn on_checked(&mut self, chunks: Vec<(ChunkId, CheckedChunk)>) {
+        self.parts.on_checked(chunks);
+    }
+
+    /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
+    pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
+        let waiting = self.parts.unchecked_transfers();
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
+        if waiting == 0 || (waiting < usual && self.parts.seals(executed + 1).is_none()) {
+            return;
+        }
+        // A member that was paused has far more waiting than its rounds have had.
+        let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
+        let is_light = self.round_size.is_light(waiting);
+        let batch = waiting / ((waiting + enough / 2) / enough).max(1);
+        let (mut chunks, mut transfers) = (Vec::new(), 0);
+        let mut unchecked = self.parts.take_unchecked().into_iter().peekable();
+        while let Some((id, chunk)) = unchecked.next() {
+            transfers += chunk.count();
+            chunks.push((id, chunk));
+            if transfers >= batch || unchecked.peek().is_none() {
+                out.run(Task::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
+                transfers = 0;
+            }
+        }
+    }
+
+    /// The next round that this member has not sealed. Parts taken back from peers count as sealed.
+    pub fn next_to_seal(&mut self, executed: u64) -> u64 {
+        self.sealed = self.sealed.max(executed);
+        while self.parts.has_part(self.sealed + 1, self.identity.me) {
+            self.sealed += 1;
+        }
+        self.sealed + 1
+    }
+
+    /// Whether to seal `round` now. If it is only too early, the member wakes in time.
+    pub fn should_seal(&self, round: u64, has_news: bool, votes: &Votes, out: &mut Outbox) -> bool {
+        let saved = votes.holds().saved();
+        if round > saved + MAX_OPEN_ROUNDS {
+            return false;
+        }
+        if round <= self.parts.highest_round() {
+            return true;
+        }
+        let demand = match self.parts.tail_weight(self.identity.me) {
+            BACKLOG_WEIGHT.. => Demand::Backlog,
+            0 if !has_news => Demand::Nothing,
+            _ => Demand::News,
+        };
+        let durable = votes.certificates().newest_durable(u64::MAX, out).unwrap_or(saved);
+        let due_us = self.pacer.due_us(round, Progress { saved, durable }, demand, out.now_us());
+        due_us.is_some_and(|due_us| out.reached_or_wake(due_us))
+    }
+
+    /// Whether this member has something to say that none of its seals has carried yet.
+    pub fn is_news(&self, statement: &Statement, ledger: &LedgerView) -> bool {
+        let Statement { final_height, proposals: said } = &self.said[self.identity.me];
+        let new = &statement.proposals;
+        ledger.has_event_above(*final_height)
+            || (new.end && !said.end)
+            || (new.checkpoint.is_some() && new.checkpoint != said.checkpoint)
+            || (new.deposits != said.deposits
+                && new.deposits.iter().any(|id| !said.deposits.contains(id)))
+    }
+
+    pub fn seal(&mut self, round: u64, statement: Statement, links: &Links, out: &mut Outbox) {
+        assert_eq!(round, self.sealed + 1, "rounds are sealed once, and in order");
+        let Identity { head, me, key, .. } = &*self.identity;
+        let seal = Seal {
+            round,
+            chunks: self.parts.next_part_hashes(*me),
+            clock_ms: out.now().wall_ms,
+            final_height: statement.final_height,
+            proposals: statement.proposals.clone(),
+        };
+        let signature = key.sign(Domain::Seal, &seal.digest(*head));
+        self.pacer.on_own_seal(round, !seal.chunks.is_empty(), out.now_us());
+        (self.sealed, self.said[*me]) = (round, statement);
+        links.broadcast(Message::Seal { seal: seal.clone(), signature }, out);
+        self.parts.seal_tail(*me, seal, signature).expect("its own part fits");
+    }
+
+    /// Has the next round run, once all of it is in and checked. The error names a member whose
+    /// chunks are not those that it sealed.
+    pub fn run_next(
+        &mut self,
+        executor: &mut Executor,
+        ledger: &LedgerView,
+        out: &mut Outbox,
+    ) -> Result<Option<Ran>, usize> {
+        let Some((number, events)) = self.next_round(executor, ledger) else { return Ok(None) };
+        let Some(full) = self.parts.take_round(number)? else { return Ok(None) };
+        let FullRound { parts, mut chunk_ids, checked } = full;
+        let (mut in_order, mut own_start) = (Vec::<&Checked>::new(), 0);
+        for member in lane_order(number, parts.len()) {
+            if member == self.identity.me {
+                own_start = in_order.len() as u32;
+            }
+            in_order.extend(checked[member].iter().flat_map(|chunk| &chunk.transfers));
+        }
+        let (executed, logged_at) = executor.execute(parts, events, &in_order, out);
+        let (transfers, own_chunks) = (in_order.len(), chunk_ids.swap_remove(self.identity.me));
+        self.round_size.on_executed(transfers);
+        if transfers > HEAVY_ROUND_TRANSFERS {
+            out.run(Task::Free(checked));
+        }
+        Ok(Some(Ran { executed, logged_at, own_chunks, own_start, transfers }))
+    }
+
+    /// The next round's number and ledger events, once its seals are in and the events known.
+    fn next_round(
+        &self,
+        executor: &Executor,
+        ledger: &LedgerView,
+    ) -> Option<(u64, Vec<HeadEvent>)> {
+        let previous = executor.header().filter(|header| !header.last)?;
+        let number = previous.number + 1;
+        let height = next_ledger_height(previous.ledger_height, self.parts.seals(number)?);
+        Some((number, ledger.events_between(previous.ledger_height, height)?))
+    }
+}
+
+fn check_seal(seal: &Seal, votes: &Votes) -> Result<(), Offence> {
+    if seal.proposals.deposits.len() > MAX_APPROVED {
+        return Err("it proposed too many deposits");
+    }
+    votes.check_round_is_near(seal.round)
+}

@@ -1,0 +1,73 @@
+//! Runs the guard, which needs nothing but the ledger's view and the best certificate.
+//!
+//! Invariant: the guard is told to close only once that decision is on disk.
+
+use headwater_format::{DepositId, HeadView};
+use headwater_guard::{Guard, Knowledge};
+use headwater_store::Record;
+
+use super::view::LedgerView;
+use crate::interface::Effect;
+use crate::outbox::{LogPosition, Outbox};
+
+/// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
+const CLOSE_GRACE_US: u64 = 200_000;
+
+enum Close {
+    No,
+    Decided { logged_at: LogPosition, offer_at_us: u64 },
+    Offered,
+}
+
+pub(crate) struct Duties {
+    guard: Guard,
+    close: Close,
+    has_reserve: bool,
+    approvable: Vec<DepositId>,
+}
+
+impl Duties {
+    pub fn new(guard: Guard, was_closing: bool) -> Self {
+        let close = if was_closing { Close::Offered } else { Close::No };
+        Self { guard, close, has_reserve: false, approvable: Vec::new() }
+    }
+
+    pub fn on_view(&mut self, view: &HeadView, entries: u64) {
+        self.approvable = self.guard.approvable(view, entries);
+        self.has_reserve = self.guard.has_reserve(view);
+    }
+
+    /// Without the fuel to see a dispute through, a member must sign nothing.
+    pub fn has_reserve(&self) -> bool {
+        self.has_reserve
+    }
+
+    pub fn needs_fuel(&self, view: &HeadView) -> bool {
+        self.guard.needs_fuel(view)
+    }
+
+    /// The deposits to propose.
+    pub fn approvable(&self) -> &[DepositId] {
+        &self.approvable
+    }
+
+    pub fn decide_to_close(&mut self, ledger: &LedgerView, out: &mut Outbox) {
+        let offer_at_us = out.now_us() + CLOSE_GRACE_US.min(ledger.block_us().unwrap_or(0) / 4);
+        self.close = Close::Decided { logged_at: out.append(Record::Closing), offer_at_us };
+    }
+
+    /// Offers the ledger whatever is due. `knows.closing` is decided here.
+    pub fn run(&mut self, ledger: &LedgerView, knows: Knowledge, out: &mut Outbox) {
+        // A close that was sent but not recorded would let this member hold again after a restart.
+        // With a failed log it holds nothing anyway, and the money comes first.
+        if let Close::Decided { logged_at, offer_at_us } = self.close
+            && out.reached_or_wake(offer_at_us)
+            && (out.is_durable(logged_at) || out.has_log_failed())
+        {
+            self.close = Close::Offered;
+        }
+        let Some(view) = ledger.view() else { return };
+        let knows = Knowledge { closing: matches!(self.close, Close::Offered), ..knows };
+        self.guard.offers(view, &knows).into_iter().for_each(|it| out.push(Effect::Offer(it)));
+    }
+}

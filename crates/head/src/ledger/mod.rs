@@ -1,0 +1,9 @@
+//! The member's side of the main ledger: what it shows, when to close, and the guard's work.
+
+mod countdown;
+mod duties;
+mod view;
+
+pub(crate) use countdown::Countdown;
+pub(crate) use duties::Duties;
+pub(crate) use view::LedgerView;

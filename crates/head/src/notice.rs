@@ -1,0 +1,98 @@
+//! What a member has to tell its operator.
+
+use headwater_format::LedgerId;
+use thiserror::Error;
+
+use crate::message::Offence;
+
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum Notice {
+    #[error("recovered at round {round}")]
+    Recovered { round: u64 },
+    #[error("fetching checkpoint {number} from peers")]
+    FetchingCheckpoint { number: u64 },
+    #[error("the head has settled on snapshot {snapshot}")]
+    Settled { snapshot: u64 },
+    #[error("this member has stopped signing, because {0}")]
+    Halted(Halt),
+    #[error("the head is closing, because {0}")]
+    Closing(CloseReason),
+
+    #[error("the log was repaired: {0}")]
+    LogRepaired(String),
+    #[error("damage has cut the log off from its checkpoint")]
+    LogCutOff,
+    #[error("rounds above {after} will be fetched from peers: {why}")]
+    RoundsLost { after: u64, why: String },
+    #[error("checkpoint {number} is damaged, and is dropped: {why}")]
+    CheckpointDamaged { number: u64, why: String },
+    #[error("checkpoint {number} cannot be dropped: {why}")]
+    CheckpointStuck { number: u64, why: String },
+    #[error("history that a peer asked for cannot be read: {0}")]
+    CannotServe(String),
+
+    #[error("a certificate has appeared for a round that this member lacks")]
+    FellBehind,
+    #[error("certificate {number} outranks this member's own version of it")]
+    Outranked { number: u64 },
+    #[error("member {peer} did not sign this member's snapshot {number}")]
+    OtherVersionSigned { peer: usize, number: u64 },
+    #[error("member {peer} broke the protocol: {offence}")]
+    ProtocolBroken { peer: usize, offence: Offence },
+    #[error("member {peer} sent {what} that no certificate backs")]
+    FalseReply { peer: usize, what: ReplyKind },
+    #[error("the watchtower gave a false certificate")]
+    FalseTowerCertificate,
+    #[error("the ledger is {0}, not the one in the manifest")]
+    WrongLedger(LedgerId),
+}
+
+impl Notice {
+    pub fn is_serious(&self) -> bool {
+        !matches!(
+            self,
+            Self::Recovered { .. } | Self::FetchingCheckpoint { .. } | Self::Settled { .. }
+        )
+    }
+}
+
+/// Why a member signs and holds nothing until it is restarted.
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum Halt {
+    #[error("its log cannot be written: {0}")]
+    LogFailed(String),
+    #[error("a checkpoint cannot be written: {0}")]
+    CheckpointFailed(String),
+    #[error("its history cannot be kept: {0}")]
+    UpkeepFailed(String),
+    #[error("member {peer} reports a newer process with this member's head key")]
+    Superseded { peer: usize },
+    #[error("certified round {round} gives another result here")]
+    Diverged { round: u64 },
+    #[error("its log cannot rebuild the final snapshot")]
+    FinalStateLost,
+    #[error("the main ledger erased a final block")]
+    FinalityBroken,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+pub enum CloseReason {
+    #[error("its operator asked for it")]
+    Operator,
+    #[error("the main ledger shows a close")]
+    OnLedger,
+    #[error("it has stalled for longer than the manifest allows")]
+    Stalled,
+    #[error("the main ledger erased a final block")]
+    FinalityBroken,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
+pub enum ReplyKind {
+    #[error("rounds")]
+    Rounds,
+    #[error("a checkpoint index")]
+    CheckpointIndex,
+    #[error("a checkpoint piece")]
+    CheckpointPiece,
+}

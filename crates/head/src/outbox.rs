@@ -1,0 +1,142 @@
+//! All that parts do to the outside: effects, the next wake-up, and their places in the log.
+//!
+//! Invariant: no more records are durable than were appended.
+
+use headwater_format::Answer;
+use headwater_store::Record;
+
+use crate::config::Now;
+use crate::interface::Effect;
+use crate::jobs::{Job, Task};
+use crate::notice::Notice;
+use crate::request::{Reply, Ticket};
+
+/// With nothing to do, a member still looks around this often.
+const LONGEST_SLEEP_US: u64 = 10_000_000;
+
+/// A place in the log. Whatever a record backs must wait until its place is durable.
+/// The default is the start, and so stands for what an earlier process wrote.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LogPosition(u64);
+
+pub(crate) struct Outbox {
+    now: Now,
+    effects: Vec<Effect>,
+    wake_at_us: u64,
+    appended: LogPosition,
+    durable: LogPosition,
+    has_log_failed: bool,
+}
+
+impl Outbox {
+    pub fn new(now: Now) -> Self {
+        let (effects, appended, durable) = Default::default();
+        Self { now, effects, wake_at_us: now.mono_us, appended, durable, has_log_failed: false }
+    }
+
+    pub fn set_now(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    /// Timers are not remembered: each stage of a poll asks again for the wake-up that it needs.
+    pub fn begin_poll(&mut self, now: Now) {
+        (self.now, self.wake_at_us) = (now, now.mono_us + LONGEST_SLEEP_US);
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.now.mono_us
+    }
+
+    pub fn wake_at_us(&self) -> u64 {
+        self.wake_at_us
+    }
+
+    pub fn wake_by(&mut self, at_us: u64) {
+        self.wake_at_us = self.wake_at_us.min(at_us);
+    }
+
+    pub fn poll_again(&mut self) {
+        self.wake_by(self.now_us());
+    }
+
+    /// Whether the time `at_us` has come. If not, the member wakes then.
+    #[must_use]
+    pub fn reached_or_wake(&mut self, at_us: u64) -> bool {
+        let is_reached = at_us <= self.now_us();
+        if !is_reached {
+            self.wake_by(at_us);
+        }
+        is_reached
+    }
+
+    /// After the log has failed, the place that this returns never becomes durable.
+    pub fn append(&mut self, record: Record) -> LogPosition {
+        if !self.has_log_failed {
+            self.effects.push(Effect::Append(record));
+        }
+        self.appended.0 += 1;
+        self.appended
+    }
+
+    pub fn on_durable(&mut self, records: u64) {
+        self.durable = self.durable.max(LogPosition(records));
+    }
+
+    pub fn on_log_failed(&mut self) {
+        self.has_log_failed = true;
+    }
+
+    pub fn appended(&self) -> LogPosition {
+        self.appended
+    }
+
+    pub fn durable(&self) -> LogPosition {
+        self.durable
+    }
+
+    pub fn is_durable(&self, position: LogPosition) -> bool {
+        position <= self.durable
+    }
+
+    pub fn is_all_durable(&self) -> bool {
+        self.is_durable(self.appended)
+    }
+
+    pub fn has_log_failed(&self) -> bool {
+        self.has_log_failed
+    }
+
+    pub fn push(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn run(&mut self, task: Task) {
+        self.push(Effect::Run(Job(task)));
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.push(Effect::Notice(notice));
+    }
+
+    pub fn answer(&mut self, answers: Vec<(Ticket, Answer)>) {
+        if !answers.is_empty() {
+            self.push(Effect::Answers(answers));
+        }
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.push(Effect::Reply { ticket, reply });
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.durable <= self.appended, "only appended records become durable");
+    }
+}

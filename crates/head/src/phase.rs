@@ -1,0 +1,147 @@
+//! Where a member stands in its life, and whether it has halted.
+//!
+//! ```text
+//! Loading <-> CatchingUp <-> Voting      any of these -> Closing -> Settled
+//! ```
+//!
+//! Every start is a recovery, because a member cannot tell an old disk from a current one.
+
+use std::mem::discriminant;
+
+use headwater_mutants::mutant;
+
+use crate::notice::{Halt, Notice};
+use crate::outbox::Outbox;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The state is being built from the disk.
+    Loading,
+    /// It has yet to hear from every peer, or to reach the best certificate that anyone showed it.
+    CatchingUp,
+    Voting,
+    /// It will never vote again. It still loads and catches up, to answer clients and pay pages.
+    Closing {
+        is_caught_up: bool,
+    },
+    /// State and history stand at the snapshot on which the head finally settled.
+    Settled,
+}
+
+pub(crate) struct Lifecycle {
+    phase: Phase,
+    /// At most one of each kind, the oldest first.
+    halts: Vec<Halt>,
+}
+
+impl Lifecycle {
+    pub fn new(was_closing: bool) -> Self {
+        let phase = match was_closing && !mutant("forget-closing") {
+            true => Phase::Closing { is_caught_up: false },
+            false => Phase::Loading,
+        };
+        Self { phase, halts: Vec::new() }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    /// Whether this member may seal, sign and hold.
+    pub fn may_vote(&self) -> bool {
+        let is_voting = self.phase == Phase::Voting;
+        (is_voting || (mutant("vote-after-close") && self.is_caught_up())) && self.halts.is_empty()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        matches!(self.phase, Phase::Voting | Phase::Closing { is_caught_up: true } | Phase::Settled)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        matches!(self.phase, Phase::Closing { .. } | Phase::Settled)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.phase == Phase::Settled
+    }
+
+    pub fn halted(&self) -> Option<&Halt> {
+        self.halts.first()
+    }
+
+    /// Another process has taken this member's place.
+    pub fn is_fenced(&self) -> bool {
+        self.halts.iter().any(|halt| matches!(halt, Halt::Superseded { .. }))
+    }
+
+    pub fn has_lost_final_state(&self) -> bool {
+        self.halts.contains(&Halt::FinalStateLost)
+    }
+
+    pub fn begin_loading(&mut self) {
+        self.step_to(Phase::Loading);
+    }
+
+    pub fn begin_catching_up(&mut self) {
+        self.step_to(Phase::CatchingUp);
+    }
+
+    pub fn finish_catching_up(&mut self) {
+        assert_ne!(self.phase, Phase::Loading, "a member votes only on a loaded state");
+        self.step_to(Phase::Voting);
+    }
+
+    pub fn begin_closing(&mut self) {
+        assert!(!self.is_closing(), "a member begins to close once");
+        self.phase = Phase::Closing { is_caught_up: self.is_caught_up() };
+    }
+
+    pub fn settle(&mut self) {
+        assert!(self.is_closing(), "a head closes before it settles");
+        self.phase = Phase::Settled;
+    }
+
+    /// Stops signing and holding until a restart. The guard carries on.
+    pub fn halt(&mut self, why: Halt, out: &mut Outbox) {
+        if self.halts.is_empty() {
+            out.notify(Notice::Halted(why.clone()));
+        }
+        if self.halts.iter().all(|known| discriminant(known) != discriminant(&why)) {
+            self.halts.push(why);
+        }
+    }
+
+    /// Nothing leads back from a close.
+    fn step_to(&mut self, next: Phase) {
+        self.phase = match self.phase {
+            Phase::Settled => panic!("a settled member's state is final"),
+            Phase::Closing { .. } => Phase::Closing { is_caught_up: next == Phase::Voting },
+            _ => next,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Now;
+
+    #[test]
+    fn a_member_that_was_closing_never_votes_however_it_recovers() {
+        let mut life = Lifecycle::new(true);
+        life.begin_catching_up();
+        life.finish_catching_up();
+        assert!(life.is_caught_up() && !life.may_vote());
+        life.begin_loading();
+        assert_eq!(life.phase(), Phase::Closing { is_caught_up: false });
+    }
+
+    #[test]
+    fn a_later_halt_takes_effect_though_the_first_is_the_one_reported() {
+        let (mut life, mut out) = (Lifecycle::new(false), Outbox::new(Now::default()));
+        life.halt(Halt::FinalityBroken, &mut out);
+        life.halt(Halt::Superseded { peer: 1 }, &mut out);
+        assert!(life.is_fenced());
+        assert_eq!((life.halted(), out.take_effects().len()), (Some(&Halt::FinalityBroken), 1));
+    }
+}

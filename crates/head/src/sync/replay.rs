@@ -1,0 +1,52 @@
+//! Runs and logs the certified rounds that were fetched from a peer.
+
+use crate::executor::Executor;
+use crate::jobs::fetch::VerifiedRound;
+use crate::links::Links;
+use crate::message::FetchedRound;
+use crate::outbox::Outbox;
+use crate::phase::Lifecycle;
+use crate::votes::Votes;
+
+/// Why the state must be loaded again, without its uncertified rounds.
+pub(crate) enum Conflict {
+    /// This member has another version of a certified round.
+    Outranked { number: u64 },
+    /// The same inputs gave another result.
+    Diverged { round: u64 },
+}
+
+/// Stops at the first round that does not follow on from the state.
+pub(crate) fn replay(
+    rounds: impl Iterator<Item = VerifiedRound>,
+    executor: &mut Executor,
+    votes: &mut Votes,
+    life: &Lifecycle,
+    links: &Links,
+    out: &mut Outbox,
+) -> Result<(), Conflict> {
+    for (FetchedRound { header, inputs, certificate }, checked) in rounds {
+        let (Some(newest), number) = (executor.header(), header.number) else { break };
+        if number <= votes.certificates().certified() {
+            continue;
+        }
+        let (own, is_next) = (votes.signing().own_header(number), number == newest.number + 1);
+        if own.is_some_and(|own| *own != header) || (is_next && header.previous != newest.hash()) {
+            return votes
+                .signing()
+                .oldest()
+                .map_or(Ok(()), |_| Err(Conflict::Outranked { number }));
+        }
+        if own.is_none() {
+            if !is_next {
+                break;
+            }
+            let checked: Vec<_> = checked.iter().collect();
+            let replayed = executor.replay(inputs.parts, inputs.events, &checked, &header, out);
+            let (executed, logged_at) = replayed.ok_or(Conflict::Diverged { round: number })?;
+            votes.on_executed(executed, logged_at, out);
+        }
+        certificate.into_iter().for_each(|certificate| votes.adopt(certificate, life, links, out));
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! The certificates that a member has: those of rounds in its log, and those ahead of it.
+//!
+//! Invariant: each has been verified. The unsaved ones rise, up to the certified round at most.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use headwater_format::{Certificate, DepositId};
+use headwater_mutants::mutant;
+use headwater_store::{Record, Summary};
+
+use crate::message::MAX_LISTED_CERTIFICATES;
+use crate::outbox::{LogPosition, Outbox};
+
+pub(crate) struct Certificates {
+    /// The newest round in this member's log that is known to be certified.
+    certified: u64,
+    /// The log's certificates above the saved snapshot, each with its place there.
+    unsaved: VecDeque<(Arc<Certificate>, LogPosition)>,
+    /// From elsewhere, above `certified`.
+    ahead: BTreeMap<u64, Arc<Certificate>>,
+    best: Option<Arc<Certificate>>,
+    /// The place of the last one that came from elsewhere and became the best.
+    learned_at: LogPosition,
+    first: Option<Arc<Certificate>>,
+    /// The newest one whose approved list is known.
+    approved: Option<(Arc<Certificate>, Vec<DepositId>)>,
+}
+
+impl Certificates {
+    pub(super) fn new(summary: &Summary) -> Self {
+        Self {
+            certified: 0,
+            unsaved: VecDeque::new(),
+            ahead: summary.best.iter().map(|best| (best.number(), best.clone())).collect(),
+            best: summary.best.clone(),
+            learned_at: LogPosition::default(),
+            first: summary.first.clone(),
+            approved: None,
+        }
+    }
+
+    pub fn best(&self) -> Option<&Arc<Certificate>> {
+        self.best.as_ref()
+    }
+
+    pub fn best_number(&self) -> u64 {
+        self.best.as_ref().map_or(0, |best| best.number())
+    }
+
+    pub fn first(&self) -> Option<&Certificate> {
+        self.first.as_deref()
+    }
+
+    pub fn approved(&self) -> Option<(&Certificate, &[DepositId])> {
+        self.approved.as_ref().map(|(certificate, list)| (certificate.as_ref(), list.as_slice()))
+    }
+
+    pub fn certified(&self) -> u64 {
+        self.certified
+    }
+
+    pub fn is_certified(&self, number: u64) -> bool {
+        number <= self.certified && self.best.is_some()
+    }
+
+    /// Whether a certificate for round `number`, or a later one of the log, is on disk.
+    pub fn is_durably_certified(&self, number: u64, out: &Outbox) -> bool {
+        let mut unsynced = self.unsaved.iter().filter(|(_, at)| !out.is_durable(*at));
+        self.certified >= number && unsynced.next().is_none_or(|(it, _)| it.number() > number)
+    }
+
+    /// The newest unsaved one on this member's disk, up to `limit`.
+    pub fn newest_durable(&self, limit: u64, out: &Outbox) -> Option<u64> {
+        let is_durable = |at: LogPosition| out.is_durable(at) || mutant("hold-before-sync");
+        let durable = self.unsaved.iter().filter(|(_, at)| is_durable(*at));
+        durable.map(|(certificate, _)| certificate.number()).rfind(|&number| number <= limit)
+    }
+
+    /// All that a peer may lack, rising, and ending with the best.
+    pub fn recent(&self) -> Vec<Arc<Certificate>> {
+        let unsaved = self.unsaved.iter().map(|(certificate, _)| certificate);
+        let below_best = unsaved.filter(|it| it.number() < self.best_number());
+        let mut recent: Vec<_> = below_best.chain(&self.best).cloned().collect();
+        recent.drain(..recent.len().saturating_sub(MAX_LISTED_CERTIFICATES));
+        recent
+    }
+
+    pub(super) fn is_best_durable(&self, out: &Outbox) -> bool {
+        out.is_durable(self.learned_at)
+    }
+
+    pub(super) fn oldest_unsaved(&self) -> Option<u64> {
+        self.unsaved.front().map(|(certificate, _)| certificate.number())
+    }
+
+    pub(super) fn next_ahead(&self, from: u64) -> Option<&Arc<Certificate>> {
+        self.ahead.range(from..).next().map(|(_, certificate)| certificate)
+    }
+
+    pub(super) fn is_known(&self, number: u64) -> bool {
+        // Damage may have taken the newest certificate, and left a checkpoint of its round.
+        (self.is_certified(number) && number <= self.best_number())
+            || self.ahead.contains_key(&number)
+    }
+
+    pub(super) fn on_loaded(
+        &mut self,
+        certified: u64,
+        newest: Vec<Arc<Certificate>>,
+        approved: Option<Vec<DepositId>>,
+    ) {
+        self.certified = certified;
+        // Whatever was learned while loading may be all that shows this member to be behind.
+        self.ahead.extend(self.best.iter().map(|best| (best.number(), best.clone())));
+        self.ahead.retain(|&known, _| known > certified);
+        self.approved = newest.last().cloned().zip(approved);
+        self.unsaved = newest.into_iter().map(|it| (it, LogPosition::default())).collect();
+    }
+
+    /// Returns whether it is the new best, which is then logged.
+    pub(super) fn add_ahead(&mut self, certificate: Arc<Certificate>, out: &mut Outbox) -> bool {
+        let is_best = self.raise_best(&certificate);
+        if is_best {
+            self.learned_at = out.append(Record::Best(certificate.clone()));
+        }
+        self.ahead.insert(certificate.number(), certificate);
+        if self.ahead.len() > MAX_LISTED_CERTIFICATES {
+            self.ahead.pop_first();
+        }
+        is_best
+    }
+
+    /// Returns whether it is the new best.
+    pub(super) fn add_certified(
+        &mut self,
+        certificate: &Arc<Certificate>,
+        approved: Option<Vec<DepositId>>,
+        logged_at: LogPosition,
+    ) -> bool {
+        let number = certificate.number();
+        assert!(number >= self.certified, "certificates are logged in rising order");
+        self.certified = number;
+        self.ahead.retain(|&known, _| known > number);
+        if let Some(approved) = approved {
+            self.approved = Some((certificate.clone(), approved));
+        }
+        match number {
+            0 => self.first = Some(certificate.clone()),
+            _ => self.unsaved.push_back((certificate.clone(), logged_at)),
+        }
+        // Only while catching up do this many wait, and those were saved long ago.
+        if self.unsaved.len() > MAX_LISTED_CERTIFICATES {
+            self.unsaved.pop_front();
+        }
+        self.raise_best(certificate)
+    }
+
+    pub(super) fn on_saved(&mut self, saved: u64) {
+        self.unsaved.retain(|(certificate, _)| certificate.number() > saved);
+    }
+
+    fn raise_best(&mut self, certificate: &Arc<Certificate>) -> bool {
+        let is_better = self.best.as_ref().is_none_or(|it| it.number() < certificate.number());
+        if is_better {
+            self.best = Some(certificate.clone());
+        }
+        is_better
+    }
+
+    pub(super) fn check_invariants(&self) {
+        let newest = self.unsaved.back().map_or(0, |(certificate, _)| certificate.number());
+        assert!(newest <= self.certified, "an unsaved certificate is of a logged round");
+        let highest = self.ahead.last_key_value().map_or(0, |(number, _)| *number);
+        assert!(highest <= self.best_number(), "none is better than the best");
+    }
+}

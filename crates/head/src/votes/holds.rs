@@ -1,0 +1,187 @@
+//! Holds, and the saved snapshot that follows from them.
+//!
+//! Invariant: only a hold that came on a peer's newest link counts, and only once it is checked.
+//! The snapshots that are announced as saved rise strictly.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use headwater_format::Hold;
+use headwater_mutants::mutant;
+use headwater_store::Record;
+
+use super::ballot::{Ballot, Ballots, Vote};
+use crate::config::Identity;
+use crate::interface::Effect;
+use crate::links::Links;
+use crate::message::Message;
+use crate::outbox::Outbox;
+
+/// Holds ride along with the next round's write. With no next round they go after this long.
+const HOLDS_FLUSH_US: u64 = 20_000;
+
+#[derive(Clone, Copy, Default)]
+struct MemberHolds {
+    newest: Option<Hold>,
+    checked: Option<Hold>,
+    /// How many links it has made, and the newest of this member's holds that the last has carried.
+    links: u64,
+    sent: u64,
+}
+
+pub(crate) struct Holds {
+    identity: Arc<Identity>,
+    members: Vec<MemberHolds>,
+    saved: u64,
+    saved_us: u64,
+    announced: Option<u64>,
+    /// Every member's hold on `saved` or later.
+    full_set: Vec<Hold>,
+    unlogged_since_us: Option<u64>,
+    /// Each executed round above `saved`, and when it ran.
+    unsaved_since_us: VecDeque<(u64, u64)>,
+}
+
+impl Holds {
+    pub(super) fn new(identity: Arc<Identity>, full_set: Vec<Hold>) -> Self {
+        Self {
+            members: vec![MemberHolds::default(); identity.members()],
+            identity,
+            saved: 0,
+            saved_us: 0,
+            announced: None,
+            full_set,
+            unlogged_since_us: None,
+            unsaved_since_us: VecDeque::new(),
+        }
+    }
+
+    pub fn saved(&self) -> u64 {
+        self.saved
+    }
+
+    pub fn saved_us(&self) -> u64 {
+        self.saved_us
+    }
+
+    pub fn full_set(&self) -> &[Hold] {
+        &self.full_set
+    }
+
+    pub fn oldest_unsaved_us(&self) -> Option<u64> {
+        self.unsaved_since_us.front().map(|(_, since_us)| *since_us)
+    }
+
+    /// Whether `peer` has held nothing above the saved snapshot.
+    pub fn is_owed_by(&self, peer: usize) -> bool {
+        self.members[peer].newest.is_none_or(|hold| hold.number <= self.saved)
+    }
+
+    pub(super) fn on_loaded(&mut self, certified: u64, out: &mut Outbox) {
+        self.unsaved_since_us = [(certified, out.now_us())].into();
+        self.saved = 0;
+    }
+
+    /// What the full set on disk shows to be saved.
+    pub(super) fn logged_as_saved(&self) -> u64 {
+        self.full_set.iter().map(|hold| hold.number).min().unwrap_or(0)
+    }
+
+    pub(super) fn on_executed(&mut self, number: u64, out: &mut Outbox) {
+        self.log(out);
+        self.unsaved_since_us.push_back((number, out.now_us()));
+    }
+
+    pub(super) fn on_new_link(&mut self, peer: usize) {
+        let old = self.members[peer];
+        let kept = if mutant("keep-old-holds") { old } else { MemberHolds::default() };
+        self.members[peer] = MemberHolds { links: old.links + 1, sent: 0, ..kept };
+    }
+
+    pub(super) fn on_hold(&mut self, peer: usize, hold: Hold) {
+        let newest = &mut self.members[peer].newest;
+        if newest.is_none_or(|known| known.number < hold.number) {
+            *newest = Some(hold);
+        }
+    }
+
+    /// Holds `number`, unless this member has held more, and tells each peer that has yet to hear.
+    pub(super) fn hold(&mut self, number: u64, links: &Links, out: &mut Outbox) {
+        let Identity { head, me, key, .. } = &*self.identity;
+        let own = &mut self.members[*me].checked;
+        let hold = match *own {
+            Some(hold) if hold.number >= number => hold,
+            _ if number == 0 => return,
+            _ => *own.insert(Hold::new(*head, number, key)),
+        };
+        let is_news = |peer: usize| {
+            std::mem::replace(&mut self.members[peer].sent, hold.number) < hold.number
+        };
+        links.broadcast_where(Message::Hold(hold), is_news, out);
+    }
+
+    /// For the peers' holds on `oldest` or later. A false one would make receipts worthless.
+    pub(super) fn ballots(&self, oldest: u64) -> Ballots {
+        let hold_of = |peer: usize| self.members[peer].newest.filter(|hold| hold.number >= oldest);
+        let ballot = |peer: usize| {
+            let (hold, link) = (hold_of(peer)?, self.members[peer].links);
+            let key = self.identity.manifest.members[peer].keys.head;
+            let claim = hold.claim(self.identity.head, key);
+            Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })
+        };
+        let is_unchecked =
+            |&peer: &usize| hold_of(peer).is_none_or(|it| self.members[peer].checked != Some(it));
+        self.identity.peers().filter(is_unchecked).map(ballot).collect()
+    }
+
+    /// Returns false if a new link has voided the hold in the meantime.
+    pub(super) fn on_checked(
+        &mut self,
+        peer: usize,
+        hold: Hold,
+        link: u64,
+        is_valid: bool,
+    ) -> bool {
+        let member = &mut self.members[peer];
+        match (link == member.links, is_valid) {
+            (true, true) => member.checked = Some(hold),
+            (true, false) => member.newest = None,
+            (false, _) => return false,
+        }
+        true
+    }
+
+    pub(super) fn held_by_all(&self) -> Option<u64> {
+        self.members.iter().map(|member| Some(member.checked?.number)).min()?
+    }
+
+    /// Keeps the holds that have just made a snapshot saved, for receipts.
+    pub(super) fn collect(&mut self, now_us: u64) {
+        self.full_set = self.members.iter().filter_map(|member| member.checked).collect();
+        assert_eq!(self.full_set.len(), self.members.len(), "saving takes every member's hold");
+        self.unlogged_since_us.get_or_insert(now_us);
+    }
+
+    pub(super) fn mark_saved(&mut self, number: u64, out: &mut Outbox) {
+        let saved = self.saved.max(number);
+        (self.saved, self.saved_us) = (saved, out.now_us());
+        self.unsaved_since_us.retain(|&(executed, _)| executed > saved);
+        // A member that loads its state anew starts from an older snapshot.
+        if self.announced < Some(saved) {
+            self.announced = Some(saved);
+            out.push(Effect::Saved(saved));
+        }
+    }
+
+    pub(super) fn log_if_overdue(&mut self, out: &mut Outbox) {
+        if self.unlogged_since_us.is_some_and(|at_us| out.reached_or_wake(at_us + HOLDS_FLUSH_US)) {
+            self.log(out);
+        }
+    }
+
+    fn log(&mut self, out: &mut Outbox) {
+        if self.unlogged_since_us.take().is_some() {
+            out.append(Record::Holds(self.full_set.clone()));
+        }
+    }
+}
