@@ -3,7 +3,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use headwater_files::read_key;
 use headwater_format::{Address, PublicKey};
-use headwater_tower::{Follower, claim, describe};
+use headwater_ledger_net::Views;
+use headwater_tower::{claim, describe};
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -35,8 +36,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let owner = args.owner.unwrap_or(payer.public());
     super::block_on(async {
         let manifest = node.manifest().await?;
-        let follower = Follower::new(ledger, &manifest, payer.public());
-        let view = follower.view().await?;
+        let mut views = Views::new(&ledger, &manifest, payer.public());
+        let view = views.look().await?;
         ensure!(
             view.final_certificate().is_some(),
             "the head is {}: a page can be claimed once the head's settlement is final",
@@ -52,7 +53,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             page.owners.iter().find(|leaf| leaf.owner == owner).with_context(no_page)?.total;
         out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
         let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
-        claim(&follower, &page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
+        claim(&mut views, &page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
         let paid_to = Address::owner_only(owner);
         out.result(
             &json!({ "head": manifest.head_id(), "page": page.index, "amount": amount.to_string(), "paid_to": paid_to }),

@@ -3,10 +3,10 @@ use headwater_client::api::{DepositStage, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, Body, Deposit, DepositId, Entry, Manifest, Operation, SecretKey, Transfer, Venue,
-    Witness, check_shape,
+    Address, Body, Deposit, DepositId, Entry, HeadView, Manifest, Operation, SecretKey, Transfer,
+    Venue, Witness, check_shape,
 };
-use headwater_ledger_net::{DepositState, Info, LedgerClient, LedgerError, Offered};
+use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Offered, Stamp, Views};
 use serde_json::json;
 use tokio::time::{Duration, sleep, timeout_at};
 
@@ -44,31 +44,33 @@ pub struct Args {
     ledger: LedgerArgs,
 }
 
-/// One address's money on the main ledger.
+/// One address's money on a head's main ledger.
 struct Purse {
-    ledger: LedgerClient,
+    views: Views,
     key: SecretKey,
     address: Address,
     fee: Option<u64>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let (key, address) = args.payer.signer()?;
-    let purse = Purse { ledger: args.ledger.client()?, key, address, fee: args.fee };
+    out.start_logging();
     super::block_on(async {
         match args.recover {
-            Some(id) => recover(&args, &purse, id, out).await,
-            None => deposit(&args, &purse, out).await,
+            Some(id) => recover(&args, id, out).await,
+            None => deposit(&args, out).await,
         }
     })
 }
 
-async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
+async fn deposit(args: &Args, out: Output) -> Result<()> {
     let amount = args.amount.context("give an amount")?;
+    let (signer, ledger, client) =
+        (args.payer.signer()?, args.ledger.client()?, args.node.client()?);
+    let manifest = client.manifest().await?;
+    let views = Views::new(&ledger, &manifest, signer.0.public());
+    let mut purse = Purse::new(views, signer, args.fee);
     let entry = Entry { amount, address: args.to.unwrap_or(purse.address) };
-    let client = args.node.client()?;
-    let (manifest, info) = (client.manifest().await?, purse.ledger.info().await?);
-    ensure!(info.ledger == manifest.ledger, "the head is on another main ledger: check --ledger");
+    let view = purse.views.look().await?;
     let what = format!("deposit {amount} to {}", entry.address);
     let journal = args.payer.journal(manifest.head_id(), &what)?;
     let (transfer, journal) = match journal.recall()? {
@@ -77,8 +79,8 @@ async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
             (transfer, journal)
         }
         None => {
-            let deadline = info.height + u64::from(args.deadline_blocks);
-            let made = purse.lock(&manifest, entry, deadline, &info, journal).await;
+            let deadline = view.tip.height + u64::from(args.deadline_blocks);
+            let made = purse.lock(&manifest, entry, deadline, &view, journal).await;
             made.context("nothing was deposited")?
         }
     };
@@ -106,10 +108,17 @@ async fn deposit(args: &Args, purse: &Purse, out: Output) -> Result<()> {
     bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
 }
 
-async fn recover(args: &Args, purse: &Purse, id: DepositId, out: Output) -> Result<()> {
-    let found = purse.ledger.deposit(id).await?;
-    match found.context("the main ledger has no such deposit: check the id")?.state {
-        DepositState::Open => purse.offer_recovery(id, &purse.ledger.info().await?).await?,
+async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
+    let (signer, ledger) = (args.payer.signer()?, args.ledger.client()?);
+    // With no manifest to name it, the ledger is the one that has the deposit.
+    let info = ledger.info().await?;
+    let least = Stamp { ledger: info.ledger, final_height: info.final_height };
+    let found = ledger.expecting(least).deposit(id).await?;
+    let found = found.context("the main ledger has no such deposit: check the id")?;
+    let views = Views::of_head(&ledger, least, found.deposit.head, signer.0.public());
+    let mut purse = Purse::new(views, signer, args.fee);
+    match found.state {
+        DepositState::Open => purse.offer_recovery(id, &purse.views.look().await?).await?,
         DepositState::Recovered | DepositState::Refunded { .. } => {}
         DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),
         DepositState::Dropped => bail!("a rollback erased that deposit: it locks nothing"),
@@ -121,29 +130,35 @@ async fn recover(args: &Args, purse: &Purse, id: DepositId, out: Output) -> Resu
 }
 
 impl Purse {
+    fn new(views: Views, (key, address): (SecretKey, Address), fee: Option<u64>) -> Self {
+        Self { views, key, address, fee }
+    }
+
+    fn ledger(&self) -> &LedgerClient {
+        self.views.client()
+    }
+
     /// Signs, journals and offers a new deposit.
     async fn lock(
         &self,
         manifest: &Manifest,
         entry: Entry,
         deadline: u64,
-        info: &Info,
+        view: &HeadView,
         journal: Journal,
     ) -> Result<(Transfer, Journal)> {
         let (head, least) = (manifest.head_id(), manifest.terms.min_deposit);
         ensure!(entry.amount >= least, "this head takes no deposit below {least}");
-        let on_ledger = self.ledger.head(head).await?;
-        let on_ledger = on_ledger.context("the head is not open yet: see `headwater status`")?;
-        let is_open = on_ledger.blocks_left.is_none() && on_ledger.settled_height.is_none();
-        ensure!(is_open, "the head has closed");
+        ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
+        ensure!(!view.shows_close(), "the head has closed");
         let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
-        let mut transfer = self.sign(Operation::Deposit(deposit), info).await?;
+        let mut transfer = self.sign(Operation::Deposit(deposit), view).await?;
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
         if may_share_id(&transfer) {
             transfer.witnesses.push(Witness::new(&SecretKey::generate(), transfer.id()));
         }
         journal.record(&transfer)?;
-        let refusal = match self.ledger.offer(&transfer).await {
+        let refusal = match self.ledger().offer(&transfer).await {
             Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
                 if may_share_id(&transfer) =>
@@ -159,7 +174,7 @@ impl Purse {
 
     /// Whether the final block that made this deposit has this very copy of it. Outlasts outages.
     async fn is_own_copy(&self, transfer: &Transfer) -> bool {
-        let (id, ledger) = (transfer.id(), &self.ledger);
+        let (id, ledger) = (transfer.id(), self.ledger());
         let kept_copy = async || {
             let height = ledger.deposit(id).await.ok()??.made_height;
             let block = ledger.blocks(height).await.ok()?.into_iter().next()?;
@@ -174,12 +189,10 @@ impl Purse {
         true
     }
 
-    async fn sign(&self, operation: Operation, info: &Info) -> Result<Transfer> {
-        let tip = self.ledger.blocks(info.height).await?.pop();
-        let left_out = tip.map_or(0, |block| block.crowded_out_fee);
-        let fee = self.fee.unwrap_or(info.config.min_fee.max(left_out.saturating_add(1)));
+    async fn sign(&self, operation: Operation, view: &HeadView) -> Result<Transfer> {
+        let fee = self.fee.unwrap_or(view.min_fee.max(view.crowded_out_fee.saturating_add(1)));
         let needs = operation.locked_value() + u128::from(fee);
-        let entries = self.ledger.all_entries(&self.address).await?.into_iter();
+        let entries = self.ledger().all_entries(&self.address).await?.into_iter();
         let coins: Vec<_> =
             entries.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect();
         let (address, has) = (self.address, total(&coins));
@@ -188,8 +201,8 @@ impl Purse {
         })?;
         let body = Body {
             fee,
-            valid_from: Some(info.final_height),
-            valid_until: Some(info.height + VALID_BLOCKS),
+            valid_from: Some(view.last_final.height),
+            valid_until: Some(view.tip.height + VALID_BLOCKS),
             operation: Some(operation.into()),
             ..body_with_change(&coins, Vec::new(), needs, address)?
         };
@@ -198,9 +211,9 @@ impl Purse {
         Ok(transfer)
     }
 
-    async fn offer_recovery(&self, deposit: DepositId, info: &Info) -> Result<()> {
-        let transfer = self.sign(Operation::Recover { deposit }, info).await?;
-        match self.ledger.offer(&transfer).await {
+    async fn offer_recovery(&self, deposit: DepositId, view: &HeadView) -> Result<()> {
+        let transfer = self.sign(Operation::Recover { deposit }, view).await?;
+        match self.ledger().offer(&transfer).await {
             // A member, or this command a block ago, was first.
             Err(LedgerError::Refused(why)) if why.is_competition() => Ok(()),
             offered => Ok(offered.map(drop)?),
@@ -209,25 +222,18 @@ impl Purse {
 
     /// Looks once a block until the deposit's stage is final, through rollbacks and outages.
     async fn follow(
-        &self,
+        &mut self,
         id: DepositId,
         own: Option<(&Transfer, &Client)>,
         out: Output,
     ) -> DepositStage {
-        let (mut tip, mut last_note) = (Default::default(), String::new());
+        let mut last_note = String::new();
         loop {
-            let step = async {
-                let info = self.ledger.info_past(tip).await?;
-                tip = info.tip();
-                self.step(id, own, &info).await
-            };
-            let note = match step.await {
+            let view = self.views.next().await;
+            let note = match self.step(id, own, &view).await {
                 Ok((stage, true)) => return stage,
                 Ok((stage, false)) => describe(stage).to_owned(),
-                Err(error) => {
-                    sleep(RETRY_PAUSE).await;
-                    format!("still trying: {error:#}")
-                }
+                Err(error) => format!("still trying: {error:#}"),
             };
             if note != last_note {
                 out.progress(&note);
@@ -241,14 +247,15 @@ impl Purse {
         &self,
         id: DepositId,
         own: Option<(&Transfer, &Client)>,
-        info: &Info,
+        view: &HeadView,
     ) -> Result<(DepositStage, bool)> {
-        let found = self.ledger.deposit(id).await?;
+        let found = self.ledger().deposit(id).await?;
         let Some(found) = found.filter(|found| found.state != DepositState::Dropped) else {
             let Some((transfer, _)) = own else { return Ok((DepositStage::NotOnLedger, false)) };
-            let is_dead = transfer.body.valid_until.is_some_and(|last| last <= info.final_height);
+            let is_dead =
+                transfer.body.valid_until.is_some_and(|last| last <= view.last_final.height);
             if !is_dead {
-                self.ledger.offer(transfer).await?;
+                self.ledger().offer(transfer).await?;
             }
             return Ok((DepositStage::NotOnLedger, is_dead));
         };
@@ -258,8 +265,8 @@ impl Purse {
             }
             (DepositState::Absorbed { .. }, _) => (DepositStage::Absorbed, false),
             (DepositState::Open | DepositState::Dropped, _) => {
-                if own.is_none() || info.height > found.deposit.deadline {
-                    self.offer_recovery(id, info).await?;
+                if own.is_none() || view.tip.height > found.deposit.deadline {
+                    self.offer_recovery(id, view).await?;
                 }
                 (DepositStage::Locked, false)
             }

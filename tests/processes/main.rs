@@ -3,6 +3,7 @@
 mod api;
 mod bench;
 mod commands;
+mod endpoints;
 mod exit;
 mod hosting;
 mod joining;

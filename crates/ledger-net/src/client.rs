@@ -1,20 +1,19 @@
-//! The ledger's client. Only an offer that the ledger had no time for is sent again by itself. All
-//! calls but the admin's are safe to repeat.
+//! The ledger's client. A question goes to one endpoint after another until one answers. All calls
+//! but the admin's are safe to repeat.
 
-use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
+use headwater_follower::{Stamp, Unusable};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
     Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Invalid, Transfer, TransferId,
     ViewQuery, decode, encode,
 };
-use headwater_http::{Token, client_builder};
+use headwater_http::Token;
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Rollback, Supply, TransferStatus,
@@ -23,9 +22,10 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::endpoints::{Call, Endpoints};
 use crate::wire::{
-    BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest,
-    RollbackRequest, ViewRequest,
+    BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest, RollbackRequest,
+    ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -46,6 +46,8 @@ pub enum LedgerError {
     Failed { status: u16, message: String },
     #[error("{url} does not answer like a main ledger of this version: {cause}")]
     Garbled { url: String, cause: String },
+    #[error("cannot use the main ledger at {url}: {why}")]
+    Unusable { url: String, why: Unusable },
 }
 
 type Answer<T> = Result<T, LedgerError>;
@@ -53,25 +55,31 @@ type Answer<T> = Result<T, LedgerError>;
 /// Clones share their connections.
 #[derive(Debug, Clone)]
 pub struct LedgerClient {
-    http: reqwest::Client,
-    url: Arc<str>,
-    /// Follows the block time, so that a dead connection is noticed within a few blocks.
-    wait_ms: Arc<AtomicU64>,
+    endpoints: Endpoints,
+    /// Sets how long to wait, so that a dead connection is noticed within a few blocks. 0 at first.
+    block_ms: Arc<AtomicU64>,
 }
 
 impl LedgerClient {
-    /// Connects only when first used. An `https` URL may need the `ca_file` that vouches for it.
-    pub fn new(url: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
-        let http = client_builder(url, ca_file)?.timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self {
-            http,
-            url: url.trim_end_matches('/').into(),
-            wait_ms: Arc::new(MAX_WAIT_MS.into()),
-        })
+    /// `urls` is one URL, or several of one ledger with commas between them. Connects only when
+    /// first used. An `https` URL may need the `ca_file` that vouches for it.
+    pub fn new(urls: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
+        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, block_ms: Arc::default() })
     }
 
+    /// A client that takes answers only from the ledger of `least`, and never one that is older
+    /// than `least` or than an answer before it.
+    pub fn expecting(&self, least: Stamp) -> Self {
+        Self { endpoints: self.endpoints.expecting(least), ..self.clone() }
+    }
+
+    pub(crate) fn each_endpoint(&self) -> impl Iterator<Item = Self> {
+        self.endpoints.each().map(|endpoints| Self { endpoints, ..self.clone() })
+    }
+
+    /// The one that is asked first.
     pub fn url(&self) -> &str {
-        &self.url
+        self.endpoints.first().url()
     }
 
     pub fn admin(&self, token: Token) -> LedgerAdmin {
@@ -84,36 +92,51 @@ impl LedgerClient {
 
     /// Like [`Self::info`], once the tip is not `tip` or about a block has passed.
     pub async fn info_past(&self, tip: BlockRef) -> Answer<Info> {
-        let (request, wait_ms) = self.long_poll(Method::GET, "info");
+        let (wait_ms, timeout) = self.poll_times();
         let query = InfoQuery { wait_past: Some(tip.hash), wait_ms: Some(wait_ms) };
-        let info: Info = self.json(request.query(&query)).await?;
-        self.note_block_time(info.config.block_ms);
+        let info: Info =
+            self.ask(Method::GET, "info", |it| it.query(&query).timeout(timeout)).await?;
+        self.block_ms.store(info.config.block_ms, Relaxed);
         Ok(info)
     }
 
     /// With `wait_past`, answers once the tip is another or about a block has passed.
     pub async fn view(&self, query: &ViewQuery, wait_past: Option<BlockRef>) -> Answer<HeadView> {
-        let (request, wait_ms) = self.long_poll(Method::POST, "view?version=2");
+        let (wait_ms, timeout) = self.poll_times();
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
-        let body = encode(&ViewRequest { query, wait_past, wait_ms });
-        let view: HeadView = self.binary(request.body(body)).await?;
-        self.note_block_time(view.block_ms);
+        let body = &Bytes::from(encode(&ViewRequest { query, wait_past, wait_ms }));
+        let view = self.endpoints.any(|call| async move {
+            let request = call.request(Method::POST, "view?version=2").timeout(timeout);
+            let reply = call.send_unchecked(request.body(body.clone())).await?;
+            let view: HeadView = decode(&reply).map_err(|error| call.garbled(error))?;
+            call.check(Stamp::of(&view))?;
+            Ok(view)
+        });
+        let view = view.await?;
+        self.block_ms.store(view.block_ms, Relaxed);
         Ok(view)
     }
 
+    /// Asks one endpoint only, so that a refusal means that no endpoint has it from this call.
+    /// Repeats itself while the ledger has no time for it.
     pub async fn offer(&self, transfer: &Transfer) -> Answer<Offered> {
         let bytes = encode(transfer);
         if bytes.len() > MAX_TRANSFER_BYTES {
             return Err(OfferError::from(Invalid::TooLarge).into());
         }
-        let (bytes, began) = (Bytes::from(bytes), Instant::now());
+        let (bytes, began, call) = (Bytes::from(bytes), Instant::now(), self.endpoints.first());
+        // A dispute may wait for its turn until the next block.
+        let timeout = REQUEST_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
         loop {
-            let request = self.request(Method::POST, "offer").body(bytes.clone());
-            match self.binary::<Result<Offered, OfferError>>(request).await {
+            let request = call.request(Method::POST, "offer").timeout(timeout).body(bytes.clone());
+            match call.send(request).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
                         && began.elapsed() < REQUEST_TIMEOUT => {}
-                answer => return Ok(answer??),
+                reply => {
+                    let outcome = decode::<Result<Offered, OfferError>>(&reply?);
+                    return Ok(outcome.map_err(|error| call.garbled(error))??);
+                }
             }
             tokio::time::sleep(BUSY_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
         }
@@ -141,7 +164,7 @@ impl LedgerClient {
     pub async fn entries_by_id(&self, ids: &[EntryId]) -> Answer<Vec<Option<LedgerEntry>>> {
         let mut found = Vec::with_capacity(ids.len());
         for ids in ids.chunks(MAX_ENTRIES) {
-            found.append(&mut self.json(self.request(Method::POST, "entries").json(ids)).await?);
+            found.append(&mut self.ask(Method::POST, "entries", |it| it.json(ids)).await?);
         }
         Ok(found)
     }
@@ -155,8 +178,7 @@ impl LedgerClient {
     ) -> Answer<EntryPage> {
         let (after_amount, after_id) = after.map(|after| (after.amount, after.id)).unzip();
         let query = EntriesQuery { after_amount, after_id, limit: Some(limit) };
-        let request = self.request(Method::GET, &format!("addresses/{address}/entries"));
-        self.json(request.query(&query)).await
+        self.ask(Method::GET, &format!("addresses/{address}/entries"), |it| it.query(&query)).await
     }
 
     /// Every page of [`Self::entries`]. Blocks may pass between pages.
@@ -175,59 +197,43 @@ impl LedgerClient {
     /// Some blocks from height `from` up, and none only past the tip. If the first one's parent is
     /// not the block that the caller had before it, the ledger has rolled back.
     pub async fn blocks(&self, from: u64) -> Answer<Vec<Block>> {
-        self.json(self.request(Method::GET, "blocks").query(&BlocksQuery { from })).await
+        self.ask(Method::GET, "blocks", |it| it.query(&BlocksQuery { from })).await
     }
 
     pub async fn supply(&self) -> Answer<Supply> {
         self.get("supply").await
     }
 
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}/v1/{path}", self.url))
-    }
-
-    fn long_poll(&self, method: Method, path: &str) -> (RequestBuilder, u64) {
-        let wait_ms = self.wait_ms.load(Relaxed);
-        (self.request(method, path).timeout(Duration::from_millis(wait_ms) + POLL_GRACE), wait_ms)
-    }
-
-    fn note_block_time(&self, block_ms: u64) {
-        self.wait_ms.store(block_ms.saturating_mul(2).min(MAX_WAIT_MS), Relaxed);
+    /// How long the ledger may hold a long poll, and when to give up on it.
+    fn poll_times(&self) -> (u64, Duration) {
+        let wait_ms = match self.block_ms.load(Relaxed) {
+            0 => MAX_WAIT_MS,
+            block_ms => block_ms.saturating_mul(2).min(MAX_WAIT_MS),
+        };
+        (wait_ms, Duration::from_millis(wait_ms) + POLL_GRACE)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Answer<T> {
-        self.json(self.request(Method::GET, path)).await
+        self.ask(Method::GET, path, |request| request).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Answer<T> {
-        serde_json::from_slice(&self.send(request).await?).map_err(|error| self.garbled(&error))
-    }
-
-    async fn binary<T: BorshDeserialize>(&self, request: RequestBuilder) -> Answer<T> {
-        decode(&self.send(request).await?).map_err(|error| self.garbled(&error))
-    }
-
-    async fn send(&self, request: RequestBuilder) -> Answer<Bytes> {
-        let unreachable = |error: reqwest::Error| {
-            let cause = anyhow::Error::from(error).root_cause().to_string();
-            LedgerError::Unreachable { url: self.url.to_string(), cause }
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        fill_in: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Answer<T> {
+        let ask = |call| {
+            let request = Call::request(&call, method.clone(), path).timeout(REQUEST_TIMEOUT);
+            let request = fill_in(request);
+            async move { parse(&call, &call.send(request).await?) }
         };
-        let response = request.send().await.map_err(unreachable)?;
-        let status = response.status();
-        let body = response.bytes().await.map_err(unreachable)?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        let message = match serde_json::from_slice(&body) {
-            Ok(ErrorBody { error }) => error,
-            Err(_) => String::from_utf8_lossy(&body).chars().take(200).collect(),
-        };
-        Err(LedgerError::Failed { status: status.as_u16(), message })
+        self.endpoints.any(ask).await
     }
+}
 
-    fn garbled(&self, cause: &dyn Error) -> LedgerError {
-        LedgerError::Garbled { url: self.url.to_string(), cause: cause.to_string() }
-    }
+fn parse<T: DeserializeOwned>(call: &Call, reply: &[u8]) -> Answer<T> {
+    serde_json::from_slice(reply).map_err(|error| call.garbled(error))
 }
 
 /// The operator's controls. Each is durable when it returns.
@@ -271,7 +277,9 @@ impl LedgerAdmin {
     }
 
     async fn post<T: DeserializeOwned>(&self, command: &str, body: &impl Serialize) -> Answer<T> {
-        let request = self.client.request(Method::POST, &format!("admin/{command}"));
-        self.client.json(request.bearer_auth(self.token.secret()).json(body)).await
+        let call = self.client.endpoints.first();
+        let request = call.request(Method::POST, &format!("admin/{command}")).json(body);
+        let request = request.bearer_auth(self.token.secret()).timeout(REQUEST_TIMEOUT);
+        parse(&call, &call.send_unchecked(request).await?)
     }
 }

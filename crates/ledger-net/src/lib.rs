@@ -2,20 +2,27 @@
 //! ([`LedgerClient`]). The rules are in `headwater_ledger`.
 
 mod client;
+mod endpoints;
+mod follow;
 mod journal;
 mod miner;
+mod offers;
 mod routes;
 mod server;
 mod service;
+mod stamp;
 mod turns;
 mod wire;
 
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
+pub use follow::{Polls, Views, mono_us, now};
+pub use headwater_follower::{Follower, Stamp};
 pub use headwater_ledger::{
     Block, Config, DepositState, DepositStatus, Diversion, EntryCursor, EntryPage, Erased, Flood,
     HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
     TransferStatus, Violation,
 };
 pub use miner::RandomRollbacks;
+pub use offers::start_offering;
 pub use server::{DEFAULT_OFFERS_PER_S, LedgerServer, ServerOptions};
 pub use wire::{ConfigChange, Info, RolledBack};

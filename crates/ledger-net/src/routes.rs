@@ -95,6 +95,7 @@ pub(crate) fn router(
         .route("/v1/entries", post(entries_by_id).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)))
         .route("/v1/addresses/{address}/entries", get(entries_by_address))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_BYTES))
+        .layer(from_fn_with_state(app.service.clone(), crate::stamp::stamp))
         .nest("/v1/admin", admin)
         .fallback(async || Problem(StatusCode::NOT_FOUND, "a ledger has no such path".into()))
         .with_state(app)

@@ -2,23 +2,18 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::SystemTime;
 
 use headwater_head::Now;
+pub use headwater_ledger_net::mono_us;
 use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
-    timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
-pub fn mono_us() -> u64 {
-    let time = clock_gettime(ClockId::Boottime);
-    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
-}
-
 pub fn now() -> Now {
-    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { mono_us: mono_us(), wall_ms: wall.as_millis() as u64 }
+    let now = headwater_ledger_net::now();
+    Now { mono_us: now.mono_us, wall_ms: now.wall_ms }
 }
 
 pub struct Timer {

@@ -25,8 +25,9 @@ pub struct Config {
     pub head_key: PathBuf,
     pub fuel_key: PathBuf,
     pub data: PathBuf,
-    /// The main ledger's URL.
-    pub ledger: String,
+    /// The main ledger's URL, or a list of several.
+    #[serde_as(as = "OneOrMany<Same>")]
+    pub ledger: Vec<String>,
     pub ledger_ca_file: Option<PathBuf>,
     /// For links from peers.
     pub listen: SocketAddr,

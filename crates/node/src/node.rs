@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use headwater_files::fingerprint;
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{LedgerClient, Stamp, start_offering};
 use headwater_server::Backend;
 use headwater_tower::TowerClient;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -49,7 +49,7 @@ pub fn check(path: &Path) -> Result<Setup> {
 }
 
 fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerClient>)> {
-    let ledger = LedgerClient::new(&config.ledger, config.ledger_ca_file.as_deref());
+    let ledger = LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref());
     Ok((ledger.context("`ledger`")?, config.tower.as_ref().map(tower::client).transpose()?))
 }
 
@@ -69,6 +69,8 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
+    let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
+    let ledger = ledger.expecting(least);
 
     let now = clock::now();
     let incarnation = Incarnation { started_ms: now.wall_ms, nonce: rand::random() };
@@ -96,12 +98,11 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         pools,
         saved: watch::Sender::new(0),
         queries: watch::Sender::new(None),
-        offers: broadcast::Sender::new(ledger::QUEUED_OFFERS),
+        offers: start_offering(&ledger),
         to_tower: watch::Sender::new(None),
     };
     let queries = outlets.queries.subscribe();
-    tokio::spawn(ledger::follow(ledger.clone(), manifest.ledger, queries, inputs.clone()));
-    tokio::spawn(ledger::offer_all(ledger.clone(), outlets.offers.subscribe()));
+    tokio::spawn(ledger::follow(ledger.clone(), least, queries, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::supply(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }

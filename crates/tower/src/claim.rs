@@ -1,20 +1,16 @@
 //! An outside owner pays for its own page, instead of waiting for the members to get to it.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use headwater_format::{HeadView, Operation, Page, Phase, SecretKey};
 use headwater_guard::pay_for;
+use headwater_ledger_net::{Views, start_offering};
 
-use crate::Follower;
-
-/// Offers `page` until it has been paid, by anyone, and that is final. `follower` must list the
+/// Offers `page` until it has been paid, by anyone, and that is final. `views` must list the
 /// entries of `payer`. Each bid beats the members' and the crowd's, up to `max_fee`.
-pub async fn claim(
-    follower: &Follower,
-    page: &Page,
-    payer: &SecretKey,
-    max_fee: u64,
-) -> Result<()> {
-    let mut view = follower.view().await?;
+pub async fn claim(views: &mut Views, page: &Page, payer: &SecretKey, max_fee: u64) -> Result<()> {
+    let (mut view, offers) = (views.look().await?, start_offering(views.client()));
     let header =
         view.final_certificate().context("the head's settlement is not final yet")?.header.clone();
     ensure!(
@@ -39,9 +35,9 @@ pub async fn claim(
             let body = pay_for(fanout, fee, &view.fuel).with_context(|| {
                 format!("the key needs {fee} on the main ledger for the fee: fund it, or wait for the members to pay")
             })?;
-            follower.offer(&body.sign([payer])).await;
+            let _ = offers.send(Arc::new(body.sign([payer])));
         }
-        view = follower.view_past(Some(view.tip)).await?;
+        view = views.past(view.tip).await;
     }
 }
 

@@ -6,12 +6,13 @@ use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
 use headwater_guard::Guard;
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{Follower, LedgerClient, Stamp, Views};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
-use crate::{Best, Follower, describe, keep_guard};
+use crate::follow::keep_guard;
+use crate::{Best, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
     A deposit to it can be recovered after its deadline";
@@ -21,7 +22,7 @@ pub struct Exit {
     member: usize,
     closer: SecretKey,
     fuel: SecretKey,
-    follower: Follower,
+    ledger: LedgerClient,
 }
 
 /// What is left to do at one tip, if no higher certificate turns up.
@@ -73,12 +74,16 @@ impl Exit {
         let member = member.with_context(|| {
             format!("{key} is not the head key or funds key of any member of this head")
         })?;
-        let follower = Follower::new(ledger, &manifest, fuel.public());
-        Ok(Self { manifest, member, closer, fuel, follower })
+        let ledger = ledger.expecting(Stamp::known_from(&manifest, None));
+        Ok(Self { manifest, member, closer, fuel, ledger })
+    }
+
+    fn views(&self) -> Views {
+        Views::new(&self.ledger, &self.manifest, self.fuel.public())
     }
 
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
-        self.forecast_at(&self.follower.view().await?, best).context(NOT_OPENED)
+        self.forecast_at(&self.views().look().await?, best).context(NOT_OPENED)
     }
 
     /// Closes, contests and settles, through any rollbacks, until the payout is final. `best` must
@@ -90,7 +95,7 @@ impl Exit {
     ) -> Result<Forecast> {
         let guard = Guard::new(self.manifest.clone(), self.fuel.clone(), Some(self.closer.clone()));
         let mut tip = None;
-        let until_final = |view: &HeadView, _: &Guard| {
+        let until_final = |view: &HeadView, _: &Guard, _: &Follower| {
             let Some(forecast) =
                 best.borrow().as_deref().and_then(|best| self.forecast_at(view, best))
             else {
@@ -104,7 +109,8 @@ impl Exit {
             }
             ControlFlow::Continue(())
         };
-        keep_guard(&self.follower, guard, best.clone(), true, until_final).await?
+        let mut views = self.views();
+        keep_guard(&mut views, guard, best.clone(), true, until_final).await
     }
 
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {

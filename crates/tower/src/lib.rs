@@ -12,7 +12,7 @@ mod vault;
 pub use claim::claim;
 pub use client::TowerClient;
 pub use exit::{Exit, Forecast, Step};
-pub use follow::{Best, Follower, describe, keep_guard};
+pub use follow::{Best, describe};
 pub use tower::{Tower, TowerConfig, TowerStatus};
 
 const CERTIFICATE_PATH: &str = "/v1/certificate";

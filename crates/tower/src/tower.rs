@@ -4,25 +4,24 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest, SecretKey};
 use headwater_guard::{Guard, Unwanted, reserve_amount, supersedes};
 use headwater_http::{Listener, TlsFiles, Token};
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{Follower, LedgerClient, Views, now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::follow::keep_guard;
 use crate::vault::Vault;
-use crate::{Best, Follower, describe, keep_guard, routes};
+use crate::{Best, describe, routes};
 
 const MAX_CONNECTIONS: u16 = 256;
 /// The kit is a convenience for people, and stays off the path of a hold.
 const KIT_INTERVAL: Duration = Duration::from_secs(1);
-/// A watchtower that has not heard from the ledger for this many block times is not ready.
-const MAX_LAG_BLOCKS: u64 = 5;
 
 pub struct TowerConfig {
     pub manifest: Manifest,
@@ -61,7 +60,7 @@ struct Sighting {
     height: u64,
     phase: String,
     lacks_fuel: bool,
-    stale_at: Instant,
+    follower: Follower,
 }
 
 pub(crate) struct Shared {
@@ -95,8 +94,8 @@ impl Shared {
         let sighting = self.sighting.borrow();
         let obstacle = match &*sighting {
             Some(seen) if seen.lacks_fuel => Some(self.fuel_warning()),
-            Some(seen) if Instant::now() < seen.stale_at => None,
-            _ => Some("it has no recent word from the main ledger".into()),
+            Some(seen) => seen.follower.lease(now()).err().map(|lapse| lapse.text().into()),
+            None => Some("it has had no word from the main ledger".into()),
         };
         TowerStatus {
             head: self.manifest.head_id(),
@@ -114,14 +113,13 @@ impl Shared {
         )
     }
 
-    fn note(&self, view: &HeadView, guard: &Guard) {
-        let patience = Duration::from_millis(view.block_ms.saturating_mul(MAX_LAG_BLOCKS));
+    fn note(&self, view: &HeadView, guard: &Guard, follower: &Follower) {
         let now = Sighting {
             height: view.tip.height,
             phase: describe(view),
             // A dispute is what the reserve is for.
             lacks_fuel: !view.shows_close() && !guard.has_reserve(view),
-            stale_at: Instant::now() + patience,
+            follower: follower.clone(),
         };
         let (phase, lacks_fuel) = (now.phase.clone(), now.lacks_fuel);
         let before = self.sighting.send_replace(Some(now));
@@ -137,7 +135,7 @@ impl Shared {
 pub struct Tower {
     shared: Arc<Shared>,
     listener: Listener,
-    follower: Follower,
+    views: Views,
     guard: Guard,
     kit_path: PathBuf,
 }
@@ -149,7 +147,7 @@ impl Tower {
         let (vault, best) = Vault::open(&data, &manifest)?;
         Ok(Self {
             listener: Listener::bind(listen, tls.as_ref()).await?,
-            follower: Follower::new(ledger, &manifest, fuel_key.public()),
+            views: Views::new(&ledger, &manifest, fuel_key.public()),
             guard: Guard::new(manifest.clone(), fuel_key, None),
             kit_path: data.join("exit-kit.json"),
             shared: Arc::new(Shared {
@@ -167,15 +165,15 @@ impl Tower {
     }
 
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { shared, listener, follower, guard, kit_path } = self;
-        let at_tip = |view: &HeadView, guard: &Guard| {
-            shared.note(view, guard);
+        let Self { shared, listener, mut views, guard, kit_path } = self;
+        let at_tip = |view: &HeadView, guard: &Guard, follower: &Follower| {
+            shared.note(view, guard, follower);
             ControlFlow::Continue(())
         };
         tokio::select! {
             () = listener.serve(routes::router(shared.clone()), MAX_CONNECTIONS, shutdown) => {}
             () = keep_kit_current(&shared, &kit_path) => {}
-            ended = keep_guard(&follower, guard, shared.best.subscribe(), false, at_tip) => ended?,
+            () = keep_guard(&mut views, guard, shared.best.subscribe(), false, at_tip) => {}
         }
         write_kit(&shared, &kit_path).await
     }

@@ -10,9 +10,9 @@ use headwater_guard::fuel_plan;
 use headwater_http::TlsFiles;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger_net::{
-    Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions,
+    Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions, Views,
 };
-use headwater_tower::{Exit, Follower, Step, Tower, TowerClient, TowerConfig, claim};
+use headwater_tower::{Exit, Step, Tower, TowerClient, TowerConfig, TowerStatus, claim};
 use tempfile::TempDir;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -90,7 +90,11 @@ impl Stage {
     }
 
     async fn start_tower(&self, tls: Option<TlsFiles>) -> RunningTower {
-        self.start_tower_with(self.fuel("tower").await, tls).await
+        let tower = self.start_tower_with(self.fuel("tower").await, tls).await;
+        // Its lease needs a tip that moves.
+        until(async || tower.status().await.ledger_height.is_some()).await;
+        self.admin.mine(1).await.unwrap();
+        tower
     }
 
     async fn start_tower_with(&self, fuel_key: SecretKey, tls: Option<TlsFiles>) -> RunningTower {
@@ -105,9 +109,10 @@ impl Stage {
         };
         let tower = Tower::bind(config).await.unwrap();
         let (url, (stop, stopped)) = (tower.url(), oneshot::channel());
-        let client =
-            TowerClient::new(&url, TOKEN, tls.as_ref().map(|tls| &*tls.certificate)).unwrap();
+        let ca_file = tls.as_ref().map(|tls| &*tls.certificate);
+        let client = TowerClient::new(&url, TOKEN, ca_file).unwrap();
         RunningTower {
+            http: headwater_http::client_builder(&url, ca_file).unwrap().build().unwrap(),
             url,
             client,
             stop,
@@ -118,19 +123,25 @@ impl Stage {
 
 struct RunningTower {
     url: String,
+    http: reqwest::Client,
     client: TowerClient,
     stop: oneshot::Sender<()>,
     task: JoinHandle<anyhow::Result<()>>,
 }
 
 impl RunningTower {
+    async fn status(&self) -> TowerStatus {
+        let request = self.http.get(format!("{}/v1/status", self.url)).bearer_auth(TOKEN);
+        request.send().await.unwrap().json().await.unwrap()
+    }
+
     /// As a member does, tries until it is acknowledged.
     async fn supply(&self, certificate: &Certificate) {
         until(async || self.client.store(certificate).await.is_ok()).await;
     }
 
     async fn stop(self) {
-        drop((self.client, self.stop));
+        drop((self.http, self.client, self.stop));
         self.task.await.unwrap().unwrap();
     }
 }
@@ -186,7 +197,7 @@ async fn a_watchtower_that_could_not_win_a_dispute_keeps_a_certificate_without_v
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", silent.local_addr().unwrap());
     stage.ledger = LedgerClient::new(&url, None).unwrap();
-    let tower = stage.start_tower(None).await;
+    let tower = stage.start_tower_with(testkit::key("late", 0), None).await;
     assert!(refusal(&tower, &stage.newest).await.contains("main ledger"));
 }
 
@@ -244,14 +255,14 @@ async fn an_owner_claims_its_page_through_a_flood() {
     stage.admin.flood(Flood { fee: 50, blocks: 100 }).await.unwrap();
     stage.admin.mine(10).await.unwrap();
 
-    let follower = Follower::new(stage.ledger.clone(), &stage.head.manifest, payer.public());
+    let mut views = Views::new(&stage.ledger, &stage.head.manifest, payer.public());
     let mut forged = page.clone();
     forged.owners[0].total += 1;
-    assert!(claim(&follower, &forged, &payer, 100).await.is_err());
+    assert!(claim(&mut views, &forged, &payer, 100).await.is_err());
     let ledger_does = async {
         stage.mine_offer(1).await;
         until(async || stage.admin.mine(1).await.is_err()).await;
     };
-    tokio::select! { claimed = claim(&follower, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
+    tokio::select! { claimed = claim(&mut views, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
     assert_eq!(stage.balance(&owner).await, 77);
 }

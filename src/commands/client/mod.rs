@@ -28,7 +28,7 @@ pub struct NodeArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct LedgerArgs {
-    /// The main ledger.
+    /// The main ledger. Several URLs of it may be given, with commas between them.
     #[arg(long, env = "HEADWATER_LEDGER_URL", value_name = "URL")]
     ledger: Option<String>,
     /// For an https ledger: the PEM certificate to trust, instead of the system's.

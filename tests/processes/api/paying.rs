@@ -188,7 +188,7 @@ async fn ledger_that_loses_offers(net: &Net) -> String {
                 let mut bytes = [0; 4096];
                 let forwarding = async {
                     while let Ok(count @ 1..) = asked.read(&mut bytes).await
-                        && !bytes.starts_with(b"POST")
+                        && !bytes.starts_with(b"POST /v1/offer")
                         && requests.write_all(&bytes[..count]).await.is_ok()
                     {}
                 };

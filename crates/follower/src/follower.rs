@@ -1,0 +1,157 @@
+//! Judging one view after another: which to use, whether finality holds, and the lease.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use headwater_format::{BlockRef, HeadView};
+use headwater_mutants::mutant;
+
+use crate::{Now, Stamp, Unusable};
+
+/// A close that a follower has not heard of is at most this old, which is far inside any window.
+pub const LEASE_BLOCKS: u64 = 5;
+/// Older tips have a lower final height, which gives them away.
+const REMEMBERED_TIPS: usize = 32;
+
+/// One endpoint's answer to one query.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sighting {
+    /// Tells the configured endpoints apart.
+    pub endpoint: usize,
+    /// When the query left. The answer may have sat in a buffer for any length of time.
+    pub sent: Now,
+    /// The query's, which is what `view.final_erased` speaks of.
+    pub known_final: Option<BlockRef>,
+    pub view: HeadView,
+}
+
+/// Why there is no lease.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lapse {
+    NoAnswer,
+    NoNewBlock,
+}
+
+impl Lapse {
+    pub fn text(self) -> &'static str {
+        match self {
+            Self::NoAnswer => "the main ledger is not answering",
+            Self::NoNewBlock => "the main ledger answers, but has shown no new block",
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Follower {
+    least: Stamp,
+    newest: Option<Newest>,
+    /// Those of the views that were used, oldest first.
+    tips: VecDeque<BlockRef>,
+    /// What each endpoint showed last.
+    endpoint_tips: BTreeMap<usize, BlockRef>,
+    /// When the query left that last saw an endpoint move to a new tip.
+    moved: Option<Now>,
+    is_finality_broken: bool,
+}
+
+/// The view in use.
+#[derive(Clone)]
+struct Newest {
+    endpoint: usize,
+    sent: Now,
+    tip: BlockRef,
+    last_final: BlockRef,
+    block_ms: u64,
+}
+
+impl Follower {
+    /// `least` names the ledger, and a height that is known to be final on it.
+    pub fn new(least: Stamp) -> Self {
+        Self {
+            least,
+            newest: None,
+            tips: VecDeque::new(),
+            endpoint_tips: BTreeMap::new(),
+            moved: None,
+            is_finality_broken: false,
+        }
+    }
+
+    /// For the next query.
+    pub fn known_final(&self) -> Option<BlockRef> {
+        self.newest.as_ref().map(|newest| newest.last_final)
+    }
+
+    /// On success the caller uses this view in place of the last.
+    pub fn take(&mut self, sighting: &Sighting) -> Result<(), Unusable> {
+        let &Sighting { endpoint, sent, ref view, .. } = sighting;
+        Stamp::of(view).check(self.least)?;
+        let erases_final = self.erases_final(sighting)?;
+        let is_new = !self.tips.contains(&view.tip);
+        let before = self.endpoint_tips.insert(endpoint, view.tip);
+        // An endpoint may itself go back in a rollback. Another that shows a former tip is late.
+        let is_elsewhere = |newest: &Newest| newest.endpoint != endpoint && newest.tip != view.tip;
+        if !is_new && self.newest.as_ref().is_some_and(is_elsewhere) {
+            return Err(Unusable::Behind);
+        }
+
+        // An endpoint's first tip may be of any age, even if it is higher than all others.
+        let has_moved = before.map_or(mutant("lease-from-first-view"), |tip| tip != view.tip);
+        if (is_new && has_moved) || mutant("lease-without-new-block") {
+            self.moved = Some(self.moved.filter(|it| it.mono_us > sent.mono_us).unwrap_or(sent));
+        }
+        if is_new {
+            if self.tips.len() == REMEMBERED_TIPS {
+                self.tips.pop_front();
+            }
+            self.tips.push_back(view.tip);
+        }
+        self.is_finality_broken |= erases_final;
+        self.least.final_height = view.last_final.height;
+        let &HeadView { tip, last_final, block_ms, .. } = view;
+        self.newest = Some(Newest { endpoint, sent, tip, last_final, block_ms });
+        Ok(())
+    }
+
+    /// Only for a view that is not behind: below its final height, another block is no mere fork.
+    fn erases_final(&self, sighting: &Sighting) -> Result<bool, Unusable> {
+        let (view, Some(known)) = (&sighting.view, self.known_final()) else { return Ok(false) };
+        if view.last_final.height == known.height {
+            Ok(view.last_final != known)
+        } else if sighting.known_final == Some(known) {
+            Ok(view.final_erased)
+        } else {
+            Err(Unusable::Overtaken)
+        }
+    }
+
+    /// Whether the ledger has shown two blocks as final at one height.
+    pub fn is_finality_broken(&self) -> bool {
+        self.is_finality_broken
+    }
+
+    /// Holds while the view in use is under [`LEASE_BLOCKS`] block times old.
+    pub fn lease(&self, now: Now) -> Result<(), Lapse> {
+        let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
+        let is_recent = |then| age_ms(then, now) < newest.block_ms.saturating_mul(LEASE_BLOCKS);
+        match self.moved {
+            Some(moved) if is_recent(moved) => Ok(()),
+            _ if is_recent(newest.sent) => Err(Lapse::NoNewBlock),
+            _ => Err(Lapse::NoAnswer),
+        }
+    }
+
+    /// The time since the tip was last seen to move, if it ever was.
+    pub fn lag_ms(&self, now: Now) -> Option<u64> {
+        self.moved.map(|moved| age_ms(moved, now))
+    }
+}
+
+/// The boot clock stands still while a virtual machine is paused, and the wall clock can be set
+/// back. So the one that has run further counts.
+fn age_ms(then: Now, now: Now) -> u64 {
+    let by_boot_clock = now.mono_us.saturating_sub(then.mono_us) / 1000;
+    if mutant("lease-by-boot-clock") {
+        return by_boot_clock;
+    }
+    by_boot_clock.max(now.wall_ms.saturating_sub(then.wall_ms))
+}

@@ -1,0 +1,19 @@
+//! What to believe of the main ledger's endpoints, with no I/O and no clock.
+//!
+//! Nodes, watchtowers and commands all judge replies with a [`Follower`]. An endpoint may be down,
+//! stuck, behind or serving another ledger. None of that proves anything, so it is waited out.
+
+mod follower;
+mod stamp;
+#[cfg(test)]
+mod tests;
+
+pub use follower::{Follower, LEASE_BLOCKS, Lapse, Sighting};
+pub use stamp::{Stamp, Unusable};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Now {
+    /// From a clock that never goes back, and runs through suspends.
+    pub mono_us: u64,
+    pub wall_ms: u64,
+}

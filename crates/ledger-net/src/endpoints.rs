@@ -1,0 +1,162 @@
+//! The URLs of one ledger: which to ask, and whether to believe its reply.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use headwater_follower::Stamp;
+use headwater_format::LedgerId;
+use headwater_http::client_builder;
+use reqwest::{Method, RequestBuilder};
+
+use crate::LedgerError;
+use crate::wire::ErrorBody;
+
+const MAX_ENDPOINTS: usize = 8;
+
+/// Clones share their connections, and what they have learned.
+#[derive(Debug, Clone)]
+pub(crate) struct Endpoints {
+    all: Arc<[Endpoint]>,
+    /// The place of the only one to ask, if there is no choice.
+    only: Option<usize>,
+    expected: Option<Arc<Expected>>,
+    /// The place of the one that was first with the newest final block.
+    foremost: Arc<AtomicUsize>,
+}
+
+#[derive(Debug)]
+struct Endpoint {
+    http: reqwest::Client,
+    url: String,
+}
+
+#[derive(Debug)]
+struct Expected {
+    ledger: LedgerId,
+    /// The highest that any reply has shown.
+    final_height: AtomicU64,
+}
+
+/// One request to one endpoint.
+pub(crate) struct Call<'a> {
+    endpoints: &'a Endpoints,
+    place: usize,
+    /// As of before the request, so that a slow reply is not taken for a lagging endpoint.
+    least: Option<Stamp>,
+}
+
+impl Endpoints {
+    pub fn new(urls: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
+        let urls: Vec<_> = urls.split(',').map(str::trim).collect();
+        anyhow::ensure!(urls.len() <= MAX_ENDPOINTS, "give at most {MAX_ENDPOINTS} ledger URLs");
+        let endpoint = |url: &str| {
+            let http = client_builder(url, ca_file)?.build()?;
+            Ok(Endpoint { http, url: url.trim_end_matches('/').into() })
+        };
+        let all = urls.into_iter().map(endpoint).collect::<anyhow::Result<_>>()?;
+        Ok(Self { all, only: None, expected: None, foremost: Arc::default() })
+    }
+
+    pub fn expecting(&self, least: Stamp) -> Self {
+        let known = self.expected.clone().filter(|known| known.ledger == least.ledger);
+        let expected = known
+            .unwrap_or_else(|| Arc::new(Expected { ledger: least.ledger, final_height: 0.into() }));
+        expected.final_height.fetch_max(least.final_height, Relaxed);
+        Self { expected: Some(expected), ..self.clone() }
+    }
+
+    fn least(&self) -> Option<Stamp> {
+        let Expected { ledger, final_height } = self.expected.as_deref()?;
+        Some(Stamp { ledger: *ledger, final_height: final_height.load(Relaxed) })
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = Self> {
+        (0..self.all.len()).map(|place| Self { only: Some(place), ..self.clone() })
+    }
+
+    pub fn first(&self) -> Call<'_> {
+        self.call(self.only.unwrap_or_else(|| self.foremost.load(Relaxed)))
+    }
+
+    /// Asks one after another until one answers. If none does, the error is the first one's.
+    pub async fn any<'a, T, F>(&'a self, ask: impl Fn(Call<'a>) -> F) -> Result<T, LedgerError>
+    where
+        F: Future<Output = Result<T, LedgerError>>,
+    {
+        let first = self.first();
+        let start = first.place;
+        let answer = ask(first).await;
+        if answer.is_err() && self.only.is_none() {
+            for step in 1..self.all.len() {
+                let place = (start + step) % self.all.len();
+                if let Ok(answer) = ask(self.call(place)).await {
+                    self.foremost.store(place, Relaxed);
+                    return Ok(answer);
+                }
+            }
+        }
+        answer
+    }
+
+    fn call(&self, place: usize) -> Call<'_> {
+        Call { endpoints: self, place, least: self.least() }
+    }
+}
+
+impl<'a> Call<'a> {
+    pub fn url(&self) -> &'a str {
+        &self.endpoints.all[self.place].url
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.endpoints.all[self.place].http.request(method, format!("{}/v1/{path}", self.url()))
+    }
+
+    /// Sends `request`, and checks who answered if a certain ledger is expected.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        if self.least.is_none() {
+            return self.send_unchecked(request).await;
+        }
+        let reply = self.send_unchecked(request.query(&[(crate::stamp::PARAMETER, 1)])).await?;
+        let mut rest = &reply[..];
+        self.check(Stamp::deserialize(&mut rest).map_err(|error| self.garbled(error))?)?;
+        Ok(reply.slice_ref(rest))
+    }
+
+    /// For replies that say themselves whose they are. The caller must [`Self::check`] that.
+    pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        let unreachable = |error: reqwest::Error| {
+            let cause = anyhow::Error::from(error).root_cause().to_string();
+            LedgerError::Unreachable { url: self.url().into(), cause }
+        };
+        let response = request.send().await.map_err(unreachable)?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(unreachable)?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = match serde_json::from_slice(&body) {
+            Ok(ErrorBody { error }) => error,
+            Err(_) => String::from_utf8_lossy(&body).chars().take(200).collect(),
+        };
+        Err(LedgerError::Failed { status: status.as_u16(), message })
+    }
+
+    pub fn check(&self, stamp: Stamp) -> Result<(), LedgerError> {
+        let Some((least, expected)) = self.least.zip(self.endpoints.expected.as_ref()) else {
+            return Ok(());
+        };
+        stamp.check(least).map_err(|why| LedgerError::Unusable { url: self.url().into(), why })?;
+        if expected.final_height.fetch_max(stamp.final_height, Relaxed) < stamp.final_height {
+            self.endpoints.foremost.store(self.place, Relaxed);
+        }
+        Ok(())
+    }
+
+    pub fn garbled(&self, cause: impl ToString) -> LedgerError {
+        LedgerError::Garbled { url: self.url().into(), cause: cause.to_string() }
+    }
+}

@@ -1,0 +1,174 @@
+//! Following the ledger at all its endpoints at once. [`Follower`] judges what they say.
+
+use std::time::{Duration, SystemTime};
+
+use headwater_follower::{Follower, Now, Sighting, Stamp};
+use headwater_format::{BlockRef, HeadId, HeadView, Manifest, PublicKey, ViewQuery};
+use headwater_http::retry::Retry;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::LedgerClient;
+
+pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(1);
+
+/// Time that keeps running through suspends.
+pub fn mono_us() -> u64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+pub fn now() -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { mono_us: mono_us(), wall_ms: wall.as_millis() as u64 }
+}
+
+/// A long poll at each endpoint, through any outage, until this is dropped.
+pub struct Polls {
+    sightings: mpsc::Receiver<Sighting>,
+    _tasks: JoinSet<()>,
+}
+
+impl Polls {
+    /// Each sighting must be answered with a query, if only the same again.
+    pub fn start(client: &LedgerClient, queries: &watch::Receiver<Option<ViewQuery>>) -> Self {
+        let (sender, sightings) = mpsc::channel(1);
+        let polls = client.each_endpoint().enumerate();
+        let polls =
+            polls.map(|(place, client)| poll(place, client, queries.clone(), sender.clone()));
+        Self { sightings, _tasks: polls.collect() }
+    }
+
+    /// Cancel-safe. None once no more queries can come.
+    pub async fn next(&mut self) -> Option<Sighting> {
+        self.sightings.recv().await
+    }
+}
+
+async fn poll(
+    endpoint: usize,
+    client: LedgerClient,
+    mut queries: watch::Receiver<Option<ViewQuery>>,
+    sightings: mpsc::Sender<Sighting>,
+) {
+    let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
+    let mut seen: Option<Seen> = None;
+    while queries.changed().await.is_ok() {
+        let sighting = loop {
+            let Some(query) = queries.borrow_and_update().clone() else { return };
+            let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
+            let (sent, began) = (now(), Instant::now());
+            let Some(view) = retry.check(client.view(&query, wait_past).await).await else {
+                continue;
+            };
+            if wait_past == Some(view.tip) {
+                // A stuck endpoint may answer at once, for ever.
+                sleep_until(began + LONGEST_RETRY.min(Duration::from_millis(view.block_ms))).await;
+            }
+            break Sighting { endpoint, sent, known_final: query.known_final, view };
+        };
+        seen = Some(Seen::from(&sighting.view));
+        queries.mark_unchanged();
+        if sightings.send(sighting).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// What an endpoint's last view covered.
+struct Seen {
+    tip: BlockRef,
+    events_after: u64,
+    events_cut_short: bool,
+}
+
+impl From<&HeadView> for Seen {
+    fn from(view: &HeadView) -> Self {
+        let events_cut_short = view.events_through < view.last_final.height;
+        Self { tip: view.tip, events_after: view.events_after, events_cut_short }
+    }
+}
+
+impl Seen {
+    /// None if the same tip has more to say to `query`.
+    fn tip_to_wait_past(&self, query: &ViewQuery) -> Option<BlockRef> {
+        let wants_earlier = query.events_after < self.events_after;
+        let wants_later = self.events_cut_short && query.events_after > self.events_after;
+        (!wants_earlier && !wants_later).then_some(self.tip)
+    }
+}
+
+/// One head's views, with one key's entries, for those who do not execute its events.
+pub struct Views {
+    client: LedgerClient,
+    query: ViewQuery,
+    follower: Follower,
+    /// Started by the first call that waits.
+    polls: Option<Polls>,
+    queries: watch::Sender<Option<ViewQuery>>,
+}
+
+impl Views {
+    pub fn new(client: &LedgerClient, manifest: &Manifest, fuel: PublicKey) -> Self {
+        Self::of_head(client, Stamp::known_from(manifest, None), manifest.head_id(), fuel)
+    }
+
+    /// `least` names the ledger, and a height that is known to be final on it.
+    pub fn of_head(client: &LedgerClient, least: Stamp, head: HeadId, fuel: PublicKey) -> Self {
+        Self {
+            client: client.expecting(least),
+            query: ViewQuery { head, fuel, events_after: u64::MAX, known_final: None },
+            follower: Follower::new(least),
+            polls: None,
+            queries: watch::Sender::new(None),
+        }
+    }
+
+    /// Its answers are from the same ledger, and no older than the last view.
+    pub fn client(&self) -> &LedgerClient {
+        &self.client
+    }
+
+    pub fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    /// For a command's first look, which should fail on a mistyped URL instead of waiting.
+    pub async fn look(&self) -> Result<HeadView, crate::LedgerError> {
+        self.client.view(&self.query, None).await
+    }
+
+    /// Waits for a usable view: of a new tip, or of the same after about a block time. Cancel-safe.
+    pub async fn next(&mut self) -> HeadView {
+        let polls = self.polls.get_or_insert_with(|| {
+            let polls = Polls::start(&self.client, &self.queries.subscribe());
+            self.queries.send_replace(Some(self.query.clone()));
+            polls
+        });
+        loop {
+            let sighting = polls.next().await.expect("the queries' sender is alive");
+            let was_broken = self.follower.is_finality_broken();
+            let taken = self.follower.take(&sighting);
+            if self.follower.is_finality_broken() && !was_broken {
+                tracing::error!("the main ledger erased a final block");
+            }
+            let known_final = self.follower.known_final();
+            self.queries.send_replace(Some(ViewQuery { known_final, ..self.query.clone() }));
+            if taken.is_ok() {
+                return sighting.view;
+            }
+        }
+    }
+
+    /// Waits for a view of any tip but `tip`.
+    pub async fn past(&mut self, tip: BlockRef) -> HeadView {
+        loop {
+            let view = self.next().await;
+            if view.tip != tip {
+                return view;
+            }
+        }
+    }
+}
