@@ -1,24 +1,28 @@
 //! Who may do what, and how often.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{collections::HashMap, num::NonZeroU32, sync::Arc};
 
 use anyhow::ensure;
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::header::CONNECTION;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use headwater_api::ErrorCode;
 
+use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
-use crate::{Scope, Token, TokenConfig, bearer};
+use crate::{Connection, Scope, Share, Token, TokenConfig, TokenId, bearer};
 
 #[derive(Clone)]
-pub struct Access(Arc<[Arc<Grant>]>);
+pub struct Access(Arc<HashMap<TokenId, Arc<Grant>>>);
 
 /// What one token allows. A handler gets it as `Extension<Arc<Grant>>`.
 pub struct Grant {
-    token: Token,
+    token: TokenId,
     scope: Scope,
     requests: DefaultDirectRateLimiter,
     transfers: DefaultDirectRateLimiter,
@@ -27,20 +31,20 @@ pub struct Grant {
 impl Access {
     pub fn load(tokens: &[TokenConfig]) -> anyhow::Result<Self> {
         ensure!(!tokens.is_empty(), "api.tokens is empty: list at least one file and scope");
-        let mut grants: Vec<Arc<Grant>> = Vec::new();
+        let mut grants = HashMap::new();
         for config in tokens {
-            let token = Token::read(&config.file)?;
-            ensure!(
-                !grants.iter().any(|grant| grant.token.matches(token.secret())),
-                "api.tokens: {} repeats another token; give each its own",
-                config.file.display()
-            );
-            grants.push(Arc::new(Grant {
+            let token = Token::read(&config.file)?.id();
+            let grant = Grant {
                 token,
                 scope: config.scope,
                 requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
                 transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
-            }));
+            };
+            ensure!(
+                grants.insert(token, Arc::new(grant)).is_none(),
+                "api.tokens: {} repeats another token; give each its own",
+                config.file.display()
+            );
         }
         Ok(Self(grants.into()))
     }
@@ -56,6 +60,10 @@ impl Access {
 }
 
 impl Grant {
+    pub fn token(&self) -> TokenId {
+        self.token
+    }
+
     pub fn require(&self, scope: Scope) -> Result<()> {
         if self.scope >= scope {
             return Ok(());
@@ -84,11 +92,39 @@ async fn admit(
     let offered = bearer(request.headers()).ok_or_else(|| {
         unauthorized("send a token from this server's api.tokens, as `Authorization: Bearer TOKEN`")
     })?;
-    let grant = access.0.iter().find(|grant| grant.token.matches(offered)).ok_or_else(|| {
+    let grant = access.0.get(&TokenId::of(offered)).ok_or_else(|| {
         unauthorized("this server does not know that token: use one from its api.tokens")
     })?;
+    let connection = Connection::of(request.extensions()).clone();
+    if !connection.admit(grant.token) {
+        let full = Problem::over_share("api.limits.connections");
+        return Ok(([(CONNECTION, "close")], full).into_response());
+    }
     grant.require(scope)?;
     grant.requests.check().map_err(|_| Problem::rate_limited("requests_per_s"))?;
     request.extensions_mut().insert(grant.clone());
-    Ok(next.run(request).await)
+    charge_until_read(next.run(request).await, &connection).await
+}
+
+/// Bounds the memory that clients who never read can hold.
+async fn charge_until_read(response: Response, connection: &Connection) -> Result<Response> {
+    struct Charged {
+        bytes: Bytes,
+        _share: Share,
+    }
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    let length = response.body().size_hint().lower() as usize;
+    if length <= FREE_BUFFER_BYTES {
+        return Ok(response);
+    }
+    let share = connection.take_buffer(length);
+    let _share = share.ok_or_else(|| Problem::over_share("room for unread replies"))?;
+    let (head, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, usize::MAX).await;
+    let bytes = bytes.map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share }))))
 }

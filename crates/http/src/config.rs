@@ -47,9 +47,9 @@ pub struct TokenConfig {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
-    /// HTTP connections. More wait to be accepted.
+    /// HTTP connections that have shown a token. Tokens share them fairly.
     pub connections: NonZeroU16,
-    /// WebSockets. More are refused.
+    /// WebSockets, shared in the same way.
     pub streams: NonZeroU16,
     /// A WebSocket with this many unanswered transfers is not read until some are answered.
     pub stream_transfers: NonZeroU32,
@@ -88,7 +88,7 @@ impl Limits {
         };
         Self {
             connections: self.connections.min(share(2)),
-            streams: self.streams.min(share(4)),
+            streams: self.streams.min(share(8)),
             ..self
         }
     }

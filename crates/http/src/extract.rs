@@ -2,12 +2,16 @@
 
 use std::{fmt::Display, str::FromStr, time::Duration};
 
+use axum::body::HttpBody;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
+use futures_util::StreamExt;
 use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
 use serde::de::DeserializeOwned;
 
+use crate::Connection;
+use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
 
 /// Holds the largest transfer, even as indented JSON.
@@ -43,19 +47,32 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self> {
-        let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES);
-        match tokio::time::timeout(BODY_TIMEOUT, body).await {
-            Ok(Ok(bytes)) => Ok(Self(bytes)),
-            Ok(Err(why)) => {
-                let message = format!("send a whole body of at most {MAX_BODY_BYTES} bytes: {why}");
-                Err(Problem::new(ErrorCode::TooLarge, message))
-            }
-            Err(_) => {
-                let message = format!("the body took over {BODY_TIMEOUT:?}: send it again");
-                Err(Problem::new(ErrorCode::RequestTimeout, message))
-            }
-        }
+        tokio::time::timeout(BODY_TIMEOUT, read_body(request)).await.map_err(|_| {
+            let message = format!("the body took over {BODY_TIMEOUT:?}: send it again");
+            Problem::new(ErrorCode::RequestTimeout, message)
+        })?
     }
+}
+
+async fn read_body(request: Request) -> Result<Body> {
+    let not_whole = || {
+        let message = format!("send a whole body of at most {MAX_BODY_BYTES} bytes");
+        Problem::new(ErrorCode::TooLarge, message)
+    };
+    let declared = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let most = declared.min(MAX_BODY_BYTES as u64) as usize;
+    let share = (most > FREE_BUFFER_BYTES).then(|| {
+        let share = Connection::of(request.extensions()).take_buffer(most);
+        share.ok_or_else(|| Problem::over_share("room for half-sent bodies"))
+    });
+    let _share = share.transpose()?;
+    // Copied as it comes: many tiny chunks would each keep a buffer alive.
+    let (mut bytes, mut chunks) = (Vec::new(), request.into_body().into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.ok().filter(|chunk| bytes.len() + chunk.len() <= most);
+        bytes.extend_from_slice(&chunk.ok_or_else(not_whole)?);
+    }
+    Ok(Body(bytes.into()))
 }
 
 impl Body {

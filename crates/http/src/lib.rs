@@ -2,9 +2,11 @@
 
 pub mod access;
 mod config;
+mod connection;
 mod dial;
 pub mod extract;
 mod listener;
+mod pool;
 pub mod problem;
 pub mod retry;
 mod server;
@@ -12,8 +14,10 @@ mod tls;
 mod token;
 
 pub use config::{Limits, Scope, ServerConfig, TokenConfig};
+pub use connection::Connection;
 pub use dial::client_builder;
 pub use listener::Listener;
+pub use pool::{Pool, Share};
 pub use server::Server;
 pub use tls::TlsFiles;
-pub use token::{Token, bearer};
+pub use token::{Token, TokenId, bearer};

@@ -1,22 +1,36 @@
 //! Accepts connections, with or without TLS, and serves a router on them.
 
-use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::pin, time::Duration};
 
 use anyhow::{Context, ensure};
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::TaskTracker;
 
-use crate::TlsFiles;
+use crate::connection::Pools;
+use crate::{Connection, TlsFiles};
 
 /// A connection that sends no whole request head for this long is closed.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection whose other end takes no byte for this long is closed.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Finds a client that has vanished within 30 s, and asks nothing of one that is only idle.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
+/// A new connection has this long to show a token, however many strangers come after it.
+const STRANGER_GRACE: Duration = Duration::from_millis(250);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How long requests under way may take to finish at shutdown.
@@ -53,37 +67,45 @@ impl Listener {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.address)
     }
 
-    /// Connections beyond `max_connections` wait in the kernel's queue. One that becomes a
-    /// WebSocket no longer counts.
+    /// Connections that have shown a token get `max_connections`, and the others as many again.
+    /// One that becomes a WebSocket no longer counts.
     pub async fn serve(
         self,
         router: Router,
         max_connections: u16,
         shutdown: impl Future<Output = ()>,
     ) {
-        let slots = Arc::new(Semaphore::new(max_connections.into()));
-        let (stop, stopping) = watch::channel(());
+        let pools = Pools::new(max_connections.into(), max_connections.into());
+        self.serve_within(router, pools, shutdown).await;
+    }
+
+    pub(crate) async fn serve_within(
+        self,
+        router: Router,
+        pools: Pools,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let (tasks, (stop, stopping)) = (TaskTracker::new(), watch::channel(()));
         let accept = async {
-            while let Ok(slot) = slots.clone().acquire_owned().await {
-                let socket = self.accept().await;
-                let (tls, router, stopping) = (self.tls.clone(), router.clone(), stopping.clone());
-                tokio::spawn(async move {
-                    if let Err(error) = converse(socket, tls, router, stopping).await {
-                        tracing::debug!("a client's connection failed: {error:#}");
-                    }
-                    drop(slot);
-                });
+            loop {
+                let (socket, from) = self.accept().await;
+                pools.strangers.make_room(STRANGER_GRACE).await;
+                let Some(connection) = Connection::new(&pools, from.ip()) else { continue };
+                let (router, stopping) = (router.clone(), stopping.clone());
+                let conversation = Conversation { connection, router, stopping };
+                tasks.spawn(conversation.run(socket, self.tls.clone()));
             }
         };
         tokio::select! { () = accept => {}, () = shutdown => {} }
         drop((self, stop));
-        let _ = timeout(DRAIN_TIMEOUT, slots.acquire_many(max_connections.into())).await;
+        tasks.close();
+        let _ = timeout(DRAIN_TIMEOUT, tasks.wait()).await;
     }
 
-    async fn accept(&self) -> TcpStream {
+    async fn accept(&self) -> (TcpStream, SocketAddr) {
         loop {
             match self.socket.accept().await {
-                Ok((socket, _)) => return socket,
+                Ok(accepted) => return accepted,
                 Err(error) => {
                     tracing::warn!("cannot accept a connection on {}: {error}", self.address);
                     sleep(ACCEPT_RETRY).await;
@@ -109,37 +131,67 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn converse(
-    socket: TcpStream,
-    tls: Option<TlsAcceptor>,
+struct Conversation {
+    connection: Connection,
     router: Router,
     stopping: watch::Receiver<()>,
-) -> anyhow::Result<()> {
-    socket.set_nodelay(true)?;
-    match tls {
-        None => answer(socket, router, stopping).await,
-        Some(tls) => {
-            let encrypted = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-            answer(encrypted, router, stopping).await
-        }
-    }
 }
 
-async fn answer(
-    io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
-    mut stopping: watch::Receiver<()>,
-) -> anyhow::Result<()> {
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(MAX_HEAD_BYTES)
-        .serve_connection(TokioIo::new(io), TowerToHyperService::new(router))
-        .with_upgrades();
-    let mut connection = pin!(connection);
-    tokio::select! {
-        ended = &mut connection => return Ok(ended?),
-        _ = stopping.changed() => connection.as_mut().graceful_shutdown(),
+impl Conversation {
+    async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
+        let connection = self.connection.clone();
+        tokio::select! {
+            ended = self.converse(socket, tls) => {
+                if let Err(error) = ended {
+                    tracing::debug!("a client's connection failed: {error:#}");
+                }
+            }
+            () = connection.displaced() => {}
+        }
+        connection.release_slot();
     }
-    Ok(timeout(DRAIN_TIMEOUT, connection).await??)
+
+    async fn converse(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+        let mut socket = TimeoutStream::new(socket);
+        socket.set_write_timeout(Some(WRITE_TIMEOUT));
+        let socket = Box::pin(socket);
+        match tls {
+            None => self.answer(socket).await,
+            // Boxed, so that a connection without TLS does not pay for its buffers.
+            Some(tls) => {
+                Box::pin(async move {
+                    self.answer(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??).await
+                })
+                .await
+            }
+        }
+    }
+
+    async fn answer(
+        self,
+        io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let Self { connection, router, mut stopping } = self;
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(connection.clone());
+            router.call(request)
+        });
+        let serving = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEAD_BYTES)
+            // A reply is then not copied, and keeps its share of the buffers until it has left.
+            .writev(true)
+            .serve_connection(TokioIo::new(io), service)
+            .with_upgrades();
+        let mut serving = pin!(serving);
+        tokio::select! {
+            ended = &mut serving => return Ok(ended?),
+            _ = stopping.changed() => serving.as_mut().graceful_shutdown(),
+        }
+        Ok(timeout(DRAIN_TIMEOUT, serving).await??)
+    }
 }

@@ -28,6 +28,11 @@ impl Problem {
         Self::new(ErrorCode::DiskFailure, message)
     }
 
+    /// The token has its fair share of `what`, and nothing is free.
+    pub fn over_share(what: &str) -> Self {
+        Self::new(ErrorCode::Busy, format!("the token has its full share of {what}: use fewer"))
+    }
+
     pub fn rate_limited(limit: &str) -> Self {
         let message = format!("the token is over its {limit}: slow down, or raise that limit");
         Self::new(ErrorCode::RateLimited, message)

@@ -3,9 +3,12 @@
 use std::net::SocketAddr;
 
 use crate::access::Access;
+use crate::connection::Pools;
 use crate::{Limits, Listener, ServerConfig};
 
 const USUAL_OPEN_FILES: u64 = 1024;
+/// Callers with no token get a quarter as many connections as the tokens, and at least this many.
+const LEAST_STRANGERS: usize = 32;
 
 /// Listening, but not yet answering. Binding first shows a bad configuration before other work.
 pub struct Server {
@@ -45,6 +48,8 @@ impl Server {
     }
 
     pub async fn serve(self, router: axum::Router, shutdown: impl Future<Output = ()>) {
-        self.listener.serve(router, self.limits.connections.get(), shutdown).await;
+        let connections = usize::from(self.limits.connections.get());
+        let pools = Pools::new((connections / 4).max(LEAST_STRANGERS), connections);
+        self.listener.serve_within(router, pools, shutdown).await;
     }
 }

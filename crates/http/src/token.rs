@@ -14,6 +14,16 @@ pub struct Token {
     hash: blake3::Hash,
 }
 
+/// Tells tokens apart, and is no secret.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TokenId(blake3::Hash);
+
+impl TokenId {
+    pub(crate) fn of(offered: &str) -> Self {
+        Self(blake3::hash(offered.as_bytes()))
+    }
+}
+
 impl Token {
     /// Writes a new random token to a private file, which must not exist.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
@@ -28,7 +38,11 @@ impl Token {
 
     /// Takes the same time wherever the two differ: BLAKE3 hashes compare in constant time.
     pub fn matches(&self, offered: &str) -> bool {
-        blake3::hash(offered.as_bytes()) == self.hash
+        TokenId::of(offered) == self.id()
+    }
+
+    pub fn id(&self) -> TokenId {
+        TokenId(self.hash)
     }
 
     pub fn secret(&self) -> &str {

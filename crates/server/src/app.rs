@@ -5,18 +5,18 @@ use std::{sync::Arc, time::Duration};
 use headwater_api::{ApiError, ErrorCode, Status};
 use headwater_format::{Certificate, HeadId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
+use headwater_http::Pool;
 use headwater_store::Archive;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::budget::Budgets;
 use crate::metrics::Metrics;
 use crate::problem::{Problem, Result};
 use crate::{Backend, Call, Limits};
 
 /// The member fails a stalled read well before this.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
-/// Few, so that readers leave the disk and the cores to the head.
-const READER_THREADS: usize = 2;
 
 pub type Shared = axum::extract::State<Arc<App>>;
 pub type Routes = axum::Router<Arc<App>>;
@@ -26,8 +26,8 @@ pub struct App {
     pub head: HeadId,
     pub limits: Limits,
     pub metrics: Metrics,
-    pub stream_slots: Arc<Semaphore>,
-    reader_turns: Arc<Semaphore>,
+    pub streams: Pool,
+    pub budgets: Budgets,
     stopping: watch::Sender<bool>,
 }
 
@@ -38,8 +38,8 @@ impl App {
             backend,
             limits,
             metrics: Metrics::new(),
-            stream_slots: Arc::new(Semaphore::new(limits.streams.get().into())),
-            reader_turns: Arc::new(Semaphore::new(READER_THREADS)),
+            streams: Pool::new(limits.streams.get().into()),
+            budgets: Budgets::new(),
             stopping: watch::Sender::new(false),
         }
     }
@@ -85,8 +85,10 @@ impl App {
     ) -> Result<T> {
         let (reply, replied) = oneshot::channel();
         let call = async {
+            let turn = self.budgets.of_caller().question(&request).await;
             self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
-            replied.await.ok()
+            // The member does the work also if the caller leaves, so the turn lasts until then.
+            tokio::spawn(async move { (replied.await.ok(), turn).0 }).await.ok()?
         };
         match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy))? {
             None => Err(Problem::stopping()),
@@ -144,7 +146,7 @@ impl App {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn = self.reader_turns.clone().acquire_owned().await;
+        let turn = self.budgets.of_caller().thread().await;
         let working = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()

@@ -2,10 +2,13 @@
 
 mod app;
 mod backend;
+mod budget;
+mod credit;
 mod history;
 mod metrics;
 mod routes;
 mod stream;
+mod submit;
 
 use std::sync::Arc;
 
@@ -18,7 +21,7 @@ use crate::app::App;
 pub async fn serve(server: Server, backend: Backend, shutdown: impl Future<Output = ()>) {
     tracing::info!(url = server.url(), "the client API is listening");
     let app = Arc::new(App::new(backend, server.limits()));
-    let router = routes::router(server.access()).with_state(app.clone());
+    let router = routes::router(server.access(), app.clone());
     let shutdown = async {
         shutdown.await;
         app.stop();

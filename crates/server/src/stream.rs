@@ -3,95 +3,87 @@
 //! A single task reads and writes. So a client that stops reading stops being read, and what it
 //! can make the node hold is bounded by its unanswered transfers.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
+use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use headwater_api::{
     ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, ServerFrame, Snapshots,
 };
-use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Answer, Invalid, Refusal, encode};
-use slab::Slab;
+use headwater_format::{Answer, Refusal, encode};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use crate::Scope;
 use crate::access::Grant;
 use crate::app::App;
 use crate::problem::{Problem, Result};
-use crate::{Call, Scope};
+use crate::submit::{self, Answers, Submitter, Unanswered};
 
-/// A client that takes nothing for this long is dropped.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Answers that are ready together share a frame, until it has this many.
-const FRAME_ANSWERS: usize = 4096;
 const FRAME_SNAPSHOTS: usize = 64;
 /// Before a follower looks again for something that the member could not give yet.
 const FOLLOW_RETRY: Duration = Duration::from_millis(200);
 
-type Answers = Vec<(u64, Answer)>;
-
 /// The connection is over.
 struct Ended;
 
-struct Connection {
+type Step = std::result::Result<(), Ended>;
+
+struct Stream {
     app: Arc<App>,
     grant: Arc<Grant>,
     socket: WebSocket,
-    /// The client's tag and arrival time of each unanswered transfer. The member is given the key,
-    /// as a client's tags need not be unique.
-    open: Slab<(u64, Instant)>,
-    answers: mpsc::UnboundedSender<Answers>,
+    submitter: Submitter,
+    /// The last frame's transfers, on their way to the member. No frame is read meanwhile.
+    submitting: Fuse<BoxFuture<'static, Result<()>>>,
     /// Taken by the first `Follow`.
     snapshots: Option<mpsc::Sender<Message>>,
     /// Aborted with the connection.
     follower: JoinSet<()>,
 }
 
-pub async fn converse(app: Arc<App>, grant: Arc<Grant>, socket: WebSocket) {
-    let (answers, mut answered) = mpsc::unbounded_channel();
-    let (snapshots, mut followed) = mpsc::channel(1);
-    let most_open = app.limits.stream_transfers.get() as usize;
-    let mut stopped = pin!(app.stopped());
-    let mut connection = Connection {
-        app: app.clone(),
-        grant,
-        socket,
-        open: Slab::new(),
-        answers,
-        snapshots: Some(snapshots),
-        follower: JoinSet::new(),
-    };
-    let mut step = Ok(());
-    while step.is_ok() {
-        step = tokio::select! {
-            Some(mut ready) = answered.recv() => {
-                while ready.len() < FRAME_ANSWERS && let Ok(more) = answered.try_recv() {
-                    ready.extend(more);
-                }
-                connection.answer(ready).await
-            }
-            message = connection.socket.recv(), if connection.open.len() < most_open => {
-                connection.take(message).await
-            }
-            Some(message) = followed.recv() => connection.send(message).await,
-            () = &mut stopped => {
-                let last = std::iter::from_fn(|| answered.try_recv().ok()).flatten().collect();
-                let _ = connection.answer(last).await;
-                connection.end(Problem::stopping()).await
-            }
-        };
-    }
+/// Runs until the client leaves, the node stops, or `cut_off` completes.
+pub async fn converse(app: Arc<App>, grant: Arc<Grant>, socket: WebSocket, cut_off: impl Future) {
+    let (submitter, mut unanswered) = submit::channel(&app);
+    let (snapshots, followed) = mpsc::channel(1);
+    let (submitting, follower) = (Fuse::terminated(), JoinSet::new());
+    let snapshots = Some(snapshots);
+    let stream = Stream { app, grant, socket, submitter, submitting, snapshots, follower };
+    tokio::select! { _ = stream.run(&mut unanswered, followed) => {}, _ = cut_off => {} }
+    tokio::spawn(unanswered.settle());
 }
 
-impl Connection {
+impl Stream {
+    async fn run(mut self, open: &mut Unanswered, mut followed: mpsc::Receiver<Message>) -> Step {
+        let app = self.app.clone();
+        let most_open = app.limits.stream_transfers.get() as usize;
+        let mut stopped = std::pin::pin!(app.stopped());
+        loop {
+            let is_submitting = !self.submitting.is_terminated();
+            tokio::select! {
+                Some(answers) = open.next() => self.answer(answers).await?,
+                // It fails only when the node stops, which the last branch sees.
+                _ = &mut self.submitting, if is_submitting => {}
+                message = self.socket.recv(), if !is_submitting && open.len() < most_open => {
+                    self.take(message, open).await?;
+                }
+                Some(message) = followed.recv() => self.send(message).await?,
+                () = &mut stopped => {
+                    self.answer(open.ready()).await?;
+                    return self.end(Problem::stopping()).await;
+                }
+            }
+        }
+    }
+
     async fn take(
         &mut self,
         message: Option<std::result::Result<Message, axum::Error>>,
-    ) -> std::result::Result<(), Ended> {
+        open: &mut Unanswered,
+    ) -> Step {
         let frame = match message.ok_or(Ended)? {
             Ok(Message::Binary(frame)) => ClientFrame::decode(frame).map_err(Problem),
             Ok(Message::Text(_)) => Err(Problem::bad_request("send binary frames, not text")),
@@ -102,58 +94,38 @@ impl Connection {
                 return self.end(Problem::bad_request(advice)).await;
             }
         };
-        let taken = match frame {
-            Ok(ClientFrame::Submit(transfers)) => self.submit(transfers).await,
-            Ok(ClientFrame::Follow(follow)) => self.follow(follow),
+        let refused = match frame {
+            Ok(ClientFrame::Submit(transfers)) => self.submit(transfers, open),
+            Ok(ClientFrame::Follow(follow)) => self.follow(follow).map(|()| Vec::new()),
             Err(problem) => Err(problem),
         };
-        match taken {
-            Ok(()) => Ok(()),
+        match refused {
+            Ok(refused) => self.answer(refused).await,
             Err(problem) => self.send(error_frame(problem)).await,
         }
     }
 
-    async fn submit(&mut self, mut transfers: Vec<(u64, Bytes)>) -> Result<()> {
+    /// Returns the refusals of those that are over the token's rate.
+    fn submit(
+        &mut self,
+        mut transfers: Vec<(u64, Bytes)>,
+        open: &mut Unanswered,
+    ) -> Result<Answers> {
         self.grant.require(Scope::Pay)?;
-        let (arrived, mut refused) = (Instant::now(), Vec::new());
-        let mut allowed = 0..self.grant.allow_transfers(transfers.len());
-        transfers.retain_mut(|(tag, transfer)| {
-            *tag = self.open.insert((*tag, arrived)) as u64;
-            let refusal = allowed.next().map_or(Some(Refusal::Busy), |_| refuse_size(transfer));
-            refused.extend(refusal.map(|why| (*tag, Answer::Refused(why))));
-            refusal.is_none()
-        });
-        if !refused.is_empty() {
-            let _ = self.answers.send(refused);
+        let too_many = transfers.split_off(self.grant.allow_transfers(transfers.len()));
+        self.submitting = self.submitter.clone().submit(open.list(transfers)).boxed().fuse();
+        let busy = Answer::Refused(Refusal::Busy);
+        if !too_many.is_empty() {
+            self.app.metrics.record(std::iter::repeat_n((busy, Instant::now()), too_many.len()));
         }
-        if transfers.is_empty() {
-            return Ok(());
-        }
-        let call = Call::Submit { transfers, answers: self.answers.clone() };
-        self.app.backend.calls.send(call).await.map_err(|_| Problem::stopping())
+        Ok(too_many.into_iter().map(|(tag, _)| (tag, busy)).collect())
     }
 
-    async fn answer(&mut self, mut answers: Answers) -> std::result::Result<(), Ended> {
-        let mut timed = Vec::with_capacity(answers.len());
-        answers.retain_mut(|(key, answer)| {
-            let open = match answer {
-                Answer::Pending => self.open.get(*key as usize).copied(),
-                _ => self.open.try_remove(*key as usize),
-            };
-            let Some((tag, arrived)) = open else { return false };
-            timed.push((*answer, arrived));
-            *key = tag;
-            true
-        });
-        if self.open.is_empty() && self.open.capacity() > FRAME_ANSWERS {
-            self.open = Slab::new();
-        }
+    async fn answer(&mut self, answers: Answers) -> Step {
         if answers.is_empty() {
             return Ok(());
         }
-        let sent = self.send(binary_frame(&ServerFrame::Answers(answers))).await;
-        self.app.metrics.record(timed);
-        sent
+        self.send(binary_frame(&ServerFrame::Answers(answers))).await
     }
 
     fn follow(&mut self, follow: Follow) -> Result<()> {
@@ -161,27 +133,23 @@ impl Connection {
             Problem::bad_request("a connection takes one Follow: open another for a new cursor")
         })?;
         let app = self.app.clone();
-        self.follower.spawn(async move {
+        self.follower.spawn(self.app.budgets.of_caller().charge(async move {
             if let Err(problem) = send_snapshots(&app, follow, &frames).await {
                 let _ = frames.send(error_frame(problem)).await;
             }
-        });
+        }));
         Ok(())
     }
 
-    async fn send(&mut self, message: Message) -> std::result::Result<(), Ended> {
-        timeout(WRITE_TIMEOUT, self.socket.send(message)).await.map_err(|_| Ended)?.or(Err(Ended))
+    /// The listener's write deadline ends a connection whose client takes nothing.
+    async fn send(&mut self, message: Message) -> Step {
+        self.socket.send(message).await.or(Err(Ended))
     }
 
-    async fn end(&mut self, problem: Problem) -> std::result::Result<(), Ended> {
+    async fn end(&mut self, problem: Problem) -> Step {
         self.send(error_frame(problem)).await?;
         self.send(Message::Close(None)).await.and(Err(Ended))
     }
-}
-
-/// Spares the member the work on bytes that no head could take.
-pub fn refuse_size(transfer: &[u8]) -> Option<Refusal> {
-    (transfer.len() > MAX_TRANSFER_BYTES).then_some(Refusal::Invalid(Invalid::TooLarge))
 }
 
 /// Reads from the archive at the client's pace, so nothing queues up for a slow one.

@@ -9,7 +9,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use headwater_format::{decode, encode};
-use headwater_http::bearer;
+use headwater_http::{Connection, bearer};
 
 use crate::tower::{NotStored, Shared};
 use crate::{CERTIFICATE_PATH, MAX_CERTIFICATE_BYTES, TowerStatus};
@@ -29,6 +29,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router {
 
 async fn authorize(State(tower): Tower, request: Request, next: Next) -> Response {
     if bearer(request.headers()).is_some_and(|token| tower.token.matches(token)) {
+        Connection::of(request.extensions()).admit(tower.token.id());
         return next.run(request).await;
     }
     (StatusCode::UNAUTHORIZED, "send the watchtower's token as `Authorization: Bearer TOKEN`")

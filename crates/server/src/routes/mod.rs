@@ -13,10 +13,17 @@ mod status;
 mod transfers;
 mod websocket;
 
-use crate::app::Routes;
+use std::sync::Arc;
+
+use axum::middleware::from_fn_with_state;
+
+use crate::app::{App, Routes};
+use crate::budget::charge_token;
 use crate::{Scope, access::Access, problem};
 
-pub fn router(access: &Access) -> Routes {
+pub fn router(access: &Access, app: Arc<App>) -> axum::Router {
+    let charge = from_fn_with_state(app.clone(), charge_token);
+    let guard = |scope, routes: Routes| access.guard(scope, routes.route_layer(charge.clone()));
     let reads = status::routes()
         .merge(prometheus::routes())
         .merge(transfers::read_routes())
@@ -28,8 +35,8 @@ pub fn router(access: &Access) -> Routes {
         .merge(websocket::routes());
     let all = health::routes()
         .merge(page::routes())
-        .merge(access.guard(Scope::Read, reads))
-        .merge(access.guard(Scope::Pay, transfers::pay_routes()))
-        .merge(access.guard(Scope::Admin, control::routes()));
-    problem::with_fallbacks(all)
+        .merge(guard(Scope::Read, reads))
+        .merge(guard(Scope::Pay, transfers::pay_routes()))
+        .merge(guard(Scope::Admin, control::routes()));
+    problem::with_fallbacks(all).with_state(app)
 }

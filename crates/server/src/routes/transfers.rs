@@ -11,15 +11,15 @@ use headwater_api::{ApiError, BINARY, ErrorCode, HexTransfer, TransferAnswer, Wa
 use headwater_format::{Answer, Receipt, Refusal, Transfer, TransferId, encode};
 use headwater_head::{Reply, Request};
 use serde::{Deserialize, de::IgnoredAny};
-use tokio::sync::mpsc::{self, error::SendTimeoutError};
+use tokio::{sync::watch, time::timeout};
 
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Body, Path, Query};
 use crate::problem::{Problem, Result};
-use crate::{Call, access::Grant, stream::refuse_size};
+use crate::{access::Grant, submit};
 
 const DEFAULT_WAIT_MS: u64 = 10_000;
-/// For room in the member's queue.
+/// For the token's credit, and for room in the member's queue.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn pay_routes() -> Routes {
@@ -40,19 +40,13 @@ async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<TransferAnswer>> {
-    let (arrived, wait) =
-        (Instant::now(), extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?);
+    let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let transfer = encoded_transfer(&headers, body)?;
     if grant.allow_transfers(1) == 0 {
         return Err(Problem::rate_limited("transfers_per_s"));
     }
     let id = Transfer::decode_with_id(&transfer).ok().map(|(id, _)| id);
-    let answer = match refuse_size(&transfer) {
-        Some(refusal) => Answer::Refused(refusal),
-        None => await_answer(&app, transfer, wait).await?,
-    };
-    app.metrics.record([(answer, arrived)]);
-    Ok(Json(TransferAnswer::new(id, answer)))
+    Ok(Json(TransferAnswer::new(id, await_answer(&app, transfer, wait).await?)))
 }
 
 fn encoded_transfer(headers: &HeaderMap, body: Body) -> Result<Bytes> {
@@ -69,30 +63,28 @@ fn encoded_transfer(headers: &HeaderMap, body: Body) -> Result<Bytes> {
     }
 }
 
-async fn await_answer(app: &App, transfer: Bytes, wait: Duration) -> Result<Answer> {
-    let (answers, mut answered) = mpsc::unbounded_channel();
-    let call = Call::Submit { transfers: vec![(0, transfer)], answers };
-    match app.backend.calls.send_timeout(call, QUEUE_TIMEOUT).await {
-        Ok(()) => {}
-        Err(SendTimeoutError::Timeout(_)) => return Ok(Answer::Refused(Refusal::Busy)),
-        Err(SendTimeoutError::Closed(_)) => return Err(Problem::stopping()),
-    }
-    // Only the member may say `pending`: it promises that the transfer is on its disk.
-    let mut newest = Answer::Unknown;
-    let outcome = async {
-        while let Some(batch) = answered.recv().await {
-            newest = batch.last().map_or(newest, |(_, answer)| *answer);
-            if newest != Answer::Pending {
-                break;
-            }
-        }
+async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result<Answer> {
+    let (submitter, mut unanswered) = submit::channel(app);
+    let submitting = submitter.submit(unanswered.list(vec![(0, transfer)]));
+    let Ok(submitted) = timeout(QUEUE_TIMEOUT, submitting).await else {
+        let busy = Answer::Refused(Refusal::Busy);
+        app.metrics.record([(busy, Instant::now())]);
+        return Ok(busy);
     };
-    tokio::select! {
-        biased;
-        _ = tokio::time::timeout(wait, outcome) => {}
-        () = app.stopped() => {}
-    }
-    Ok(newest)
+    submitted?;
+    // Only the member may say `pending`: it promises that the transfer is on its disk.
+    let (tell, mut newest) = watch::channel(Answer::Unknown);
+    // A task of its own, so that the token is repaid also if its client leaves.
+    tokio::spawn(async move {
+        while unanswered.len() > 0
+            && let Some(answers) = unanswered.next().await
+        {
+            answers.into_iter().for_each(|(_, answer)| _ = tell.send_replace(answer));
+        }
+    });
+    let outcome = async { while newest.changed().await.is_ok() {} };
+    tokio::select! { biased; _ = timeout(wait, outcome) => {}, () = app.stopped() => {} }
+    Ok(*newest.borrow())
 }
 
 async fn lookup(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<TransferAnswer>> {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::{Extension, extract::State, response::Response, routing::get};
-use headwater_api::{ErrorCode, MAX_FRAME_BYTES, READ_BUFFER_BYTES};
+use headwater_api::{MAX_FRAME_BYTES, READ_BUFFER_BYTES};
+use headwater_http::Connection;
 
 use crate::app::{Routes, Shared};
 use crate::problem::{Problem, Result};
@@ -17,20 +18,20 @@ pub fn routes() -> Routes {
 async fn upgrade(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
+    Extension(connection): Extension<Connection>,
     upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response> {
     let upgrade =
         upgrade.map_err(|why| Problem::bad_request(format!("use a WebSocket client: {why}")))?;
-    let slot = app.stream_slots.clone().try_acquire_owned().map_err(|_| {
-        let message = "too many WebSockets are open: close one, or raise api.limits.streams";
-        Problem::new(ErrorCode::Busy, message)
-    })?;
+    let slot = connection.take_slot(&app.streams);
+    let slot = slot.ok_or_else(|| Problem::over_share("api.limits.streams"))?;
     let upgrade = upgrade
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_message_size(MAX_FRAME_BYTES);
+    let budget = app.budgets.of_caller();
     Ok(upgrade.on_upgrade(async move |socket| {
-        stream::converse(app, grant, socket).await;
+        budget.charge(stream::converse(app, grant, socket, connection.displaced())).await;
         drop(slot);
     }))
 }

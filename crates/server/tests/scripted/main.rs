@@ -3,4 +3,5 @@
 mod access;
 mod following;
 mod rig;
+mod sharing;
 mod submitting;

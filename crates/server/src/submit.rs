@@ -1,0 +1,177 @@
+//! The way of one connection's transfers to the member, and of their answers back.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use headwater_format::limits::MAX_TRANSFER_BYTES;
+use headwater_format::{Answer, Invalid, Refusal};
+use headwater_state::check_transfers;
+use slab::Slab;
+use tokio::sync::mpsc;
+
+use crate::Call;
+use crate::app::App;
+use crate::budget::Budget;
+use crate::credit::{Repayment, cost};
+use crate::problem::{Problem, Result};
+
+/// Answers that are ready together are taken together, up to about this many.
+const ANSWERS_AT_ONCE: usize = 4096;
+/// A suspect token's transfers are checked this many at a time, so that others get their turns.
+const SCREENED_AT_ONCE: usize = 64;
+
+pub type Answers = Vec<(u64, Answer)>;
+
+/// Hands transfers to the member.
+#[derive(Clone)]
+pub struct Submitter {
+    app: Arc<App>,
+    budget: Arc<Budget>,
+    answers: mpsc::UnboundedSender<Answers>,
+}
+
+/// The transfers that still need an answer. The member knows each by its key here, as a client's
+/// tags need not be unique.
+pub struct Unanswered {
+    app: Arc<App>,
+    budget: Arc<Budget>,
+    open: Slab<Open>,
+    answers: mpsc::UnboundedReceiver<Answers>,
+}
+
+#[derive(Clone, Copy)]
+struct Open {
+    tag: u64,
+    arrived: Instant,
+    saved_before: u64,
+    cost: u64,
+}
+
+/// Transfers in order, each with its key and its cost.
+pub struct Listed {
+    transfers: Vec<(u64, Bytes)>,
+    costs: Vec<u64>,
+}
+
+/// For the caller of this request.
+pub fn channel(app: &Arc<App>) -> (Submitter, Unanswered) {
+    let (budget, (sender, answers)) = (app.budgets.of_caller(), mpsc::unbounded_channel());
+    let submitter = Submitter { app: app.clone(), budget: budget.clone(), answers: sender };
+    (submitter, Unanswered { app: app.clone(), budget, open: Slab::new(), answers })
+}
+
+impl Submitter {
+    /// Waits for the token's credit, and for room in the member's queue.
+    pub async fn submit(self, Listed { mut transfers, costs }: Listed) -> Result<()> {
+        let (credit, mut costs) = (&self.budget.credit, &costs[..]);
+        while !costs.is_empty() {
+            let is_suspect = credit.is_suspect();
+            let most = if is_suspect { SCREENED_AT_ONCE.min(costs.len()) } else { costs.len() };
+            let count = credit.pay(&costs[..most]).await;
+            let rest = transfers.split_off(count);
+            let mut paid = std::mem::replace(&mut transfers, rest);
+            costs = &costs[count..];
+
+            self.refuse(&mut paid, Invalid::TooLarge, |bytes| bytes.len() > MAX_TRANSFER_BYTES);
+            if is_suspect {
+                paid = self.without_forgeries(paid).await?;
+            }
+            if !paid.is_empty() {
+                let call = Call::Submit { transfers: paid, answers: self.answers.clone() };
+                self.app.backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// One bad signature makes a whole batch several times as dear to check.
+    async fn without_forgeries(
+        &self,
+        mut transfers: Vec<(u64, Bytes)>,
+    ) -> Result<Vec<(u64, Bytes)>> {
+        let submitter = self.clone();
+        let screening = self.app.off_thread(move || {
+            let mut checked = check_transfers(transfers.iter().map(|it| &it.1[..])).into_iter();
+            submitter.refuse(&mut transfers, Invalid::BadWitness, |_| {
+                checked.next().and_then(|one| one.fault()) == Some(Invalid::BadWitness)
+            });
+            Ok(transfers)
+        });
+        screening.await
+    }
+
+    fn refuse(
+        &self,
+        transfers: &mut Vec<(u64, Bytes)>,
+        why: Invalid,
+        mut applies: impl FnMut(&Bytes) -> bool,
+    ) {
+        let refused = transfers.extract_if(.., |(_, bytes)| applies(bytes));
+        let refused: Answers =
+            refused.map(|(key, _)| (key, Answer::Refused(Refusal::Invalid(why)))).collect();
+        if !refused.is_empty() {
+            let _ = self.answers.send(refused);
+        }
+    }
+}
+
+impl Unanswered {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn list(&mut self, mut transfers: Vec<(u64, Bytes)>) -> Listed {
+        let (arrived, saved_before) = (Instant::now(), self.app.saved());
+        let list = |(tag, bytes): &mut (u64, Bytes)| {
+            let cost = cost(bytes);
+            *tag = self.open.insert(Open { tag: *tag, arrived, saved_before, cost }) as u64;
+            cost
+        };
+        let costs = transfers.iter_mut().map(list).collect();
+        Listed { transfers, costs }
+    }
+
+    /// Under the client's tags. None once nothing can answer any more. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Answers> {
+        let mut ready = self.answers.recv().await?;
+        while ready.len() < ANSWERS_AT_ONCE
+            && let Ok(more) = self.answers.try_recv()
+        {
+            ready.extend(more);
+        }
+        Some(self.take(ready))
+    }
+
+    /// All the answers that are there already.
+    pub fn ready(&mut self) -> Answers {
+        let ready = std::iter::from_fn(|| self.answers.try_recv().ok()).flatten().collect();
+        self.take(ready)
+    }
+
+    /// For when the client has left: its token is still repaid for what gets saved, and only that.
+    pub async fn settle(mut self) {
+        while !self.open.is_empty() && self.next().await.is_some() {}
+    }
+
+    fn take(&mut self, mut answers: Answers) -> Answers {
+        let (mut timed, mut repayment) = (Vec::with_capacity(answers.len()), Repayment::default());
+        answers.retain_mut(|(key, answer)| {
+            let open = match answer {
+                Answer::Pending => self.open.get(*key as usize).copied(),
+                _ => self.open.try_remove(*key as usize),
+            };
+            let Some(Open { tag, arrived, saved_before, cost }) = open else { return false };
+            repayment.add(cost, *answer, saved_before);
+            timed.push((*answer, arrived));
+            *key = tag;
+            true
+        });
+        if self.open.is_empty() && self.open.capacity() > ANSWERS_AT_ONCE {
+            self.open = Slab::new();
+        }
+        self.budget.credit.repay(repayment);
+        self.app.metrics.record(timed);
+        answers
+    }
+}
