@@ -17,43 +17,74 @@ const HEADER_BYTES: u64 = 24;
 const CHECKSUM_BYTES: usize = 8;
 const FRAME_BYTES: usize = 4 + CHECKSUM_BYTES;
 
-pub(crate) struct Journal {
-    file: File,
+/// What a journal needs of its file.
+pub(crate) trait Storage: FileExt {
+    fn set_len(&self, len: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+impl Storage for File {
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        File::set_len(self, len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+pub(crate) struct Journal<S = File> {
+    file: S,
     len: u64,
 }
 
 impl Journal {
     /// Makes the file whole, with its first record, or not at all.
     pub fn create(path: &Path, first: &[u8]) -> anyhow::Result<()> {
-        let frame = frame(first)?;
-        let len = HEADER_BYTES + frame.len() as u64;
-        write_new(path, [&MAGIC[..], &len.to_le_bytes(), &frame].concat(), Readers::Anyone)
+        write_new(path, new_file(first)?, Readers::Anyone)
     }
 
     /// Passes each record to `replay`, in order.
     pub fn open(
         path: &Path,
-        mut replay: impl FnMut(&[u8]) -> anyhow::Result<()>,
+        replay: impl FnMut(&[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         file.try_lock().context("another ledger process is using it")?;
-        let mut reader = BufReader::new(&file);
+        Self::recover(BufReader::new(file.try_clone()?), file, replay)
+    }
+}
+
+impl<S: Storage> Journal<S> {
+    /// `reader` reads `file` from its start.
+    fn recover(
+        mut reader: impl Read,
+        file: S,
+        mut replay: impl FnMut(&[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
         let (mut magic, mut synced_len) = ([0; MAGIC.len()], [0; 8]);
         let header = reader.read_exact(&mut magic).and(reader.read_exact(&mut synced_len));
         ensure!(header.is_ok() && magic == *MAGIC, "it is not a ledger's journal of this version");
+        let synced_len = u64::from_le_bytes(synced_len);
 
-        let mut len = HEADER_BYTES;
+        let mut journal = Self { file, len: HEADER_BYTES };
         while let Some(record) = read_record(&mut reader)? {
-            replay(&record).with_context(|| format!("cannot replay the record at byte {len}"))?;
-            len += (FRAME_BYTES + record.len()) as u64;
+            let at = journal.len;
+            replay(&record).with_context(|| format!("cannot replay the record at byte {at}"))?;
+            if at < synced_len {
+                journal.len += (FRAME_BYTES + record.len()) as u64;
+            } else {
+                // A failed sync leaves its pages in the cache, marked clean. Only writing them
+                // again gets them to the disk.
+                journal.append(&record)?;
+            }
         }
+        let len = journal.len;
         ensure!(
-            len >= u64::from_le_bytes(synced_len),
+            len >= synced_len,
             "it is damaged at byte {len}; restore it from a copy, or start a new ledger"
         );
-        file.set_len(len)?;
-        let mut journal = Self { file, len };
-        // A killed process may have written records that it never synced.
+        journal.file.set_len(len)?;
         journal.sync()?;
         Ok(journal)
     }
@@ -67,9 +98,15 @@ impl Journal {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
+        self.file.sync()?;
         self.file.write_all_at(&self.len.to_le_bytes(), MAGIC.len() as u64)
     }
+}
+
+fn new_file(first: &[u8]) -> io::Result<Vec<u8>> {
+    let frame = frame(first)?;
+    let len = HEADER_BYTES + frame.len() as u64;
+    Ok([&MAGIC[..], &len.to_le_bytes(), &frame].concat())
 }
 
 fn checksum(record: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -94,4 +131,80 @@ fn read_record(reader: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
     let mut record = Vec::new();
     reader.take(u32::from_le_bytes(len).into()).read_to_end(&mut record)?;
     Ok((checksum(&record) == expected).then_some(record))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use super::*;
+
+    /// A file behind a cache that, as on Linux, forgets what was dirty when a sync fails.
+    #[derive(Default)]
+    struct CachedFile {
+        cache: RefCell<Vec<u8>>,
+        dirty: RefCell<Vec<usize>>,
+        disk: RefCell<Vec<u8>>,
+        fails_next_sync: Cell<bool>,
+    }
+
+    impl FileExt for &CachedFile {
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        fn write_at(&self, bytes: &[u8], at: u64) -> io::Result<usize> {
+            let (mut cache, range) =
+                (self.cache.borrow_mut(), at as usize..at as usize + bytes.len());
+            let len = cache.len().max(range.end);
+            cache.resize(len, 0);
+            cache[range.clone()].copy_from_slice(bytes);
+            self.dirty.borrow_mut().extend(range);
+            Ok(bytes.len())
+        }
+    }
+
+    impl Storage for &CachedFile {
+        fn set_len(&self, len: u64) -> io::Result<()> {
+            self.cache.borrow_mut().resize(len as usize, 0);
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            let (cache, mut disk) = (self.cache.borrow(), self.disk.borrow_mut());
+            let dirty = self.dirty.take();
+            if self.fails_next_sync.take() {
+                return Err(io::Error::other("the disk failed"));
+            }
+            disk.resize(cache.len(), 0);
+            dirty.into_iter().for_each(|at| disk[at] = cache[at]);
+            Ok(())
+        }
+    }
+
+    fn start(file: &CachedFile) -> (Journal<&CachedFile>, Vec<Vec<u8>>) {
+        let (bytes, mut records) = (file.cache.borrow().clone(), Vec::new());
+        let journal = Journal::recover(&bytes[..], file, |record| {
+            records.push(record.to_vec());
+            Ok(())
+        });
+        (journal.unwrap(), records)
+    }
+
+    #[test]
+    fn what_a_start_replays_after_a_failed_sync_outlasts_a_power_cut() {
+        let file = &CachedFile::default();
+        file.write_at(&new_file(b"first").unwrap(), 0).unwrap();
+        file.sync().unwrap();
+        let (mut journal, _) = start(file);
+        journal.append(b"second").unwrap();
+        file.fails_next_sync.set(true);
+        journal.sync().unwrap_err();
+
+        let (mut journal, _) = start(file);
+        journal.append(b"third").unwrap();
+        journal.sync().unwrap();
+        file.cache.replace(file.disk.borrow().clone());
+        assert_eq!(start(file).1, [&b"first"[..], b"second", b"third"]);
+    }
 }
