@@ -1,6 +1,7 @@
 //! The main ledger as a durable HTTP service ([`LedgerServer`]), and its client
 //! ([`LedgerClient`]). The rules are in `headwater_ledger`.
 
+mod admission;
 mod client;
 mod endpoints;
 mod follow;
@@ -11,7 +12,7 @@ mod routes;
 mod server;
 mod service;
 mod stamp;
-mod turns;
+mod threads;
 mod wire;
 
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};

@@ -1,10 +1,11 @@
-//! Makes blocks on time, on a thread of its own so that no load of requests holds it up.
+//! Makes blocks on time, on a thread of its own.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use headwater_ledger::{Erased, Rollback};
 
+use crate::admission::Admission;
 use crate::service::{Failure, Service};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,6 +24,7 @@ pub(crate) enum Signal {
 
 pub(crate) fn run(
     service: &Service,
+    admission: &Admission,
     rollbacks: Option<RandomRollbacks>,
     signals: &Receiver<Signal>,
 ) -> Result<(), Failure> {
@@ -37,7 +39,7 @@ pub(crate) fn run(
             Ok(Signal::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => {}
         }
-        service.mine(1)?;
+        admission.check_and_mine(1)?;
         let delay = due.elapsed();
         service.note_block_delay(delay);
         previous = if delay < interval / 2 { due } else { Instant::now() };

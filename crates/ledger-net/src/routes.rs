@@ -14,17 +14,15 @@ use headwater_format::{
     Address, DepositId, Entry, EntryId, Flaw, HeadId, Invalid, Transfer, TransferId, decode, encode,
 };
 use headwater_http::{Token, bearer};
-use headwater_ledger::{
-    Candidate, EntryCursor, Flood, Ledger, OfferError, Offered, Rollback, Screened,
-};
+use headwater_ledger::{Candidate, EntryCursor, Flood, Ledger, Rollback};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 use crate::ConfigChange;
+use crate::admission::Admission;
 use crate::miner::Signal;
 use crate::service::{Failure, Service};
-use crate::turns::Turns;
+use crate::threads::Threads;
 use crate::wire::{
     BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
     MineRequest, RollbackRequest, ViewRequest, ViewVersion,
@@ -40,7 +38,10 @@ struct App {
     service: Arc<Service>,
     admin_token: Token,
     to_miner: mpsc::Sender<Signal>,
-    turns: Turns,
+    admission: Arc<Admission>,
+    /// For reads that scan the chain.
+    audit_threads: Threads,
+    admin_threads: Threads,
 }
 
 type Shared = State<Arc<App>>;
@@ -58,6 +59,7 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::Refused(_) => bad_request(failure),
+            Failure::Busy(_) => Self(StatusCode::TOO_MANY_REQUESTS, failure.to_string()),
             Failure::Disk(_) => Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string()),
         }
     }
@@ -69,11 +71,13 @@ fn bad_request(why: impl ToString) -> Problem {
 
 pub(crate) fn router(
     service: Arc<Service>,
+    admission: Arc<Admission>,
     admin_token: Token,
     to_miner: mpsc::Sender<Signal>,
-    turns: Turns,
 ) -> Router {
-    let app = Arc::new(App { service, admin_token, to_miner, turns });
+    let (audit_threads, admin_threads) = (Threads::new(2), Threads::new(1));
+    let app =
+        Arc::new(App { service, admin_token, to_miner, admission, audit_threads, admin_threads });
     let admin = Router::new()
         .route("/faucet", post(faucet))
         .route("/config", post(configure))
@@ -112,12 +116,11 @@ async fn require_admin(State(app): Shared, request: Request, next: Next) -> Repl
 /// Runs `work` where it may block, once one of `threads` is free.
 async fn offload(
     app: &Arc<App>,
-    threads: &Arc<Semaphore>,
+    threads: &Threads,
     work: impl FnOnce(&App) -> Reply + Send + 'static,
 ) -> Reply {
-    let (app, permit) = (app.clone(), threads.clone().acquire_owned().await);
-    let done = tokio::task::spawn_blocking(move || (work(&app), permit).0).await;
-    done.map_err(|error| Problem(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+    let app = app.clone();
+    threads.run(move || work(&app)).await
 }
 
 fn json(value: impl Serialize) -> Reply {
@@ -142,30 +145,12 @@ async fn view(State(app): Shared, Query(version): Query<ViewVersion>, body: Byte
 }
 
 async fn offer(State(app): Shared, body: Bytes) -> Reply {
-    let answer = |outcome: Result<Offered, OfferError>| Ok(encode(&outcome).into_response());
     let transfer = decode::<Transfer>(&body).map_err(|_| Invalid::from(Flaw::Undecodable).into());
-    let candidate = match transfer.and_then(Candidate::new) {
-        Ok(candidate) => candidate,
-        Err(error) => return answer(Err(error)),
+    let outcome = match transfer.and_then(Candidate::new) {
+        Ok(candidate) => app.admission.offer(candidate).await?,
+        Err(error) => Err(error),
     };
-    let (threads, _place) = if candidate.disputed_head().is_some() {
-        (&app.turns.dispute_threads, None)
-    } else {
-        let too_many = |why| Problem(StatusCode::TOO_MANY_REQUESTS, why);
-        (&app.turns.offer_threads, Some(app.turns.place_for_offer().map_err(too_many)?))
-    };
-    // Screened only when its turn comes: by then most duplicates have lost, and cost no signature.
-    offload(&app, threads, move |app| {
-        answer(match app.service.read(|ledger| ledger.screen(candidate))? {
-            Ok(Screened::New(unverified)) => match unverified.verify() {
-                Ok(verified) => app.service.admit(verified)?,
-                Err(error) => Err(error),
-            },
-            Ok(Screened::Known(offered)) => Ok(offered),
-            Err(error) => Err(error),
-        })
-    })
-    .await
+    Ok(encode(&outcome).into_response())
 }
 
 async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
@@ -180,11 +165,11 @@ async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
         }
         page
     };
-    offload(&app, &app.turns.audit_threads, move |app| json(app.service.read(page)?)).await
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
 async fn supply(State(app): Shared) -> Reply {
-    offload(&app, &app.turns.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
+    offload(&app, &app.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
 }
 
 async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
@@ -204,7 +189,7 @@ async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {
 }
 
 async fn entries_by_id(State(app): Shared, body: Bytes) -> Reply {
-    offload(&app, &app.turns.audit_threads, move |app| {
+    offload(&app, &app.audit_threads, move |app| {
         let ids: Vec<EntryId> = parse(&body)?;
         json(app.service.read(|ledger| ids.iter().map(|id| ledger.entry(id)).collect::<Vec<_>>())?)
     })
@@ -225,7 +210,7 @@ async fn entries_by_address(
     };
     let limit = query.limit.unwrap_or(DEFAULT_ENTRIES).clamp(1, MAX_ENTRIES);
     let page = move |ledger: &Ledger| ledger.entries(&address, after, limit);
-    offload(&app, &app.turns.audit_threads, move |app| json(app.service.read(page)?)).await
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
 /// Parses the body and carries the command out, one at a time.
@@ -234,7 +219,7 @@ async fn command<T: DeserializeOwned>(
     body: Bytes,
     run: impl FnOnce(&App, T) -> Reply + Send + 'static,
 ) -> Reply {
-    offload(app, &app.turns.admin_threads, move |app| run(app, parse(&body)?)).await
+    offload(app, &app.admin_threads, move |app| run(app, parse(&body)?)).await
 }
 
 async fn faucet(State(app): Shared, body: Bytes) -> Reply {
@@ -255,7 +240,7 @@ async fn mine(State(app): Shared, body: Bytes) -> Reply {
         if blocks > MAX_MINED_BLOCKS {
             return Err(bad_request(format!("at most {MAX_MINED_BLOCKS} blocks at a time")));
         }
-        app.service.mine(blocks)?;
+        app.admission.check_and_mine(blocks)?;
         json(app.service.info()?)
     })
     .await

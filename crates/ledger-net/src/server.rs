@@ -6,17 +6,18 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
+use headwater_files::{Readers, create_folder};
 use headwater_format::{Entry, LedgerId};
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger::Config;
 
+use crate::admission::Admission;
 use crate::miner::{self, Signal};
 use crate::service::Service;
-use crate::turns::Turns;
 use crate::{Info, RandomRollbacks, routes};
 
 /// Several for each of thousands of followers.
-const MAX_CONNECTIONS: u16 = 30_000;
+pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
 pub const DEFAULT_OFFERS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 #[derive(Debug, Clone)]
@@ -61,7 +62,7 @@ pub struct LedgerServer {
     listener: Listener,
     admin_token: Token,
     random_rollbacks: Option<RandomRollbacks>,
-    turns: Turns,
+    offers_per_s: NonZeroU32,
 }
 
 impl LedgerServer {
@@ -72,10 +73,15 @@ impl LedgerServer {
             tracing::warn!("cannot raise the limit on open files, which caps followers: {error}");
         }
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
-        let (random_rollbacks, turns) =
-            (options.random_rollbacks, Turns::new(options.offers_per_s));
+        let (random_rollbacks, offers_per_s) = (options.random_rollbacks, options.offers_per_s);
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;
-        Ok(Self { service: Arc::new(service), listener, admin_token, random_rollbacks, turns })
+        Ok(Self {
+            service: Arc::new(service),
+            listener,
+            admin_token,
+            random_rollbacks,
+            offers_per_s,
+        })
     }
 
     pub fn url(&self) -> String {
@@ -92,13 +98,15 @@ impl LedgerServer {
 
     /// Serves and makes blocks until `shutdown`, or until the disk fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        let Self { service, listener, admin_token, random_rollbacks, turns } = self;
+        let Self { service, listener, admin_token, random_rollbacks, offers_per_s } = self;
         let (to_miner, signals) = mpsc::channel();
-        let mining = service.clone();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let admission = Arc::new(Admission::new(service.clone(), offers_per_s, cores));
+        let mining = (service.clone(), admission.clone());
         let miner = std::thread::Builder::new()
             .name("miner".into())
-            .spawn(move || miner::run(&mining, random_rollbacks, &signals))?;
-        let router = routes::router(service.clone(), admin_token, to_miner.clone(), turns);
+            .spawn(move || miner::run(&mining.0, &mining.1, random_rollbacks, &signals))?;
+        let router = routes::router(service.clone(), admission, admin_token, to_miner.clone());
         let stop = async {
             tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
             let _ = to_miner.send(Signal::Stop);
@@ -112,7 +120,7 @@ impl LedgerServer {
 
 fn load(options: &ServerOptions) -> anyhow::Result<(Service, Token)> {
     let (folder, token_file) = (&options.data_dir, &options.admin_token_file);
-    std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    create_folder(folder, Readers::Anyone)?;
     let path = folder.join("journal");
     let service =
         Service::open(&path, options).with_context(|| format!("cannot use {}", path.display()))?;

@@ -47,6 +47,8 @@ enum Record {
 pub(crate) enum Failure {
     #[error(transparent)]
     Refused(#[from] ControlError),
+    #[error("{0}; offer it again shortly")]
+    Busy(String),
     #[error("the ledger has stopped, as it cannot write its journal: {0}")]
     Disk(String),
 }

@@ -132,7 +132,7 @@ impl Ledger {
                     .extend(old.transactions.iter().filter_map(|tx| self.drop_deposit(tx)));
             }
             for transfer in transfers {
-                let verify = |candidate| self.with_manifest(candidate).verify();
+                let verify = |candidate| self.unverified(candidate).verify();
                 if block.tx_count() + self.config.background_tx < self.config.tx_per_block
                     && let Ok(verified) = Candidate::new(transfer.clone()).and_then(verify)
                 {

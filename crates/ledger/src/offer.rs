@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Manifest, Transfer};
+use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer, all_true};
 
 use crate::contract::Plan;
 use crate::error::require;
@@ -31,9 +31,19 @@ pub enum Screened {
 pub struct Unverified {
     candidate: Candidate,
     manifest: Option<Arc<Manifest>>,
+    /// The first input's.
+    address: Option<Address>,
 }
 
 impl Unverified {
+    /// Checks one signature only: that of the key which spends the first input.
+    pub fn verify_payer(&self) -> Result<PublicKey, OfferError> {
+        let mut claims = self.candidate.transfer.claims(self.candidate.id);
+        let claim = claims.find(|it| self.address.is_some_and(|at| at.is_spendable_by(&it.key)));
+        let proven = claim.filter(|claim| all_true(std::slice::from_ref(claim)));
+        Ok(proven.ok_or(Invalid::BadWitness)?.key)
+    }
+
     pub fn verify(self) -> Result<Verified, OfferError> {
         self.candidate.verify(self.manifest.as_deref())
     }
@@ -55,7 +65,7 @@ impl Ledger {
         }
         self.plan(&candidate)?;
         self.queue.displaced_by(&candidate, &self.state)?;
-        Ok(Screened::New(self.with_manifest(candidate)))
+        Ok(Screened::New(self.unverified(candidate)))
     }
 
     /// Only [`Offered::Queued`] and [`OfferError::QueueFull`] change the ledger.
@@ -68,9 +78,11 @@ impl Ledger {
         Ok(Offered::Queued)
     }
 
-    pub(crate) fn with_manifest(&self, candidate: Candidate) -> Unverified {
+    pub(crate) fn unverified(&self, candidate: Candidate) -> Unverified {
         let head = candidate.head().and_then(|head| self.state.heads.get(&head));
-        Unverified { manifest: head.map(|head| head.manifest.clone()), candidate }
+        let first_input = self.state.entries.get(&candidate.transfer.body.inputs[0]);
+        let address = first_input.map(|found| found.entry.address);
+        Unverified { manifest: head.map(|head| head.manifest.clone()), address, candidate }
     }
 
     /// What `candidate` would do in the next block.
