@@ -75,7 +75,7 @@ impl World {
         while self.audited_height < self.ledger.last_final().height {
             self.audited_height += 1;
             let block = self.ledger.block(self.audited_height).expect("final blocks exist").clone();
-            block.transactions.iter().try_for_each(|included| self.read_final(included))?;
+            self.without_bidder(&block).into_iter().try_for_each(|it| self.read_final(it))?;
         }
         Ok(())
     }
@@ -183,7 +183,12 @@ impl World {
                 );
                 self.offer(recover);
             }
+            let delay_blocks = self.outsiders.delay_blocks;
             self.run_blocks(1)?;
+            if self.outsiders.delay_blocks > delay_blocks {
+                // The bidder's last bids bought that block.
+                continue;
+            }
             let has_moved = open.iter().any(|id| {
                 self.ledger
                     .deposit(id)

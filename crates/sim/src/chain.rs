@@ -97,13 +97,10 @@ impl World {
 
     pub(crate) fn mine(&mut self) -> Verdict {
         self.agenda.after(self.setup.block_us(), Action::Block);
-        let flood = self.ledger.flood();
-        self.bought_blocks +=
-            u64::from(flood.blocks > 0 && flood.fee >= self.setup.terms.dispute_fee);
         self.blocks_mined += 1;
-        let block = self.ledger.mine();
-        let operations =
-            block.transactions.iter().filter_map(|tx| tx.transfer.body.operation.as_deref());
+        let block = self.mine_among_outsiders()?;
+        let ours = self.without_bidder(&block).into_iter();
+        let operations = ours.filter_map(|tx| tx.transfer.body.operation.as_deref());
         let names: Vec<_> = operations.map(name_of).collect();
         trace!(self, "ledger: block {} {names:?}", block.height);
         names.into_iter().for_each(|name| self.paths.reach(name));
@@ -136,7 +133,7 @@ impl World {
         trace!(self, "ledger: rollback of {depth} from {tip}, {fork:?}");
         let erased = self.ledger.roll_back(&rollback).expect("the depth is within the open blocks");
         self.rollbacks += 1;
-        for included in erased.iter().flat_map(|block| &block.transactions) {
+        for included in erased.iter().flat_map(|it| self.without_bidder(it)).collect::<Vec<_>>() {
             self.paths.reach(match included.transfer.body.operation.as_deref() {
                 Some(Operation::Open { .. }) => "rollback erased an Open",
                 Some(Operation::Deposit(_)) => "rollback erased a Deposit",

@@ -60,6 +60,7 @@ impl World {
         let is_final = |world: &Self| world.heads.iter().all(|head| head.books.settled.is_some());
         self.run_until(2 * FINALITY_BLOCKS + self.ledger.flood().blocks, is_final)?;
         self.ledger.set_flood(Flood::default());
+        self.let_bidder_in(0);
         self.run_blocks(1)?;
         let is_pruned = |node: &Node| {
             node.is_intact() && node.archive().is_some_and(|it| it.rounds().start > 1)
@@ -225,7 +226,8 @@ impl World {
     }
 
     /// Requires every head's `Settle` within the window, the slack and `extra_blocks`. A block that
-    /// a flooder bought whole does not count, and a rollback adds K + 1. Returns the blocks taken.
+    /// outsiders bought adds itself and the run that it broke, and a rollback adds K + 1. Returns
+    /// the blocks taken.
     pub fn await_payouts(&mut self, extra_blocks: u64) -> Verdict<u64> {
         self.await_payouts_while(extra_blocks, |_| Ok(()))
     }
@@ -236,7 +238,8 @@ impl World {
         extra_blocks: u64,
         mut meddle: impl FnMut(&mut Self) -> Verdict,
     ) -> Verdict<u64> {
-        let excused = |world: &Self| world.bought_blocks + world.rollbacks * (FINALITY_BLOCKS + 1);
+        let excused =
+            |world: &Self| world.outsiders.delay_blocks + world.rollbacks * (FINALITY_BLOCKS + 1);
         let (start, excused_before) = (self.blocks_mined, excused(self));
         let bound = self.setup.terms.window_blocks + EXIT_SLACK_BLOCKS + extra_blocks;
         loop {

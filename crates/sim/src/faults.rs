@@ -215,6 +215,7 @@ impl World {
 
     pub fn heal_all(&mut self) -> Verdict {
         self.ledger.set_flood(Flood::default());
+        self.let_bidder_in(0);
         self.faults.clone().into_iter().try_for_each(|fault| self.heal(fault))
     }
 

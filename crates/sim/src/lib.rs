@@ -31,6 +31,7 @@ mod liar;
 mod model;
 mod network;
 mod node;
+mod outsiders;
 mod rules;
 mod setup;
 mod story;

@@ -203,7 +203,11 @@ impl World {
 
     pub(crate) fn flood_at_random(&mut self, most_blocks: u64) {
         let dispute_fee = self.setup.terms.dispute_fee;
-        let (fee, path) = match self.dice.index(4) {
+        let (fee, path) = match self.dice.index(5) {
+            4 => {
+                let blocks = self.dice.within(1..=most_blocks);
+                return self.let_bidder_in(blocks);
+            }
             0 => {
                 self.paths.reach("queue stuffed");
                 return self.stuff_queue();

@@ -19,6 +19,7 @@ use crate::liar::Plot;
 use crate::model::Model;
 use crate::network::{Network, Socket};
 use crate::node::{Node, Task};
+use crate::outsiders::Outsiders;
 use crate::tower::Tower;
 use crate::{Fuel, Paths, Setup, Verdict};
 
@@ -78,8 +79,7 @@ pub struct World {
     pub(crate) depositors_made: usize,
     pub(crate) audited_height: u64,
     pub blocks_mined: u64,
-    /// Those of them that a flood at the dispute fee or above took whole.
-    pub(crate) bought_blocks: u64,
+    pub(crate) outsiders: Outsiders,
     pub(crate) rollbacks: u64,
 }
 
@@ -104,7 +104,7 @@ impl World {
             depositors_made: 0,
             audited_height: 0,
             blocks_mined: 0,
-            bought_blocks: 0,
+            outsiders: Outsiders::default(),
             rollbacks: 0,
         };
         (0..world.setup.heads).for_each(|head| world.add_head(head));

@@ -2,7 +2,7 @@
 //!
 //! The small runs shrink the blocks with the heads, so that closes fill as many of them.
 
-use headwater_format::Terms;
+use headwater_format::{Terms, UNBROKEN_RUN_BLOCKS};
 use headwater_head::Request;
 use headwater_ledger::{Config, Flood};
 use headwater_sim::{EXIT_SLACK_BLOCKS, Fork, Setup, Verdict, World};
@@ -16,6 +16,9 @@ enum Case {
     CheapFlood,
     Rollbacks,
     DearFlood,
+    /// The rollbacks alone would run the window out while the flood keeps contests from it.
+    DearFloodAndRollbacks,
+    Bidder,
 }
 
 fn close_all(world: &mut World, case: Case) {
@@ -52,7 +55,9 @@ fn run(case: Case, heads: usize, members: usize) -> Verdict {
             (Flood { fee: dispute_fee - 1, blocks: 2 * window }, window + EXIT_SLACK_BLOCKS)
         }
         Case::Rollbacks => (Flood::default(), window + 30),
-        Case::DearFlood => {
+        // Only the simulator's own bound knows which blocks it buys.
+        Case::Bidder => (Flood::default(), u64::MAX),
+        Case::DearFlood | Case::DearFloodAndRollbacks => {
             (Flood { fee: dispute_fee + 1, blocks: 2 * window }, 3 * window + EXIT_SLACK_BLOCKS)
         }
     };
@@ -63,6 +68,13 @@ fn run(case: Case, heads: usize, members: usize) -> Verdict {
         if !closed && world.blocks_mined > start {
             closed = true;
             world.ledger.set_flood(flood);
+            world.let_bidder_in(if case == Case::Bidder { window } else { 0 });
+        }
+        let is_flooded = world.ledger.flood().blocks > 0;
+        let is_apart =
+            (world.blocks_mined - start) % UNBROKEN_RUN_BLOCKS == UNBROKEN_RUN_BLOCKS - 1;
+        if case == Case::DearFloodAndRollbacks && is_flooded && is_apart {
+            world.roll_back(10, Fork::Drop)?;
         }
         // Over the closes and contests, and then over the first payouts.
         let is_due = [world.blocks_mined == start + 4, world.paths.count("ledger: Settle") > 0];
@@ -81,13 +93,15 @@ fn run(case: Case, heads: usize, members: usize) -> Verdict {
     world.finish()
 }
 
-const CASES: [Case; 6] = [
+const CASES: [Case; 8] = [
     Case::Cooperative,
     Case::HalfStale,
     Case::OneLeft,
     Case::CheapFlood,
     Case::Rollbacks,
     Case::DearFlood,
+    Case::DearFloodAndRollbacks,
+    Case::Bidder,
 ];
 
 #[test]

@@ -8,8 +8,10 @@ const SEEDS_PER_CORE: u64 = 250;
 const LEAST_SEEDS: u64 = 1_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 20] = [
+const PATHS: [&str; 22] = [
     "a certificate appeared for a round that the member lacked",
+    "a bidder took dear bids back",
+    "a bought block broke a window's run",
     "answer: pending",
     "answer: rejected, settled",
     "answer: unknown",

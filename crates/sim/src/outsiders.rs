@@ -1,0 +1,84 @@
+//! A hostile bidder on the main ledger, and the delay that it and floods may cause.
+
+use std::sync::Arc;
+
+use headwater_format::{Phase, UNBROKEN_RUN_BLOCKS};
+use headwater_ledger::testkit::{Bidder, Move};
+use headwater_ledger::{Block, Included};
+
+use crate::{Verdict, World};
+
+/// Keeps a run quick on a ledger with a long queue.
+const MOST_BIDS: u32 = 40;
+
+#[derive(Default)]
+pub(crate) struct Outsiders {
+    bidder: Bidder,
+    bidding_blocks: u64,
+    /// What the blocks that outsiders bought have added to the bound on an exit.
+    pub delay_blocks: u64,
+}
+
+impl World {
+    /// It has the last word before each of the next `blocks` blocks.
+    pub fn let_bidder_in(&mut self, blocks: u64) {
+        self.outsiders.bidding_blocks = blocks;
+    }
+
+    pub(crate) fn without_bidder<'a>(&self, block: &'a Block) -> Vec<&'a Included> {
+        let bidder = &self.outsiders.bidder;
+        block.transactions.iter().filter(|it| !bidder.has_paid_for(&it.transfer)).collect()
+    }
+
+    /// Mines a block, and requires that it counts toward every window unless it was paid for.
+    pub(crate) fn mine_among_outsiders(&mut self) -> Verdict<Arc<Block>> {
+        self.bid();
+        let (fee, config) = (self.setup.terms.dispute_fee, self.ledger.config());
+        let (flood, before) = (self.ledger.flood(), self.windows());
+        let block = self.ledger.mine();
+        let is_flooded = block.outside_tx > config.background_tx;
+        let is_bought = block.tx_count() == config.tx_per_block
+            && block.transactions.iter().all(|included| included.transfer.body.fee >= fee)
+            && (!is_flooded || flood.fee >= fee);
+
+        let mut broken_run = 0;
+        for (before, after) in before.into_iter().zip(self.windows()) {
+            let Some((before @ 1.., after)) = before.zip(after) else { continue };
+            let most = if is_bought { before.max(UNBROKEN_RUN_BLOCKS) } else { before - 1 };
+            require!(P5, after <= most, "a window went from {before} blocks to {after}");
+            broken_run = broken_run.max(after.saturating_sub(before));
+        }
+        self.paths.reach_if(broken_run > 0, "a bought block broke a window's run");
+        // Blocks that the heads fill by themselves must fit into the slack.
+        let has_bidder = self.without_bidder(&block).len() < block.transactions.len();
+        if is_bought && (has_bidder || flood.blocks > 0 && flood.fee >= fee) {
+            self.outsiders.delay_blocks += 1 + broken_run;
+        }
+        Ok(block)
+    }
+
+    fn windows(&self) -> Vec<Option<u64>> {
+        let blocks_left = |head| match self.phase(head)? {
+            Phase::Closed { blocks_left, .. } => Some(blocks_left),
+            _ => None,
+        };
+        (0..self.heads.len()).map(blocks_left).collect()
+    }
+
+    fn bid(&mut self) {
+        let Some(blocks) = self.outsiders.bidding_blocks.checked_sub(1) else { return };
+        self.outsiders.bidding_blocks = blocks;
+        let fee = self.setup.terms.dispute_fee;
+        let bids = self.setup.ledger.queue_tx.min(MOST_BIDS).into();
+        let moves = if self.dice.percent(30) {
+            self.paths.reach("a bidder took dear bids back");
+            Move::jam(fee + 1, bids).to_vec()
+        } else {
+            let count = self.dice.index(5);
+            (0..count).map(|_| Move::draw(|n| self.dice.within(0..=n - 1), fee, bids)).collect()
+        };
+        trace!(self, "ledger: the bidder makes {moves:?}");
+        self.outsiders.bidder.open_heads(&mut self.ledger, fee);
+        moves.into_iter().for_each(|it| self.outsiders.bidder.make(&mut self.ledger, it));
+    }
+}
