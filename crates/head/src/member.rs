@@ -466,7 +466,7 @@ impl Member {
             self.votes.sign(&self.links, &mut self.out);
         }
         self.certify();
-        self.votes.feed_tower(&mut self.out);
+        self.votes.feed_tower(&self.life, &mut self.out);
         if self.life.may_vote() && (self.ledger.is_leased(&self.out) || mutant("no-lease")) {
             self.votes.hold(&self.links, &mut self.out);
         }
@@ -551,7 +551,7 @@ impl Member {
         let head = self.ledger.view().and_then(|view| view.head.as_ref());
         let knows = Knowledge {
             best: certificates.best().map(Arc::as_ref),
-            own: certificates.best().map(Arc::as_ref),
+            own: certificates.own(&self.life).map(Arc::as_ref),
             publish: None,
             first: certificates.first(),
             approved: certificates.approved(),
@@ -627,6 +627,7 @@ impl Member {
             return;
         }
         self.life.begin_closing();
+        self.votes.on_close();
         self.out.notify(Notice::Closing(why));
         self.duties.decide_to_close(&self.ledger, &mut self.out);
         // Each peer with a higher one replies with it.

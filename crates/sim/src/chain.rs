@@ -1,9 +1,10 @@
 //! The real main ledger: its blocks, its followers, and the strangers who use it.
 
 use headwater_format::{
-    Address, Body, Deposit, DepositId, Entry, HeadId, Operation, Phase, SecretKey, Transfer,
+    Address, Body, Certificate, Deposit, DepositId, Entry, HeadId, Operation, Phase, SecretKey,
+    Transfer,
 };
-use headwater_head::Event;
+use headwater_head::{Event, Message};
 use headwater_ledger::{Erased, Rollback};
 
 use crate::node::Task;
@@ -199,6 +200,13 @@ impl World {
         }
         let delay_us = self.dice.up_to(self.setup.block_us() / 5);
         self.schedule(node, delay_us, Task::Event(Event::Ledger { sent_us, view: Box::new(view) }));
+    }
+
+    /// Has a liar that kept `certificate` hidden send it to `node` after all.
+    pub fn show_certificate(&mut self, liar: usize, node: usize, certificate: Certificate) {
+        let link = self.nodes[node].link_to(liar).expect("the two are linked");
+        let message = Message::Certificates(vec![certificate.into()]);
+        self.schedule(node, 0, Task::Event(Event::Message { link, message }));
     }
 
     pub(crate) fn head_named(&self, id: HeadId) -> usize {

@@ -11,6 +11,7 @@ use headwater_store::{Record, Summary};
 
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::outbox::{LogPosition, Outbox};
+use crate::phase::Lifecycle;
 
 pub(crate) struct Certificates {
     /// The newest round in this member's log that is known to be certified.
@@ -20,6 +21,8 @@ pub(crate) struct Certificates {
     /// From elsewhere, above `certified`.
     ahead: BTreeMap<u64, Arc<Certificate>>,
     best: Option<Arc<Certificate>>,
+    /// The highest that came from this disk or the watchtower, or before the close.
+    own: Option<Arc<Certificate>>,
     /// The place of the last one that came from elsewhere and became the best.
     learned_at: LogPosition,
     first: Option<Arc<Certificate>>,
@@ -34,6 +37,7 @@ impl Certificates {
             unsaved: VecDeque::new(),
             ahead: summary.best.iter().map(|best| (best.number(), best.clone())).collect(),
             best: summary.best.clone(),
+            own: summary.best.clone(),
             learned_at: LogPosition::default(),
             first: summary.first.clone(),
             approved: None,
@@ -42,6 +46,17 @@ impl Certificates {
 
     pub fn best(&self) -> Option<&Arc<Certificate>> {
         self.best.as_ref()
+    }
+
+    /// The best, but for those that peers first showed after the close. Liars can show such ones
+    /// one by one, to have a contest paid for each.
+    pub fn own(&self, life: &Lifecycle) -> Option<&Arc<Certificate>> {
+        if life.is_closing() { self.own.as_ref() } else { self.best() }
+    }
+
+    pub(super) fn count_as_own(&mut self, certificate: Option<Arc<Certificate>>) {
+        let known = self.own.take().into_iter().chain(certificate);
+        self.own = known.max_by_key(|certificate| certificate.number());
     }
 
     pub fn best_number(&self) -> u64 {

@@ -157,10 +157,18 @@ impl Votes {
         out: &mut Outbox,
     ) {
         let number = certificate.as_ref().map(|certificate| certificate.number());
-        match certificate.is_none_or(|certificate| self.learn(certificate, life, links, out)) {
-            true => self.tower.on_stored(number),
-            false => out.notify(Notice::FalseTowerCertificate),
+        if !certificate.clone().is_none_or(|certificate| self.learn(certificate, life, links, out))
+        {
+            return out.notify(Notice::FalseTowerCertificate);
         }
+        self.tower.on_stored(number);
+        // One that was no news has not been verified.
+        let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
+        self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
+    }
+
+    pub fn on_close(&mut self) {
+        self.certificates.count_as_own(self.certificates.best().cloned());
     }
 
     /// Takes in a certificate from outside. Returns false if it is news, and false.
@@ -238,8 +246,8 @@ impl Votes {
         }
     }
 
-    pub fn feed_tower(&mut self, out: &mut Outbox) {
-        self.tower.feed(self.certificates.best(), out);
+    pub fn feed_tower(&mut self, life: &Lifecycle, out: &mut Outbox) {
+        self.tower.feed(self.certificates.own(life), out);
     }
 
     /// Holds the newest snapshot that this member, and its watchtower, can enforce.

@@ -224,3 +224,25 @@ fn pages_paid_before_a_rollback_give_way_to_those_of_a_hidden_snapshot() -> Verd
     assert_eq!(world.paths.count("ledger: Fanout"), 2);
     Ok(())
 }
+
+#[test]
+fn a_certificate_first_shown_after_the_close_waits_for_mid_window_also_with_a_watchtower() -> Verdict
+{
+    let setup = Setup { members: 2, liars: 1, towers: 1, ..Setup::default() };
+    let mut world = World::funded(setup, 1)?;
+    world.trade(3)?;
+    world.run_blocks(1)?;
+    world.inject(lie(Lie::HideCertificates))?;
+    world.inject(Fault::LedgerCut { node: 1 })?;
+    assert_eq!(world.pay(0, 1)?, None);
+    let hidden = world.liars_best(0).expect("node 0 signed");
+    world.ask(0, Request::Close);
+    world.run_blocks(3)?;
+    world.show_certificate(1, 0, hidden);
+    world.run_blocks(world.setup.terms.window_blocks / 2 - 5)?;
+    assert_eq!(world.paths.count("ledger: Contest"), 0);
+    world.vanish(1);
+    world.await_payouts(0)?;
+    assert_eq!(world.paths.count("ledger: Contest"), 1);
+    world.finish()
+}
