@@ -1,4 +1,4 @@
-//! Checks admission, so that no load of them holds up a block for long or keeps a dispute out of one.
+//! Checks offers, so that no load of them holds up a block for long or keeps a dispute out of one.
 //!
 //! A false dispute costs its sender nothing, and a window runs on while a true one is unchecked. So
 //! a dispute first shows one true signature, of a key with money on the ledger. Each such key has

@@ -1,0 +1,64 @@
+//! A journal that release `f09cd06` wrote, and the bytes that its guards send and expect.
+//!
+//! To make the files again: `HEADWATER_RELEASED=path/to/its/headwater cargo test -p
+//! headwater-ledger-net --test released -- --ignored`
+
+mod record;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use headwater_format::{HeadView, Phase, UNBROKEN_RUN_BLOCKS, decode};
+use headwater_ledger_net::*;
+use tempfile::TempDir;
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(name)
+}
+
+/// Sends the bytes of a fixture.
+async fn post(url: &str, path: &str, name: &str) -> Vec<u8> {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.post(format!("{url}/v1/{path}")).body(fs::read(fixture(name)).unwrap());
+    request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap().into()
+}
+
+async fn with_ledger<T>(folder: &TempDir, using: impl AsyncFnOnce(&str, LedgerAdmin) -> T) -> T {
+    let options = ServerOptions { config: record::config(), ..ServerOptions::new(folder.path()) };
+    let server = LedgerServer::bind(options).await.unwrap();
+    let url = server.url();
+    let admin = LedgerClient::new(&url, None).unwrap().admin(server.admin_token().clone());
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let running = tokio::spawn(server.run(async { _ = stopped.await }));
+    let result = using(&url, admin).await;
+    drop(stop);
+    running.await.unwrap().unwrap();
+    result
+}
+
+async fn view(url: &str) -> HeadView {
+    decode(&post(url, "view?version=2", "view-request").await).unwrap()
+}
+
+#[tokio::test]
+async fn an_old_journal_replays_and_an_old_guard_contests_under_the_new_rules() {
+    let folder = TempDir::new().unwrap();
+    fs::copy(fixture("journal"), folder.path().join("journal")).unwrap();
+    let after = with_ledger(&folder, async |url, admin| {
+        assert!(post(url, "view", "view-request").await == fs::read(fixture("view")).unwrap());
+        let stale = view(url).await.head.unwrap();
+        assert!(matches!(stale.phase, Phase::Closed { blocks_left: 1, .. }));
+
+        // The queue is full of dearer bids, so the release refused this.
+        assert_eq!(post(url, "offer", "contest").await, [1, 0]);
+        // The two blocks that those four fill do not count, and a whole run must follow.
+        admin.mine(2 + UNBROKEN_RUN_BLOCKS - 1).await.unwrap();
+        let after = view(url).await;
+        let head = after.head.as_ref().unwrap();
+        assert!(matches!(head.phase, Phase::Closed { blocks_left: 1, .. }));
+        assert_eq!(head.certificate.number(), stale.certificate.number() + 1);
+        after
+    })
+    .await;
+    assert_eq!(with_ledger(&folder, async |url, _| view(url).await).await, after);
+}

@@ -1,0 +1,147 @@
+//! Takes the released ledger through each case in which its rules differ from today's.
+
+use std::fs;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use headwater_format::limits::MIN_WINDOW_BLOCKS;
+use headwater_format::{
+    Body, Entry, EntryId, Hash, Operation, SecretKey, Transfer, ViewQuery, encode,
+};
+use headwater_http::Token;
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+use headwater_ledger_net::*;
+use tempfile::TempDir;
+
+use crate::{fixture, post};
+
+const FEE: u64 = 10_000;
+
+pub fn config() -> Config {
+    Config { block_ms: 3_600_000, tx_per_block: 2, queue_tx: 3, ..Config::default() }
+}
+
+struct Released {
+    process: Child,
+    client: LedgerClient,
+    admin: LedgerAdmin,
+    payer: SecretKey,
+}
+
+impl Drop for Released {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+impl Released {
+    async fn start(folder: &TempDir, payer: SecretKey) -> Self {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let token = Token::create(&folder.path().join("admin.token")).unwrap();
+        let Config { block_ms, tx_per_block, queue_tx, .. } = config();
+        let flags = format!(
+            "ledger --data . --listen {address} --id {LEDGER_ID} --block-ms {block_ms} \
+             --tx-per-block {tx_per_block} --queue-tx {queue_tx}"
+        );
+        let mut command = Command::new(std::env::var("HEADWATER_RELEASED").unwrap());
+        let process = command.args(flags.split(' ')).current_dir(folder).spawn().unwrap();
+        let client = LedgerClient::new(&format!("http://{address}"), None).unwrap();
+        let released = Self { process, admin: client.admin(token), client, payer };
+        while released.client.info().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        released
+    }
+
+    /// Burns `inputs`, which hold `held`, and a new grant of `more`.
+    async fn burn(
+        &self,
+        (mut inputs, held): (Vec<EntryId>, u64),
+        more: u64,
+        operation: Option<Operation>,
+    ) -> Transfer {
+        let amount = more + operation.as_ref().map_or(0, Operation::locked_value) as u64;
+        let grant = Entry { amount, address: testkit::address(&self.payer) };
+        inputs.extend(self.admin.faucet(&[grant]).await.unwrap());
+        let body = Body::new(inputs, Vec::new());
+        Body { fee: held + more, operation: operation.map(Box::new), ..body }.sign([&self.payer])
+    }
+
+    async fn bid(&self, fee: u64, operation: Option<Operation>) -> Transfer {
+        self.outbid(&[], fee, operation).await
+    }
+
+    async fn outbid(
+        &self,
+        rivals: &[Transfer],
+        more: u64,
+        operation: Option<Operation>,
+    ) -> Transfer {
+        let inputs = rivals.iter().flat_map(|rival| rival.body.inputs.clone()).collect();
+        let held = rivals.iter().map(|rival| rival.body.fee).sum();
+        let transfer = self.burn((inputs, held), more, operation).await;
+        self.client.offer(&transfer).await.unwrap();
+        transfer
+    }
+
+    async fn pay(&self, count: usize, fee: u64) -> Vec<Transfer> {
+        let mut payments = Vec::new();
+        for _ in 0..count {
+            payments.push(self.bid(fee, None).await);
+        }
+        payments
+    }
+
+    async fn run(&self, operation: Operation) -> Transfer {
+        let transfer = self.bid(FEE, Some(operation)).await;
+        self.admin.mine(1).await.unwrap();
+        transfer
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the released program, and replaces the fixtures"]
+async fn record_the_fixtures() {
+    let folder = TempDir::new().unwrap();
+    let [mut head, mut other] =
+        [0, 1].map(|seed| TestHead::new(LEDGER_ID, seed, 2, testkit::terms()));
+    let ledger = Released::start(&folder, head.members[0].head.clone()).await;
+    ledger.run(head.open()).await;
+    ledger.run(other.open()).await;
+    let deposit = ledger.run(head.deposit(0, 1_000, 100)).await.id();
+    ledger.run(head.absorb(&[deposit])).await;
+    head.credit(0, 1_000);
+    let stale = Some(head.certify());
+    head.pay(0, 1, 400);
+    let contest = Some(Operation::Contest { certificate: head.certify() });
+    ledger.run(head.close(0, stale)).await;
+
+    // An evicted contest stops the window, though the block has room.
+    ledger.bid(FEE, contest.clone()).await;
+    ledger.outbid(&ledger.pay(3, 2 * FEE).await, 1, None).await;
+    ledger.admin.mine(1).await.unwrap();
+    // A void dispute wastes its room, and what it suspended waits for the next block.
+    other.header.last = true;
+    let settle = Operation::Settle { head: other.id, last: Some(other.certify()) };
+    ledger.outbid(&ledger.pay(1, FEE).await, 1, Some(settle)).await;
+    other.header.last = false;
+    ledger.bid(1, Some(other.absorb(&[]))).await;
+    ledger.admin.mine(2).await.unwrap();
+    // A block of dispute fees counts if nothing is left out.
+    ledger.pay(2, FEE).await;
+    ledger.admin.mine(MIN_WINDOW_BLOCKS - 4).await.unwrap();
+    ledger.admin.roll_back(Rollback::new(3, Erased::Requeue)).await.unwrap();
+    // A flood at the very end needs no run after it.
+    ledger.admin.flood(Flood { fee: FEE, blocks: 2 }).await.unwrap();
+    ledger.admin.mine(3).await.unwrap();
+
+    ledger.pay(3, 2 * FEE).await;
+    let contest = ledger.burn((Vec::new(), 0), FEE, contest).await;
+    ledger.client.offer(&contest).await.unwrap_err();
+    let fuel = ledger.payer.public();
+    let query = ViewQuery { head: head.id, fuel, events_after: 0, known_final: None };
+    fs::write(fixture("contest"), encode(&contest)).unwrap();
+    fs::write(fixture("view-request"), encode(&(query, None::<Hash>, 0u64))).unwrap();
+    fs::write(fixture("view"), post(ledger.client.url(), "view", "view-request").await).unwrap();
+    fs::copy(folder.path().join("journal"), fixture("journal")).unwrap();
+}
