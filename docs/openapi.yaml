@@ -641,7 +641,16 @@ components:
         [version, head, number, previous, inputs, transfer_count, transfers_root, ledger_height,
          time_ms, member_totals, other_owners, deposits, withdrawals, checkpoint, last]
       properties:
-        version: { $ref: "#/components/schemas/Count" }
+        version: { type: integer, enum: [1, 2] }
+        manifest: { $ref: "#/components/schemas/Bytes32", description: Only in version 2. }
+        record: { $ref: "#/components/schemas/Bytes32", description: Only in version 2. }
+        time_fall:
+          description: Only in version 2, once the head's time has fallen.
+          type: object
+          required: [number, peak_ms]
+          properties:
+            number: { $ref: "#/components/schemas/Count" }
+            peak_ms: { $ref: "#/components/schemas/Count" }
         head: { $ref: "#/components/schemas/Bytes32" }
         number: { $ref: "#/components/schemas/Count" }
         previous: { $ref: "#/components/schemas/Bytes32" }
@@ -689,16 +698,46 @@ components:
       required: [id, index, proof, links, certificate, holds]
       properties:
         id: { $ref: "#/components/schemas/Bytes32" }
+        transfer: { $ref: "#/components/schemas/Body" }
         index: { $ref: "#/components/schemas/Count" }
+        salt: { $ref: "#/components/schemas/Bytes32" }
         proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
-        links: { type: array, items: { $ref: "#/components/schemas/Header" } }
-        certificate: { $ref: "#/components/schemas/Certificate" }
+        links: { type: array, items: { $ref: "#/components/schemas/Link" } }
+        certificate:
+          type: object
+          required: [header, signatures]
+          properties:
+            header: { $ref: "#/components/schemas/Link" }
+            signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+        later: { type: array, items: { $ref: "#/components/schemas/Link" } }
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+    Link:
+      description: A version 1 header, a version 2 header's public part, or its summary's digest.
+      oneOf:
+        - { $ref: "#/components/schemas/Header" }
+        - { $ref: "#/components/schemas/PublicHeader" }
+        - { $ref: "#/components/schemas/Bytes32" }
+    PublicHeader:
+      type: object
+      required:
+        [head, number, previous, manifest, time_ms, transfer_count, transfers_root, totals_root,
+         hidden]
+      properties:
+        head: { $ref: "#/components/schemas/Bytes32" }
+        number: { $ref: "#/components/schemas/Count" }
+        previous: { $ref: "#/components/schemas/Bytes32" }
+        manifest: { $ref: "#/components/schemas/Bytes32" }
+        time_ms: { $ref: "#/components/schemas/Count" }
+        transfer_count: { $ref: "#/components/schemas/Count" }
+        transfers_root: { $ref: "#/components/schemas/Bytes32" }
+        totals_root: { $ref: "#/components/schemas/Bytes32" }
+        hidden: { $ref: "#/components/schemas/Bytes32" }
     Hold:
       type: object
       required: [number, signature]
       properties:
         number: { $ref: "#/components/schemas/Count" }
+        header: { $ref: "#/components/schemas/Bytes32" }
         signature: { $ref: "#/components/schemas/Signature" }
     ExitKit:
       type: object

@@ -7,7 +7,8 @@ import type { z } from "zod";
 import { tidyAddress } from "./address.js";
 import { ApiError, HeadwaterError, Invalid, Unreachable } from "./errors.js";
 import { fromJson } from "./json.js";
-import { Manifest, Receipt } from "./proofs.js";
+import { Manifest } from "./proofs.js";
+import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
 import type { Transfer } from "./transfer.js";
 

@@ -9,14 +9,11 @@ export {
   checkManifest,
   headId,
   parseManifest,
-  parseReceipt,
-  receiptToJson,
   verifyCertificate,
-  verifyReceipt,
   type Certificate,
   type Manifest,
-  type Receipt,
 } from "./proofs.js";
+export { parseReceipt, receiptToJson, verifyReceipt, type Receipt } from "./receipt.js";
 export type { Answer, Balance, Payment, Payments, Progress, Status, Unspent } from "./replies.js";
 export { Transfer, type Body, type Output, type Witness } from "./transfer.js";
 export { Wallet, type Payout } from "./wallet.js";

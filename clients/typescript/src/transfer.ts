@@ -62,6 +62,9 @@ const TRANSFER = P.struct({
   witnesses: wire.list(P.struct({ key: wire.KEY, signature: wire.SIGNATURE })),
 });
 
+export const bodyId = (body: P.UnwrapCoder<typeof BODY>): string =>
+  wire.hashOf("transfer", BODY, body);
+
 /** Signed and encoded once, so that every resend has the same bytes. */
 export class Transfer {
   readonly id: string;
@@ -72,7 +75,7 @@ export class Transfer {
   private constructor(bytes: Uint8Array) {
     this.#bytes = Uint8Array.from(bytes);
     const { body, witnesses } = TRANSFER.decode(this.toBytes());
-    this.id = wire.hashOf("transfer", BODY, body);
+    this.id = bodyId(body);
     const { version, inputs, outputs, fee, valid_from = null, valid_until = null } = body;
     this.body = { version, inputs, outputs, fee, valid_from, valid_until };
     this.witnesses = witnesses;
@@ -81,7 +84,7 @@ export class Transfer {
   /** Throws `Invalid` if no head would take the result. */
   static sign(body: Body, ...keys: SecretKey[]): Transfer {
     checkBody(body);
-    const id = wire.hashOf("transfer", BODY, body);
+    const id = bodyId(body);
     const witnesses = keys.map((key) => ({ key: key.public, signature: key.sign(DOMAIN, id) }));
     const transfer = new Transfer(TRANSFER.encode({ body, witnesses }));
     transfer.#checkSize();

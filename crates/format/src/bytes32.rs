@@ -55,6 +55,10 @@ hex_array!(
 );
 hex_array!(EntryId, 32, "an entry id");
 hex_array!(PublicKey, 32, "a public key");
+hex_array!(
+    /// A random value that only a head's members see.
+    Salt, 16, "a salt"
+);
 hex_array!(Signature, 64, "a signature");
 
 /// A deposit is named by the ledger transfer that made it, which covers all of its terms.

@@ -1,11 +1,15 @@
 //! What all members signed: certificates and holds.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::header_proof::header_claims;
 use crate::limits::MAX_UNPAID;
+use crate::version::{read_start, write_start};
 use crate::{
-    Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey, Signature, VERSION,
+    Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey, Signature,
     all_true, hash_of, unpaid_hash,
 };
 
@@ -20,7 +24,7 @@ pub struct Certificate {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum BadCertificate {
-    #[error("the certificate is for another head or version")]
+    #[error("the certificate is for another head or manifest")]
     OtherHead,
     #[error("the certificate needs exactly one total and one signature for each member")]
     MemberCount,
@@ -45,7 +49,7 @@ impl Certificate {
     /// Checks all but the signatures, and returns those for a batch. `head` is the manifest's id.
     pub fn claims(&self, head: HeadId, manifest: &Manifest) -> Result<Vec<Claim>, BadCertificate> {
         let (header, members) = (&self.header, manifest.members.len());
-        if header.version != VERSION || header.head != head {
+        if header.head != head || header.manifest_hash().0 != head.0 {
             return Err(BadCertificate::OtherHead);
         }
         if self.signatures.len() != members || header.member_totals.len() != members {
@@ -62,32 +66,49 @@ impl Certificate {
         if !header.conserves_value() {
             return Err(BadCertificate::Unbalanced);
         }
-        let (domain, hash) = (Domain::Header, header.hash());
-        let signers = manifest.members.iter().map(|card| card.keys.head).zip(&self.signatures);
-        Ok(signers.map(|(key, &signature)| Claim { domain, hash, key, signature }).collect())
+        Ok(header_claims(header.hash(), &self.signatures, manifest))
     }
 }
 
-/// A member's word that it can enforce snapshot `number`, and so every earlier one.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+/// A member's word that it can enforce a snapshot, and so every one that leads to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     pub number: u64,
+    /// The hash of the snapshot's header. None in version 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub header: Option<Hash>,
     pub signature: Signature,
 }
 
 impl Hold {
-    pub fn new(head: HeadId, number: u64, key: &SecretKey) -> Self {
-        Self { number, signature: key.sign(Domain::Hold, &Self::digest(head, number)) }
+    pub fn new(head: HeadId, number: u64, header: Hash, key: &SecretKey) -> Self {
+        let header = Some(header);
+        Self { number, header, signature: key.sign(Domain::Hold, &digest(head, number, header)) }
     }
 
     pub fn claim(&self, head: HeadId, key: PublicKey) -> Claim {
-        let hash = Self::digest(head, self.number);
+        let hash = digest(head, self.number, self.header);
         Claim { domain: Domain::Hold, hash, key, signature: self.signature }
     }
+}
 
-    fn digest(head: HeadId, number: u64) -> Hash {
-        hash_of("hold", &(head, number))
+fn digest(head: HeadId, number: u64, header: Option<Hash>) -> Hash {
+    match header {
+        None => hash_of("hold", &(head, number)),
+        Some(header) => hash_of("hold", &(head, number, header)),
+    }
+}
+
+impl BorshSerialize for Hold {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_start(self.number, self.header.as_ref(), writer)?;
+        BorshSerialize::serialize(&self.signature, writer)
+    }
+}
+
+impl BorshDeserialize for Hold {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (number, header) = read_start(reader)?;
+        Ok(Self { number, header, signature: Signature::deserialize_reader(reader)? })
     }
 }

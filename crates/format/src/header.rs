@@ -4,12 +4,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{DepositId, Entry, Hash, HeadId, Manifest, PublicKey, VERSION, hash_bytes, hash_of};
+use crate::{
+    DepositId, Entry, Hash, HeadId, HeaderVersion, Manifest, PublicKey, RoundInputs, hash_bytes,
+    hash_of, merkle,
+};
 
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Header {
-    pub version: u8,
+    #[serde(flatten)]
+    pub version: HeaderVersion,
     pub head: HeadId,
     pub number: u64,
     pub previous: Hash,
@@ -17,11 +21,11 @@ pub struct Header {
     pub inputs: Hash,
     /// How many transfers this snapshot applied.
     pub transfer_count: u32,
-    /// The Merkle root over their ids, in the order applied.
+    /// The Merkle root over their [`Self::transfer_leaves`], in the order applied.
     pub transfers_root: Hash,
     /// The final main-ledger height whose events this snapshot has taken in.
     pub ledger_height: u64,
-    /// The median of the seals' clocks, never decreasing. No rule reads it.
+    /// The median of the seals' clocks. It can fall; see [`Self::time_fall`]. No rule reads it.
     pub time_ms: u64,
     #[serde_as(as = "Vec<DisplayFromStr>")]
     pub member_totals: Vec<u64>,
@@ -131,7 +135,7 @@ impl Header {
     pub fn first(manifest: &Manifest) -> Self {
         let unpaid = unpaid_hash(&[]);
         Self {
-            version: VERSION,
+            version: HeaderVersion::V1,
             head: manifest.head_id(),
             number: 0,
             previous: Hash::default(),
@@ -149,8 +153,47 @@ impl Header {
         }
     }
 
-    pub fn hash(&self) -> Hash {
-        hash_of("header", self)
+    pub fn is_v1(&self) -> bool {
+        self.version == HeaderVersion::V1
+    }
+
+    /// The hash of the manifest whose members sign it. A head's id is that of its first manifest.
+    pub fn manifest_hash(&self) -> Hash {
+        match self.version {
+            HeaderVersion::V1 => Hash(self.head.0),
+            HeaderVersion::V2 { manifest, .. } => manifest,
+        }
+    }
+
+    /// None for version 1.
+    pub fn record(&self) -> Option<Hash> {
+        match self.version {
+            HeaderVersion::V1 => None,
+            HeaderVersion::V2 { record, .. } => Some(record),
+        }
+    }
+
+    /// Names what the round applied. `record` gives its [`crate::record_hash`].
+    pub fn set_applied(&mut self, ids: Vec<Hash>, record: impl FnOnce() -> Hash) {
+        self.transfer_count = ids.len() as u32;
+        self.transfers_root = merkle::root(self.transfer_leaves(ids));
+        if let HeaderVersion::V2 { record: field, .. } = &mut self.version {
+            *field = record();
+        }
+    }
+
+    /// Turns this header into the start of the next: its version, number, links and time.
+    ///
+    /// A round with a version 1 seal may have been signed before an upgrade, so it must give the
+    /// same header again. That cannot be so after a version 2 header, and there is no way back.
+    pub fn begin_round(&mut self, inputs: &RoundInputs) {
+        self.previous = self.hash();
+        (self.number, self.inputs) = (inputs.number, inputs.digest());
+        if self.is_v1() && inputs.parts.iter().all(|part| part.seal.salt.is_some()) {
+            let (manifest, record) = (self.manifest_hash(), Hash::default());
+            self.version = HeaderVersion::V2 { manifest, record, time_fall: None };
+        }
+        self.take_time(&inputs.parts);
     }
 
     /// The value of all entries in the head.

@@ -3,7 +3,7 @@
 use commonware_codec::DecodeExt;
 use commonware_cryptography_curve25519::signing;
 
-use crate::{Hash, PublicKey, Signature};
+use crate::{Hash, HeadId, PublicKey, Salt, Signature, hash_of};
 
 /// What a signature is for. One made for one purpose is useless for every other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +58,11 @@ impl SecretKey {
 
     pub fn sign(&self, domain: Domain, hash: &Hash) -> Signature {
         Signature(to_array(&self.inner.sign(domain.text().as_bytes(), &hash.0)))
+    }
+
+    /// For this member's seal. Nobody else can work it out, and it needs no source of randomness.
+    pub fn seal_salt(&self, head: HeadId, round: u64) -> Salt {
+        Salt(to_array(&hash_of("salt", &(self.seed(), head, round)).0[..size_of::<Salt>()]))
     }
 }
 

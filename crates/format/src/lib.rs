@@ -10,6 +10,8 @@ mod claim;
 mod claim_batch;
 mod encoding;
 mod header;
+mod header_hash;
+mod header_proof;
 mod keys;
 pub mod limits;
 mod manifest;
@@ -17,8 +19,10 @@ pub mod merkle;
 mod operation;
 mod receipt;
 mod round;
+mod time;
 mod transfer;
 mod validate;
+mod version;
 mod view;
 
 pub use address::*;
@@ -28,14 +32,18 @@ pub use certificate::*;
 pub use claim::*;
 pub use encoding::*;
 pub use header::*;
+pub use header_hash::*;
+pub use header_proof::*;
 pub use keys::*;
 pub use manifest::*;
 pub use operation::*;
 pub use receipt::*;
 pub use round::*;
+pub use time::*;
 pub use transfer::*;
 pub use validate::*;
+pub use version::*;
 pub use view::*;
 
-/// The version of transfers, manifests and headers.
+/// The version of transfers and manifests.
 pub const VERSION: u8 = 1;

@@ -1,22 +1,35 @@
-//! Proof that a transfer was saved, which verifies offline.
+//! Proof that a transfer was saved, which verifies offline and shows nobody else's money.
+
+use std::io;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::header_proof::Place;
+use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
-    BadCertificate, Certificate, Hash, Header, Hold, Manifest, TransferId, all_true, merkle,
+    BadCertificate, Body, Certificate, Hash, Header, HeaderProof, Hold, Link, Manifest, TransferId,
+    all_true, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub id: TransferId,
+    /// What was paid, and to whom. A receipt without it still proves the id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Body>,
     /// Its place among the transfers that its snapshot applied.
     pub index: u32,
+    /// The salt of its leaf. None under a version 1 header.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Hash>,
     pub proof: Vec<Hash>,
-    /// The headers from the transfer's snapshot up to just before the certified one. Empty unless
-    /// the head settled on a certificate that a member had hidden.
-    pub links: Vec<Header>,
-    pub certificate: Certificate,
-    /// One from each member. Empty if the main ledger's final `Settle` stands in for them.
+    #[serde(flatten)]
+    pub snapshot: HeaderProof,
+    /// The headers after the certified one, up to the highest hold.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later: Vec<Link>,
+    /// One from each member, or none if a much later certificate or a settlement stands in.
     pub holds: Vec<Hold>,
 }
 
@@ -24,8 +37,10 @@ pub struct Receipt {
 pub enum BadReceipt {
     #[error(transparent)]
     Certificate(#[from] BadCertificate),
-    #[error("the headers do not lead to the certificate")]
+    #[error("the headers do not form a chain")]
     Links,
+    #[error("the transfer that it shows does not have its id")]
+    Transfer,
     #[error("the transfer is not in that snapshot")]
     Proof,
     #[error("not every member has a valid hold for that snapshot")]
@@ -34,35 +49,146 @@ pub enum BadReceipt {
     NeedsSettlement,
 }
 
+/// A member's headers and certificates, from which a receipt is made.
+pub trait Snapshots {
+    /// The newest saved snapshot.
+    fn saved(&self) -> u64;
+    /// Also of rounds that are signed and not yet saved, as a hold may name one.
+    fn header(&self, number: u64) -> io::Result<Option<Header>>;
+    /// Some numbers may have none.
+    fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>>;
+}
+
 impl Receipt {
+    /// For a transfer among `applied`, the ids that `header`'s snapshot applied. `holds` are the
+    /// newest full set. None if it is not among them, or no saved certificate backs it.
+    pub fn assemble(
+        transfer: Body,
+        header: &Header,
+        applied: Vec<Hash>,
+        holds: Vec<Hold>,
+        snapshots: &impl Snapshots,
+    ) -> io::Result<Option<Self>> {
+        let id = transfer.id();
+        let Some(index) = applied.iter().position(|it| it.0 == id.0) else { return Ok(None) };
+        let Some(nearest) = first_certificate(snapshots, header.number)? else { return Ok(None) };
+        // Links to a far certificate would show many version 1 headers whole.
+        let far = match nearest.header.is_v1() {
+            true => None,
+            false => first_certificate(snapshots, header.number + MAX_OPEN_ROUNDS)?,
+        };
+        let (certificate, (later, holds)) = match far {
+            Some(far) => (far, Default::default()),
+            None => {
+                let held = link_holds(&nearest.header, holds, snapshots)?;
+                (nearest, held.unwrap_or_default())
+            }
+        };
+        let Some(headers) = headers(snapshots, header.number..certificate.number())? else {
+            return Err(io::Error::other("a header left the history during a read"));
+        };
+        Ok(Some(Self {
+            id,
+            transfer: Some(transfer),
+            index: index as u32,
+            salt: header.transfer_salt(index),
+            proof: merkle::proof(header.transfer_leaves(applied), index),
+            snapshot: HeaderProof::new(&headers, &certificate),
+            later,
+            holds,
+        }))
+    }
+
     /// Returns the number of the snapshot that saved the transfer. `settled` is the number that the
     /// head finally settled on, if the caller has seen that on the main ledger.
     pub fn verify(&self, manifest: &Manifest, settled: Option<u64>) -> Result<u64, BadReceipt> {
-        self.certificate.verify(manifest)?;
-        let mut header = &self.certificate.header;
-        for link in self.links.iter().rev() {
-            if link.hash() != header.previous {
-                return Err(BadReceipt::Links);
-            }
-            header = link;
+        let (own, certified) = self.snapshot.ends(manifest)?;
+        if self.transfer.as_ref().is_some_and(|body| body.id() != self.id) {
+            return Err(BadReceipt::Transfer);
         }
-        let (index, count) = (self.index.into(), header.transfer_count.into());
-        let root = merkle::root_from_proof(Hash(self.id.0), index, count, &self.proof);
-        if root != Some(header.transfers_root) {
+        if !self.is_in_its_snapshot() {
             return Err(BadReceipt::Proof);
         }
-        if settled.is_some_and(|last| last >= self.certificate.number()) {
-            return Ok(header.number);
+        // A certificate alone may be one that a liar hid from the other members. But no member
+        // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
+        let is_far = certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS;
+        if !is_far && settled.is_none_or(|last| last < certified.number) {
+            self.check_holds(manifest, certified)?;
         }
+        Ok(own.number)
+    }
+
+    fn is_in_its_snapshot(&self) -> bool {
+        let (header, id) = (self.snapshot.header(), Hash(self.id.0));
+        let (count, root) = match header {
+            Link::Whole(it) => (it.transfer_count, it.transfers_root),
+            Link::Public(it) => (it.summary.transfer_count, it.summary.transfers_root),
+            Link::Digest(_) => return false,
+        };
+        let leaf = self.salt.map_or(id, |salt| merkle::parent(&salt, &id));
+        self.salt.is_none() == header.is_v1()
+            && merkle::root_from_proof(leaf, self.index.into(), count.into(), &self.proof)
+                == Some(root)
+    }
+
+    fn check_holds(&self, manifest: &Manifest, certified: Place) -> Result<(), BadReceipt> {
         if self.holds.is_empty() {
             return Err(BadReceipt::NeedsSettlement);
         }
-        // A certificate alone may be one that a liar hid from the other members.
+        let chain = follow(certified, &self.later).ok_or(BadReceipt::Links)?;
+        let covers = |hold: &Hold| match self.snapshot.certificate.header.is_v1() {
+            true => hold.number >= certified.number,
+            false => is_on(&chain, hold),
+        };
         let holders = self.holds.iter().zip(&manifest.members);
         let claims: Vec<_> =
-            holders.map(|(hold, card)| hold.claim(header.head, card.keys.head)).collect();
-        let all_cover = self.holds.len() == manifest.members.len()
-            && self.holds.iter().all(|hold| hold.number >= self.certificate.number());
-        if all_cover && all_true(&claims) { Ok(header.number) } else { Err(BadReceipt::Holds) }
+            holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
+        let all_cover = self.holds.len() == manifest.members.len() && self.holds.iter().all(covers);
+        if all_cover && all_true(&claims) { Ok(()) } else { Err(BadReceipt::Holds) }
     }
+}
+
+fn follow(start: Place, links: &[Link]) -> Option<Vec<Place>> {
+    let mut chain = vec![start];
+    for link in links {
+        chain.push(link.place(chain.last().copied())?);
+    }
+    Some(chain)
+}
+
+fn is_on(chain: &[Place], hold: &Hold) -> bool {
+    chain.iter().any(|place| (place.number, Some(place.hash)) == (hold.number, hold.header))
+}
+
+/// The holds with the links that lead to them, if they all cover `certified`.
+fn link_holds(
+    certified: &Header,
+    holds: Vec<Hold>,
+    snapshots: &impl Snapshots,
+) -> io::Result<Option<(Vec<Link>, Vec<Hold>)>> {
+    let Header { head, number, .. } = *certified;
+    if certified.is_v1() {
+        return Ok(holds.iter().all(|hold| hold.number >= number).then_some((Vec::new(), holds)));
+    }
+    let highest = holds.iter().map(|hold| hold.number).max().unwrap_or(0);
+    let Some(later) = headers(snapshots, number + 1..=highest)? else { return Ok(None) };
+    let later: Vec<_> = later.iter().map(Link::digest).collect();
+    let chain = follow(Place { head, number, hash: certified.hash() }, &later).unwrap_or_default();
+    Ok(holds.iter().all(|hold| is_on(&chain, hold)).then_some((later, holds)))
+}
+
+fn first_certificate(
+    snapshots: &impl Snapshots,
+    from: u64,
+) -> io::Result<Option<Arc<Certificate>>> {
+    (from..=snapshots.saved())
+        .find_map(|number| snapshots.certificate(number).transpose())
+        .transpose()
+}
+
+fn headers(
+    snapshots: &impl Snapshots,
+    numbers: impl Iterator<Item = u64>,
+) -> io::Result<Option<Vec<Header>>> {
+    numbers.map(|number| snapshots.header(number)).collect()
 }

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::limits::MAX_CHUNK_BYTES;
+use crate::version::{read_start, write_start};
 use crate::{
-    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Signature,
-    TransferId, hash_of,
+    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt, Signature,
+    TransferId, Witness, encode, hash_of,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -90,9 +91,11 @@ pub struct Proposals {
 }
 
 /// Closes one member's part of a round.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Seal {
     pub round: u64,
+    /// Keeps outsiders from guessing what the round's header hides. None in version 1.
+    pub salt: Option<Salt>,
     /// The hash of each chunk of the part.
     pub chunks: Vec<Hash>,
     pub clock_ms: u64,
@@ -105,6 +108,21 @@ impl Seal {
     /// What its member signs.
     pub fn digest(&self, head: HeadId) -> Hash {
         hash_of("seal", &(head, self))
+    }
+}
+
+impl BorshSerialize for Seal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_start(self.round, self.salt.as_ref(), writer)?;
+        (&self.chunks, self.clock_ms, self.final_height, &self.proposals).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Seal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (round, salt) = read_start(reader)?;
+        let (chunks, clock_ms, final_height, proposals) = <_>::deserialize_reader(reader)?;
+        Ok(Self { round, salt, chunks, clock_ms, final_height, proposals })
     }
 }
 
@@ -178,11 +196,23 @@ impl RoundResults {
         found.ok().map(|index| self.skipped[index].1)
     }
 
-    /// The leaves of the header's transfers root.
-    pub fn applied_leaves(&self) -> Vec<Hash> {
+    /// The ids of the applied transfers, as [`Header::transfer_leaves`] takes them.
+    pub fn applied_ids(&self) -> Vec<Hash> {
         let applied = (0..).zip(&self.ids).filter(|(at, _)| self.skip_reason(*at).is_none());
         applied.map(|(_, id)| Hash(id.0)).collect()
     }
+}
+
+/// Covers all that history keeps of a round besides the transfers' bodies, so that it can be checked
+/// without the seals. `witnesses` are those of each applied transfer, in order.
+pub fn record_hash<'a>(
+    events: &[HeadEvent],
+    debits: &[(u32, Entry)],
+    witnesses: impl Iterator<Item = &'a [Witness]>,
+) -> Hash {
+    let mut bytes = encode(&(events, debits));
+    witnesses.for_each(|list| list.serialize(&mut bytes).expect("writing to a Vec cannot fail"));
+    Hash(blake3::hash(&bytes).into())
 }
 
 /// An executed round, as a member's log keeps it.

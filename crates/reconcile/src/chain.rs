@@ -84,7 +84,7 @@ impl Chain {
         ensure!(
             debits.next().is_none()
                 && applied.len() == header.transfer_count as usize
-                && merkle::root(applied) == header.transfers_root,
+                && merkle::root(header.transfer_leaves(applied)) == header.transfers_root,
             "its applied transfers are not those that its header names"
         );
         previous.map_or(Ok(()), |previous| self.check_totals(round, previous))

@@ -81,7 +81,7 @@ impl App {
                     check_kept(archive, number)?;
                     break;
                 };
-                let leaves = round.results.applied_leaves();
+                let leaves = round.results.applied_ids();
                 let transfers: Vec<_> = leaves.into_iter().map(|id| TransferId(id.0)).collect();
                 (next, ids) = (number, ids + transfers.len());
                 rounds.push(SavedRound { header: round.header.clone(), certificate, transfers });

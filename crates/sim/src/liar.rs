@@ -146,7 +146,12 @@ impl World {
             | (Lie::WithholdHolds, Message::Hold(_)) => Vec::new(),
             (Lie::FalseHolds, Message::Hold(hold)) => {
                 let number = hold.number + self.dice.up_to(1000);
-                let signed = Hold::new(self.heads[head].id, number, &self.head_key(node));
+                let signed = Hold::new(
+                    self.heads[head].id,
+                    number,
+                    hold.header.unwrap_or_default(),
+                    &self.head_key(node),
+                );
                 vec![Message::Hold(self.dice.one_of(&[signed, Hold { number, ..hold }]))]
             }
             (Lie::TwoLanes, Message::Seal { mut seal, .. }) => {
@@ -280,7 +285,7 @@ impl World {
             let key = self.head_key(liar);
             let signature = key.sign(Domain::Header, &hash);
             self.send(link, &Message::Signature { number, signature });
-            self.send(link, &Message::Hold(Hold::new(self.heads[head].id, number, &key)));
+            self.send(link, &Message::Hold(Hold::new(self.heads[head].id, number, hash, &key)));
         }
     }
 

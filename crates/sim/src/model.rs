@@ -108,7 +108,8 @@ impl Snapshot {
         let funds = manifest.members.iter().map(|card| card.keys.funds);
         let members: Vec<u64> = funds.map(|key| totals.remove(&key).unwrap_or(0)).collect();
         let withdrawn: u128 = self.withdrawals.iter().map(|entry| u128::from(entry.amount)).sum();
-        let root = merkle::root(self.applied.iter().map(|(id, _)| Hash(id.0)).collect());
+        let ids = self.applied.iter().map(|(id, _)| Hash(id.0)).collect();
+        let root = merkle::root(header.transfer_leaves(ids));
         let agrees = header.member_totals == members
             && header.other_owners.total == totals.values().sum::<u64>()
             && header.other_owners.count == totals.len() as u64

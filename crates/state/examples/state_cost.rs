@@ -79,6 +79,7 @@ impl Traffic {
             let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
             let seal = Seal {
                 round: number,
+                salt: Some(Default::default()),
                 chunks: chunks.iter().map(Chunk::hash).collect(),
                 clock_ms: number,
                 final_height: number,

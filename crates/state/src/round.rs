@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Chunk, Entry, Hash, HeadEvent, Invalid, Part, Round, RoundInputs, RoundResults, check_spend,
-    merkle, next_ledger_height,
+    next_ledger_height, record_hash,
 };
 
 use crate::State;
@@ -49,12 +49,11 @@ impl State {
         let inputs = RoundInputs { number, parts, events, forged: forged.collect() };
 
         let header = &mut self.header;
-        header.previous = header.hash();
-        (header.number, header.inputs, header.ledger_height) = (number, inputs.digest(), height);
-        header.time_ms = header.time_ms.max(median_clock_ms(&inputs.parts));
+        header.begin_round(&inputs);
+        header.ledger_height = height;
         header.last |= inputs.parts.iter().all(|part| part.seal.proposals.end);
         self.funding.open_round(&inputs, header, &mut self.book);
-        let results = self.run_lanes(checked);
+        let results = self.run_lanes(checked, &inputs.events);
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
         self.advance_checkpoints(&inputs);
@@ -68,29 +67,31 @@ impl State {
         self.execute(inputs.parts, inputs.events, &checked.iter().collect::<Vec<_>>())
     }
 
-    fn run_lanes(&mut self, checked: &[&Checked]) -> RoundResults {
+    fn run_lanes(&mut self, checked: &[&Checked], events: &[HeadEvent]) -> RoundResults {
         let mut results = RoundResults {
             ids: checked.iter().map(|one| one.id).collect(),
             skipped: Vec::new(),
             debits: Vec::with_capacity(checked.len()),
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
+        let mut witnesses = Vec::with_capacity(checked.len());
         for (position, one) in (0..).zip(checked) {
             if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
                 let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
                 self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
             }
             spent.clear();
-            match one.sound().and_then(|sound| self.apply(sound, &mut spent)) {
-                Ok(()) => {
+            match one.sound().and_then(|sound| self.apply(sound, &mut spent).map(|()| sound)) {
+                Ok(sound) => {
+                    witnesses.push(&sound.transfer.witnesses[..]);
                     applied.push(Hash(one.id.0));
                     record_debits(&mut results.debits, position, &spent);
                 }
                 Err(reason) => results.skipped.push((position, reason)),
             }
         }
-        self.header.transfer_count = applied.len() as u32;
-        self.header.transfers_root = merkle::root(applied);
+        self.header
+            .set_applied(applied, || record_hash(events, &results.debits, witnesses.into_iter()));
         results
     }
 
@@ -147,13 +148,6 @@ impl State {
             self.freeze();
         }
     }
-}
-
-/// Of an even number of clocks, the lower of the middle two.
-fn median_clock_ms(parts: &[Part]) -> u64 {
-    let mut clocks: Vec<_> = parts.iter().map(|part| part.seal.clock_ms).collect();
-    clocks.sort_unstable();
-    clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or(0)
 }
 
 /// One debit for each address, in the order of the inputs.

@@ -72,7 +72,14 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     for _ in 0..MEMBERS {
         let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
         let (hashes, proposals) = (vec![Hash::default(); chunks.len()], Proposals::default());
-        let seal = Seal { round: number, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+        let seal = Seal {
+            round: number,
+            salt: Some(Default::default()),
+            chunks: hashes,
+            clock_ms: 0,
+            final_height: 0,
+            proposals,
+        };
         parts.push(Part { seal, signature, chunks });
     }
     parts.rotate_right(number as usize % MEMBERS);

@@ -1,10 +1,10 @@
 //! What history proves about one transfer.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use headwater_format::{
-    Answer, Body, EntryId, Flaw, Hash, Hold, Invalid, Receipt, Rejection, Transfer, TransferId,
-    Venue, check_shape, merkle,
+    Answer, Body, Certificate, EntryId, Flaw, Header, Hold, Invalid, Receipt, Rejection, Snapshots,
+    Transfer, TransferId, Venue, check_shape,
 };
 use headwater_mutants::mutant;
 
@@ -178,7 +178,7 @@ impl Archive {
         Ok(self.header(number)?.ok_or_else(|| gone(number))?.ledger_height)
     }
 
-    /// None unless the transfer was saved, as far as history goes. `holds` are passed through.
+    /// None unless the transfer was saved, as far as history goes. `holds` are the newest.
     pub fn receipt(
         &self,
         id: TransferId,
@@ -186,22 +186,20 @@ impl Archive {
         holds: Vec<Hold>,
     ) -> io::Result<Option<Receipt>> {
         self.search(at, |search| {
-            let Some(snapshot) = saved_in(&search.copies(id)?) else { return Ok(None) };
-            let round = self.round(snapshot)?.ok_or_else(|| gone(snapshot))?;
-            let leaves = round.results.applied_leaves();
-            let Some(index) = leaves.iter().position(|leaf| *leaf == Hash(id.0)) else {
+            let mut copies = search.copies(id)?.into_iter();
+            let Some(Sighting { snapshot, body, .. }) = copies.find(|it| it.skipped.is_none())
+            else {
                 return Ok(None);
             };
-            let mut links = Vec::new();
-            for number in snapshot..search.rounds.end {
-                if let Some(certificate) = self.certificate(number)? {
-                    let (proof, index) = (merkle::proof(leaves, index), index as u32);
-                    let (certificate, holds) = ((*certificate).clone(), holds.clone());
-                    return Ok(Some(Receipt { id, index, proof, links, certificate, holds }));
-                }
-                links.push(self.header(number)?.ok_or_else(|| gone(number))?);
-            }
-            Ok(None)
+            let round = self.round(snapshot)?.ok_or_else(|| gone(snapshot))?;
+            let snapshots = SavedUpTo(self, search.rounds.end - 1);
+            Receipt::assemble(
+                body,
+                &round.header,
+                round.results.applied_ids(),
+                holds.clone(),
+                &snapshots,
+            )
         })
     }
 
@@ -232,6 +230,22 @@ impl Archive {
                 result => return result,
             }
         }
+    }
+}
+
+struct SavedUpTo<'a>(&'a Archive, u64);
+
+impl Snapshots for SavedUpTo<'_> {
+    fn saved(&self) -> u64 {
+        self.1
+    }
+
+    fn header(&self, number: u64) -> io::Result<Option<Header>> {
+        self.0.header(number)
+    }
+
+    fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
+        self.0.certificate(number)
     }
 }
 

@@ -5,7 +5,8 @@ from .client import Client, Rejected, Saved, Undecided
 from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
 from .kept import keep
 from .keys import SecretKey
-from .proofs import Certificate, Manifest, Receipt
+from .proofs import Certificate, Manifest
+from .receipt import Receipt
 from .replies import Answer, Balance, Payment, Payments, Status, Unspent
 from .transfer import Body, Output, Transfer
 from .wallet import Wallet

@@ -16,7 +16,8 @@ from pydantic import ValidationError
 from .address import Address
 from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
-from .proofs import Manifest, Receipt
+from .proofs import Manifest
+from .receipt import Receipt
 from .replies import (
     Answer,
     Balance,

@@ -10,8 +10,10 @@ from pydantic import (
     PlainSerializer,
     PlainValidator,
     SerializationInfo,
+    SerializerFunctionWrapHandler,
     StringConstraints,
     ValidationInfo,
+    model_serializer,
 )
 
 from .address import Address
@@ -23,6 +25,14 @@ class Model(BaseModel):
     """`model_dump_json` gives the API's JSON, and `model_dump` what the Borsh layouts take."""
 
     model_config = ConfigDict(frozen=True, populate_by_name=True)
+
+
+class SparseModel(Model):
+    """Leaves out its own fields that are None."""
+
+    @model_serializer(mode="wrap")
+    def _without_none(self, dump: SerializerFunctionWrapHandler) -> dict[str, Any]:
+        return {name: value for name, value in dump(self).items() if value is not None}
 
 
 def _whole_number(value: object) -> object:

@@ -1,21 +1,20 @@
-"""Manifests, certificates and receipts, and their offline checks."""
+"""Manifests and certificates, and their offline checks."""
 
 from collections.abc import Sequence
 
 from . import wire
 from .errors import require
+from .header import Header, PublicHeader
 from .keys import has_small_order, is_signed
 from .model import (
     MAX_AMOUNT,
     U8,
-    U32,
     U64,
     AddressField,
     Amount,
     Hex32,
     Model,
     Signature,
-    Total,
 )
 from .transfer import MAX_WITHDRAWALS
 
@@ -84,52 +83,6 @@ class Entry(Model):
     address: AddressField
 
 
-class OtherOwners(Model):
-    total: Amount
-    count: U64
-    root: Hex32
-
-
-class Deposits(Model):
-    count: U64
-    total: Total
-    approved: Hex32
-
-
-class Withdrawals(Model):
-    count: U64
-    total: Total
-    first_unpaid: U64
-    unpaid: Hex32
-
-
-class Checkpoint(Model):
-    number: U64
-    digest: Hex32
-
-
-class Header(Model):
-    version: U8
-    head: Hex32
-    number: U64
-    previous: Hex32
-    inputs: Hex32
-    transfer_count: U32
-    transfers_root: Hex32
-    ledger_height: U64
-    time_ms: U64
-    member_totals: tuple[Amount, ...]
-    other_owners: OtherOwners
-    deposits: Deposits
-    withdrawals: Withdrawals
-    checkpoint: Checkpoint
-    last: bool
-
-    @property
-    def hash(self) -> str:
-        return wire.hash_of("header", wire.HEADER, self.model_dump())
-
-
 class Certificate(Model):
     header: Header
     signatures: tuple[Signature, ...]
@@ -138,77 +91,24 @@ class Certificate(Model):
     def verify(self, manifest: Manifest) -> None:
         """Raises `Invalid` unless every member signed. That alone does not prove it saved."""
         header, withdrawals = self.header, self.header.withdrawals
-        is_ours = header.version == wire.VERSION and header.head == manifest.head_id
-        require(is_ours, "OtherHead", "the certificate is from another head")
-        fits = len(self.signatures) == len(header.member_totals) == len(manifest.members)
-        require(fits, "MemberCount", "it needs one signature and one total for each member")
+        verify_signed(header, self.signatures, manifest)
+        fits = len(header.member_totals) == len(manifest.members)
+        require(fits, "MemberCount", "it needs one total for each member")
         unpaid = wire.hash_of("unpaid", wire.ENTRIES, [one.model_dump() for one in self.unpaid])
         fits = withdrawals.count - withdrawals.first_unpaid == len(self.unpaid) <= MAX_WITHDRAWALS
         require(fits and unpaid == withdrawals.unpaid, "Unpaid", "its withdrawals were changed")
         held = sum(header.member_totals) + header.other_owners.total + withdrawals.total
         require(held == header.deposits.total, "Unbalanced", "its totals do not add up")
-        digest = header.hash
-        for card, signature in zip(manifest.members, self.signatures, strict=True):
-            is_true = is_signed("headwater/header", digest, card.keys.head, signature)
-            require(is_true, "Signature", "a member's signature is false")
 
 
-class Hold(Model):
-    number: U64
-    signature: Signature
-
-    def is_by(self, key: str, head: str) -> bool:
-        digest = wire.hash_of("hold", wire.HOLD, {"head": head, "number": self.number})
-        return is_signed("headwater/hold", digest, key, self.signature)
-
-
-class Receipt(Model):
-    id: Hex32
-    index: U32
-    proof: tuple[Hex32, ...]
-    links: tuple[Header, ...]
-    certificate: Certificate
-    holds: tuple[Hold, ...]
-
-    def verify(self, manifest: Manifest, transfer_id: str, settled: int | None = None) -> int:
-        """Returns the snapshot that saved that transfer, or raises `Invalid`. It needs no network.
-
-        `manifest` must be one that you trust. `settled` is the number that the head finally
-        settled on, if you have seen that on the main ledger.
-        """
-        require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
-        manifest.check()
-        self.certificate.verify(manifest)
-        header = certified = self.certificate.header
-        for link in reversed(self.links):
-            require(link.hash == header.previous, "Links", "its headers do not form a chain")
-            header = link
-        root = merkle_root(self.id, self.index, header.transfer_count, self.proof)
-        require(root == header.transfers_root, "Proof", "the transfer is not in that snapshot")
-        if settled is not None and settled >= certified.number:
-            return header.number
-        require(bool(self.holds), "NeedsSettlement", "it has no holds, so it needs `settled`")
-        # A certificate alone may be one that a liar hid from the other members.
-        are_held = len(self.holds) == len(manifest.members) and all(
-            hold.number >= certified.number and hold.is_by(card.keys.head, certified.head)
-            for hold, card in zip(self.holds, manifest.members, strict=True)
-        )
-        require(are_held, "Holds", "not every member has a valid hold for that snapshot")
-        return header.number
-
-
-def merkle_root(leaf: str, index: int, count: int, proof: Sequence[str]) -> str | None:
-    """None if the proof does not fit that place in a tree of `count` leaves."""
-    if index >= count:
-        return None
-    node, siblings = leaf, list(proof)
-    while count > 1:
-        if index % 2 == 1 or index + 1 < count:
-            if not siblings:
-                return None
-            sibling = siblings.pop(0)
-            node = wire.hash_of(
-                "node", wire.NODE, [sibling, node] if index % 2 else [node, sibling]
-            )
-        index, count = index // 2, (count + 1) // 2
-    return None if siblings else node
+def verify_signed(
+    header: Header | PublicHeader, signatures: Sequence[str], manifest: Manifest
+) -> None:
+    is_ours = header.head == (header.manifest or header.head) == manifest.head_id
+    require(is_ours, "OtherHead", "the certificate is from another head")
+    fits = len(signatures) == len(manifest.members)
+    require(fits, "MemberCount", "it needs one signature for each member")
+    digest = header.hash
+    for card, signature in zip(manifest.members, signatures, strict=True):
+        is_valid = is_signed("headwater/header", digest, card.keys.head, signature)
+        require(is_valid, "Signature", "a member's signature is wrong")

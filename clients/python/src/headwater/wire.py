@@ -65,7 +65,14 @@ MANIFEST = c.Struct(
     ),
     members=_list(c.Struct(keys=MEMBER_KEYS, proofs=c.Array(3, SIGNATURE))),
 )
-HEADER = c.Struct(
+_LAST_FIELDS: dict[str, Layout] = {
+    "other_owners": c.Struct(total=U64, count=U64, root=HASH),
+    "deposits": c.Struct(count=U64, total=U128, approved=HASH),
+    "withdrawals": c.Struct(count=U64, total=U128, first_unpaid=U64, unpaid=HASH),
+    "checkpoint": c.Struct(number=U64, digest=HASH),
+    "last": c.Flag,
+}
+HEADER_V1 = c.Struct(
     version=c.Byte,
     head=HASH,
     number=U64,
@@ -76,13 +83,28 @@ HEADER = c.Struct(
     ledger_height=U64,
     time_ms=U64,
     member_totals=_list(U64),
-    other_owners=c.Struct(total=U64, count=U64, root=HASH),
-    deposits=c.Struct(count=U64, total=U128, approved=HASH),
-    withdrawals=c.Struct(count=U64, total=U128, first_unpaid=U64, unpaid=HASH),
-    checkpoint=c.Struct(number=U64, digest=HASH),
-    last=c.Flag,
+    **_LAST_FIELDS,
 )
-HOLD = c.Struct(head=HASH, number=U64)
+HIDDEN = c.Struct(
+    inputs=HASH,
+    record=HASH,
+    time_fall=_option(c.Struct(number=U64, peak_ms=U64)),
+    ledger_height=U64,
+    **_LAST_FIELDS,
+)
+SUMMARY = c.Struct(
+    manifest=HASH,
+    time_ms=U64,
+    transfer_count=U32,
+    transfers_root=HASH,
+    totals_root=HASH,
+    hidden=HASH,
+)
+CHAINED = c.Sequence(c.Byte, HASH, U64, HASH, HASH)
+TOTAL_SALT = c.Sequence(HASH, U32)
+TOTAL = c.Sequence(HASH, U64)
+HOLD_V1 = c.Struct(head=HASH, number=U64)
+HOLD = c.Struct(head=HASH, number=U64, header=HASH)
 NODE = c.Array(2, HASH)
 
 

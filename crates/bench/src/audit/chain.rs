@@ -42,7 +42,7 @@ fn flaws(case: Case, batch: &[Snapshot]) -> Vec<String> {
     let (mut flaws, mut claims, mut claimed_by) = (Vec::new(), Vec::new(), Vec::new());
     for Snapshot { certificate, ids, .. } in batch {
         let (header, number) = (&certificate.header, certificate.number());
-        let root = merkle::root(ids.iter().map(|id| Hash(id.0)).collect());
+        let root = merkle::root(header.transfer_leaves(ids.iter().map(|id| Hash(id.0)).collect()));
         if root != header.transfers_root || ids.len() != header.transfer_count as usize {
             flaws.push(format!("snapshot {number} does not cover the transfers listed for it"));
         }

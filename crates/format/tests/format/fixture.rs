@@ -1,5 +1,7 @@
 //! Keys and a small head that every test shares.
 
+use std::sync::LazyLock;
+
 use headwater_format::*;
 
 /// A value under test, and what checking it must give.
@@ -67,7 +69,7 @@ pub fn other_owners() -> Vec<OwnerTotal> {
 pub fn header() -> Header {
     let owners_root = merkle::root(other_owners().iter().map(OwnerTotal::leaf).collect());
     Header {
-        version: VERSION,
+        version: HeaderVersion::V1,
         head: manifest().head_id(),
         number: 7,
         previous: Hash([0x66; 32]),
@@ -97,4 +99,50 @@ pub fn header() -> Header {
 pub fn certify(header: Header) -> Certificate {
     let signatures = head_keys().map(|key| key.sign(Domain::Header, &header.hash())).into();
     Certificate { header, signatures, unpaid: unpaid() }
+}
+
+/// The same snapshot in version 2.
+pub fn header_v2() -> Header {
+    let (manifest, record) = (header().manifest_hash(), Hash::default());
+    let mut header =
+        Header { version: HeaderVersion::V2 { manifest, record, time_fall: None }, ..header() };
+    header.set_applied(leaves(5), || Hash([0x99; 32]));
+    header
+}
+
+pub fn hold_v1(number: u64, key: &SecretKey) -> Hold {
+    let signature = key.sign(Domain::Hold, &hash_of("hold", &(header().head, number)));
+    Hold { number, header: None, signature }
+}
+
+pub fn round(is_v2: bool) -> RoundInputs {
+    static ROUNDS: LazyLock<[RoundInputs; 2]> = LazyLock::new(|| [false, true].map(seal_round));
+    ROUNDS[usize::from(is_v2)].clone()
+}
+
+fn seal_round(is_v2: bool) -> RoundInputs {
+    let mut inputs =
+        RoundInputs { number: 7, parts: Vec::new(), events: Vec::new(), forged: vec![1] };
+    for (key, case) in head_keys().iter().zip(crate::transfers::cases()) {
+        let chunks = Chunk::pack([&encode(&case.value)[..]]);
+        let seal = Seal {
+            round: 7,
+            salt: is_v2.then(|| key.seal_salt(header().head, 7)),
+            chunks: chunks.iter().map(Chunk::hash).collect(),
+            clock_ms: header().time_ms,
+            final_height: 42,
+            proposals: Proposals {
+                deposits: approved(),
+                checkpoint: Some(header().checkpoint),
+                end: true,
+            },
+        };
+        let signature = key.sign(Domain::Seal, &seal.digest(header().head));
+        inputs.parts.push(Part { seal, signature, chunks });
+    }
+    let absorbed = EventKind::Absorbed { number: 3, id: approved()[0], entries: unpaid() };
+    inputs.events = [absorbed, EventKind::WithdrawalsPaid { count: 1 }]
+        .map(|kind| HeadEvent { height: 42, kind })
+        .into();
+    inputs
 }

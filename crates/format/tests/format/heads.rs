@@ -1,4 +1,4 @@
-//! Manifests, certificates and receipts.
+//! Manifests and certificates.
 
 use headwater_format::limits::{MAX_MEMBERS, MIN_WINDOW_BLOCKS};
 use headwater_format::*;
@@ -69,63 +69,19 @@ pub fn certificates() -> Vec<Case<Certificate, BadCertificate>> {
     ]
 }
 
-fn holds(numbers: [u64; 3]) -> Vec<Hold> {
-    head_keys()
-        .iter()
-        .zip(numbers)
-        .map(|(key, number)| Hold::new(header().head, number, key))
-        .collect()
-}
-
-fn certify_the_next_snapshot(receipt: &mut Receipt) {
-    let (previous, transfers_root) = (header().hash(), Hash::default());
-    let next = Header { number: 8, previous, transfer_count: 0, transfers_root, ..header() };
-    (receipt.links, receipt.certificate, receipt.holds) =
-        (vec![header()], certify(next), holds([8; 3]));
-}
-
-/// Each with the number that the head settled on, if the verifier knows one. The valid ones prove
-/// snapshot 7.
-pub fn receipts() -> Vec<(Case<Receipt, BadReceipt>, Option<u64>)> {
-    use BadReceipt::*;
-    let receipt = Receipt {
-        id: TransferId(leaves(5)[2].0),
-        index: 2,
-        proof: merkle::proof(leaves(5), 2),
-        links: Vec::new(),
-        certificate: certify(header()),
-        holds: holds([7; 3]),
-    };
-    let settled = |name, number, expected, change| {
-        (Case::new(name, receipt.clone(), expected, change), number)
-    };
-    let open = |name, expected, change| settled(name, None, expected, change);
+pub fn certificates_v2() -> Vec<Case<Certificate, BadCertificate>> {
+    use BadCertificate::*;
+    let case = |name, expected, change| Case::new(name, certify(header_v2()), expected, change);
     vec![
-        open("held by all", Ok(()), |_| {}),
-        open("later holds", Ok(()), |it| it.holds = holds([7, 9, 8])),
-        open("the odd last leaf", Ok(()), |it| {
-            (it.id, it.index, it.proof) =
-                (TransferId(leaves(5)[4].0), 4, merkle::proof(leaves(5), 4));
-        }),
-        open("linked to a later certificate", Ok(()), certify_the_next_snapshot),
-        settled("no holds, settled at it", Some(7), Ok(()), |it| it.holds.clear()),
-        settled("no holds, settled before it", Some(6), Err(NeedsSettlement), |it| {
-            it.holds.clear()
-        }),
-        open("no holds", Err(NeedsSettlement), |it| it.holds.clear()),
-        open("a hold short", Err(Holds), |it| it.holds.truncate(2)),
-        open("an earlier hold", Err(Holds), |it| it.holds = holds([7, 6, 7])),
-        open("a hold renumbered", Err(Holds), |it| it.holds[1].number = 8),
-        open("a hold repeated", Err(Holds), |it| it.holds[1] = it.holds[0]),
-        open("another transfer", Err(Proof), |it| it.id = TransferId([9; 32])),
-        open("another place", Err(Proof), |it| it.index = 3),
-        open("a long proof", Err(Proof), |it| it.proof.push(Hash::default())),
-        open("a changed link", Err(Links), |it| {
-            certify_the_next_snapshot(it);
-            it.links[0].number = 6;
-        }),
-        open("a false certificate", Err(BadCertificate::Signature.into()), |it| {
-            it.certificate.header.last = true
+        case("version 2, signed by all", Ok(()), |_| {}),
+        case("hidden totals swapped", Err(Signature), |it| it.header.member_totals.swap(0, 1)),
+        case("a hidden field changed", Err(Signature), |it| it.header.last = true),
+        case("passed off as version 1", Err(Signature), |it| it.header.version = HeaderVersion::V1),
+        case("another manifest", Err(OtherHead), |it| {
+            resigned(it, |header| {
+                let (manifest, record) = Default::default();
+                header.version = HeaderVersion::V2 { manifest, record, time_fall: None }
+            })
         }),
     ]
 }
@@ -143,28 +99,20 @@ fn manifests_are_checked() {
 
 #[test]
 fn certificates_are_checked() {
-    for Case { name, value, expected } in certificates() {
+    for Case { name, value, expected } in certificates().into_iter().chain(certificates_v2()) {
         assert_eq!(value.verify(&manifest()), expected, "{name}");
     }
 }
 
 #[test]
 fn no_changed_byte_leaves_a_certificate_valid() {
-    let (good, manifest) = (encode(&certify(header())), manifest());
-    for at in 0..good.len() {
+    let (both, manifest) = ([header(), header_v2()].map(|it| encode(&certify(it))), manifest());
+    for (good, at) in both.iter().flat_map(|good| (0..good.len()).map(move |at| (good, at))) {
         let mut bytes = good.clone();
         bytes[at] ^= 1;
         assert!(
             !decode::<Certificate>(&bytes).is_ok_and(|it| it.verify(&manifest).is_ok()),
             "byte {at}"
         );
-    }
-}
-
-#[test]
-fn receipts_are_checked_also_after_a_trip_through_json() {
-    for (Case { name, value, expected }, settled) in receipts() {
-        let read: Receipt = serde_json::from_str(&serde_json::to_string(&value).unwrap()).unwrap();
-        assert_eq!(read.verify(&manifest(), settled), expected.map(|()| 7), "{name}");
     }
 }

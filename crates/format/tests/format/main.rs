@@ -4,6 +4,8 @@ mod addresses;
 mod fixture;
 mod heads;
 mod merkle_trees;
+mod receipts;
 mod signatures;
 mod transfers;
 mod vectors;
+mod versions;

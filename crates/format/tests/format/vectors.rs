@@ -114,10 +114,8 @@ fn head() {
     });
     let headers = [Header::first(&manifest()), header()]
         .map(|header| json!({ "header": header, "bytes": bytes(&header), "hash": header.hash() }));
-    let certificates = heads::certificates().into_iter().map(|Case { name, value, expected }| {
-        json!({ "name": name, "certificate": value, "bytes": bytes(&value), "error": error(&expected) })
-    });
-    let hold = Hold::new(header().head, 7, &head_keys()[0]);
+    let certificates = heads::certificates().into_iter().map(certificate);
+    let hold = hold_v1(7, &head_keys()[0]);
     let vectors = json!({
         "manifest": manifest(),
         "head_id": manifest().head_id(),
@@ -133,9 +131,36 @@ fn head() {
 }
 
 #[test]
+fn head_v2() {
+    let (header, mut fallen) = (header_v2(), header_v2());
+    let mut inputs = RoundInputs { number: 8, ..crate::fixture::round(true) };
+    inputs.parts.iter_mut().for_each(|part| part.seal.clock_ms = 5);
+    fallen.begin_round(&inputs);
+    let headers = [&header, &fallen].map(|header| {
+        json!({ "header": header, "bytes": bytes(header), "summary": header.summary(), "hash": header.hash() })
+    });
+    let certificates = heads::certificates_v2().into_iter().map(certificate);
+    let hold = Hold::new(header.head, 7, header.hash(), &head_keys()[0]);
+    let digest = hold.claim(header.head, head_keys()[0].public()).hash;
+    let vectors = json!({
+        "manifest": manifest(),
+        "headers": headers,
+        "applied": leaves(5),
+        "transfer_leaves": header.transfer_leaves(leaves(5)),
+        "hold": { "hold": hold, "bytes": bytes(&hold), "hash": digest },
+        "certificates": array(certificates),
+    });
+    pin("head_v2", vectors);
+}
+
+fn certificate(Case { name, value, expected }: Case<Certificate, BadCertificate>) -> Value {
+    json!({ "name": name, "certificate": value, "bytes": bytes(&value), "error": error(&expected) })
+}
+
+#[test]
 fn receipts() {
     let receipts =
-        heads::receipts().into_iter().map(|(Case { name, value, expected }, settled)| {
+        crate::receipts::cases().into_iter().map(|(Case { name, value, expected }, settled)| {
             json!({
                 "name": name, "receipt": value, "settled": settled, "error": error(&expected),
                 "snapshot": expected.is_ok().then_some(header().number),
@@ -146,32 +171,14 @@ fn receipts() {
 
 #[test]
 fn round() {
-    let mut inputs =
-        RoundInputs { number: 7, parts: Vec::new(), events: Vec::new(), forged: vec![1] };
-    for (key, case) in head_keys().iter().zip(transfers::cases()) {
-        let chunks = Chunk::pack([&encode(&case.value)[..]]);
-        let seal = Seal {
-            round: 7,
-            chunks: chunks.iter().map(Chunk::hash).collect(),
-            clock_ms: header().time_ms,
-            final_height: 42,
-            proposals: Proposals {
-                deposits: approved(),
-                checkpoint: Some(header().checkpoint),
-                end: true,
-            },
-        };
-        let signature = key.sign(Domain::Seal, &seal.digest(header().head));
-        inputs.parts.push(Part { seal, signature, chunks });
+    for (name, inputs) in
+        [("round", crate::fixture::round(false)), ("round_v2", crate::fixture::round(true))]
+    {
+        pin(
+            name,
+            json!({ "head_id": header().head, "bytes": bytes(&inputs), "digest": inputs.digest() }),
+        );
     }
-    let absorbed = EventKind::Absorbed { number: 3, id: approved()[0], entries: unpaid() };
-    inputs.events = [absorbed, EventKind::WithdrawalsPaid { count: 1 }]
-        .map(|kind| HeadEvent { height: 42, kind })
-        .into();
-    pin(
-        "round",
-        json!({ "head_id": header().head, "bytes": bytes(&inputs), "digest": inputs.digest() }),
-    );
 }
 
 #[test]

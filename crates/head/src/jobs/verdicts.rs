@@ -73,12 +73,8 @@ impl Lookup {
     pub(super) fn run(self, archive: &Archive) -> io::Result<LookupResult> {
         let Self { id, bytes, at, holds } = self;
         if let Some(holds) = holds
-            && let Some(mut receipt) = archive.receipt(id, at, holds)?
+            && let Some(receipt) = archive.receipt(id, at, holds)?
         {
-            let number = receipt.certificate.number();
-            if receipt.holds.iter().any(|hold| hold.number < number) {
-                receipt.holds.clear();
-            }
             return Ok(Ok(Box::new(receipt)));
         }
         archive.verdict(id, bytes.as_deref(), None, at).map(Err)

@@ -247,6 +247,7 @@ impl Lanes {
         let Identity { head, me, key, .. } = &*self.identity;
         let seal = Seal {
             round,
+            salt: Some(key.seal_salt(*head, round)),
             chunks: self.parts.next_part_hashes(*me),
             clock_ms: out.now().wall_ms,
             final_height: statement.final_height,

@@ -41,7 +41,14 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
     let chunk = Chunk::pack([&[0; 100][..]]).remove(0);
     for round in 1..1_000 {
         let (chunks, proposals) = (vec![chunk.hash()], Proposals::default());
-        let seal = Seal { round, chunks, clock_ms: 0, final_height: 0, proposals };
+        let seal = Seal {
+            round,
+            salt: Some(Default::default()),
+            chunks,
+            clock_ms: 0,
+            final_height: 0,
+            proposals,
+        };
         for message in [
             Message::Chunk(chunk.clone()),
             Message::Seal { seal, signature },

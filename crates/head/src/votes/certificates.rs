@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::{Certificate, DepositId};
+use headwater_format::{Certificate, DepositId, Hash};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
@@ -16,8 +16,8 @@ use crate::phase::Lifecycle;
 pub(crate) struct Certificates {
     /// The newest round in this member's log that is known to be certified.
     certified: u64,
-    /// The log's certificates above the saved snapshot, each with its place there.
-    unsaved: VecDeque<(Arc<Certificate>, LogPosition)>,
+    /// The log's certificates above the saved snapshot, each with its place there, and its hash.
+    unsaved: VecDeque<(Arc<Certificate>, LogPosition, Hash)>,
     /// From elsewhere, above `certified`.
     ahead: BTreeMap<u64, Arc<Certificate>>,
     best: Option<Arc<Certificate>>,
@@ -81,24 +81,29 @@ impl Certificates {
 
     /// Whether a certificate for round `number`, or a later one of the log, is on disk.
     pub fn is_durably_certified(&self, number: u64, out: &Outbox) -> bool {
-        let mut unsynced = self.unsaved.iter().filter(|(_, at)| !out.is_durable(*at));
-        self.certified >= number && unsynced.next().is_none_or(|(it, _)| it.number() > number)
+        let mut unsynced = self.unsaved.iter().filter(|(_, at, _)| !out.is_durable(*at));
+        self.certified >= number && unsynced.next().is_none_or(|(it, ..)| it.number() > number)
     }
 
     /// The newest unsaved one on this member's disk, up to `limit`.
     pub fn newest_durable(&self, limit: u64, out: &Outbox) -> Option<u64> {
         let is_durable = |at: LogPosition| out.is_durable(at) || mutant("hold-before-sync");
-        let durable = self.unsaved.iter().filter(|(_, at)| is_durable(*at));
-        durable.map(|(certificate, _)| certificate.number()).rfind(|&number| number <= limit)
+        let durable = self.unsaved.iter().filter(|(_, at, _)| is_durable(*at));
+        durable.map(|(certificate, ..)| certificate.number()).rfind(|&number| number <= limit)
     }
 
     /// All that a peer may lack, rising, and ending with the best.
     pub fn recent(&self) -> Vec<Arc<Certificate>> {
-        let unsaved = self.unsaved.iter().map(|(certificate, _)| certificate);
+        let unsaved = self.unsaved.iter().map(|(certificate, ..)| certificate);
         let below_best = unsaved.filter(|it| it.number() < self.best_number());
         let mut recent: Vec<_> = below_best.chain(&self.best).cloned().collect();
         recent.drain(..recent.len().saturating_sub(MAX_LISTED_CERTIFICATES));
         recent
+    }
+
+    /// Of an unsaved certificate's header.
+    pub(super) fn unsaved_hash(&self, number: u64) -> Option<Hash> {
+        self.unsaved.iter().find(|(it, ..)| it.number() == number).map(|(.., hash)| *hash)
     }
 
     pub(super) fn is_best_durable(&self, out: &Outbox) -> bool {
@@ -106,7 +111,7 @@ impl Certificates {
     }
 
     pub(super) fn oldest_unsaved(&self) -> Option<u64> {
-        self.unsaved.front().map(|(certificate, _)| certificate.number())
+        self.unsaved.front().map(|(certificate, ..)| certificate.number())
     }
 
     pub(super) fn next_ahead(&self, from: u64) -> Option<&Arc<Certificate>> {
@@ -130,7 +135,10 @@ impl Certificates {
         self.ahead.extend(self.best.iter().map(|best| (best.number(), best.clone())));
         self.ahead.retain(|&known, _| known > certified);
         self.approved = newest.last().cloned().zip(approved);
-        self.unsaved = newest.into_iter().map(|it| (it, LogPosition::default())).collect();
+        self.unsaved = newest
+            .iter()
+            .map(|it| (it.clone(), LogPosition::default(), it.header.hash()))
+            .collect();
     }
 
     /// Returns whether it is the new best, which is then logged.
@@ -162,7 +170,9 @@ impl Certificates {
         }
         match number {
             0 => self.first = Some(certificate.clone()),
-            _ => self.unsaved.push_back((certificate.clone(), logged_at)),
+            _ => {
+                self.unsaved.push_back((certificate.clone(), logged_at, certificate.header.hash()))
+            }
         }
         // Only while catching up do this many wait, and those were saved long ago.
         if self.unsaved.len() > MAX_LISTED_CERTIFICATES {
@@ -172,7 +182,7 @@ impl Certificates {
     }
 
     pub(super) fn on_saved(&mut self, saved: u64) {
-        self.unsaved.retain(|(certificate, _)| certificate.number() > saved);
+        self.unsaved.retain(|(certificate, ..)| certificate.number() > saved);
     }
 
     fn raise_best(&mut self, certificate: &Arc<Certificate>) -> bool {
@@ -184,7 +194,7 @@ impl Certificates {
     }
 
     pub(super) fn check_invariants(&self) {
-        let newest = self.unsaved.back().map_or(0, |(certificate, _)| certificate.number());
+        let newest = self.unsaved.back().map_or(0, |(certificate, ..)| certificate.number());
         assert!(newest <= self.certified, "an unsaved certificate is of a logged round");
         let highest = self.ahead.last_key_value().map_or(0, |(number, _)| *number);
         assert!(highest <= self.best_number(), "none is better than the best");

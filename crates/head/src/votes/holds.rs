@@ -1,12 +1,12 @@
 //! Holds, and the saved snapshot that follows from them.
 //!
-//! Invariant: only a hold that came on a peer's newest link counts, and only once it is checked.
-//! The snapshots that are announced as saved rise strictly.
+//! Invariant: only a hold that came on a peer's newest link counts, only if it names this member's
+//! own header, and only once it is checked. The snapshots that are announced as saved rise strictly.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::Hold;
+use headwater_format::{Hash, Hold};
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
@@ -77,6 +77,11 @@ impl Holds {
         self.members[peer].newest.is_none_or(|hold| hold.number <= self.saved)
     }
 
+    /// This member's headers may be about to change, so its peers' holds must be checked again.
+    pub(super) fn on_unloaded(&mut self) {
+        self.identity.peers().for_each(|peer| self.members[peer].checked = None);
+    }
+
     pub(super) fn on_loaded(&mut self, certified: u64, out: &mut Outbox) {
         self.unsaved_since_us = [(certified, out.now_us())].into();
         self.saved = 0;
@@ -106,14 +111,21 @@ impl Holds {
     }
 
     /// Holds `number`, unless this member has held more, and tells each peer that has yet to hear.
-    pub(super) fn hold(&mut self, number: u64, links: &Links, out: &mut Outbox) {
+    pub(super) fn hold(
+        &mut self,
+        number: u64,
+        hash: impl FnOnce() -> Option<Hash>,
+        links: &Links,
+        out: &mut Outbox,
+    ) {
         let Identity { head, me, key, .. } = &*self.identity;
         let own = &mut self.members[*me].checked;
-        let hold = match *own {
-            Some(hold) if hold.number >= number => hold,
-            _ if number == 0 => return,
-            _ => *own.insert(Hold::new(*head, number, key)),
-        };
+        if number > own.map_or(0, |hold| hold.number)
+            && let Some(hash) = hash()
+        {
+            *own = Some(Hold::new(*head, number, hash, key));
+        }
+        let Some(hold) = *own else { return };
         let is_news = |peer: usize| {
             std::mem::replace(&mut self.members[peer].sent, hold.number) < hold.number
         };
@@ -121,10 +133,12 @@ impl Holds {
     }
 
     /// For the peers' holds on `oldest` or later. A false one would make receipts worthless.
-    pub(super) fn ballots(&self, oldest: u64) -> Ballots {
+    pub(super) fn ballots(&self, oldest: u64, own_hash: impl Fn(u64) -> Option<Hash>) -> Ballots {
         let hold_of = |peer: usize| self.members[peer].newest.filter(|hold| hold.number >= oldest);
+        let is_on_own_header =
+            |hold: &Hold| hold.header.is_some() && hold.header == own_hash(hold.number);
         let ballot = |peer: usize| {
-            let (hold, link) = (hold_of(peer)?, self.members[peer].links);
+            let (hold, link) = (hold_of(peer).filter(is_on_own_header)?, self.members[peer].links);
             let key = self.identity.manifest.members[peer].keys.head;
             let claim = hold.claim(self.identity.head, key);
             Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })

@@ -74,6 +74,7 @@ impl Votes {
 
     pub fn on_unloaded(&mut self) {
         self.signing.forget_rounds();
+        self.holds.on_unloaded();
     }
 
     /// The state has been loaded, up to round `executed`.
@@ -259,7 +260,9 @@ impl Votes {
         // Holds on this disk may show a snapshot as saved whose certificate damage has taken.
         let enforceable = self.holds.saved().min(self.certificates.best_number());
         let number = self.certificates.newest_durable(limit, out).unwrap_or(enforceable.min(limit));
-        self.holds.hold(number, links, out);
+        let best = self.certificates.best().filter(|best| best.number() == number);
+        let hash = || self.certificates.unsaved_hash(number).or_else(|| Some(best?.header.hash()));
+        self.holds.hold(number, hash, links, out);
     }
 
     /// Returns whether a newer snapshot has become saved.
@@ -290,7 +293,10 @@ impl Votes {
         }
         let is_due = |set: &Ballots| is_idle || set.is_complete;
         let headers = self.signing.ballots().take_while(is_due);
-        let holds = self.certificates.oldest_unsaved().map(|oldest| self.holds.ballots(oldest));
+        let own_hash =
+            |number| self.certificates.unsaved_hash(number).or(self.signing.own_hash(number));
+        let holds =
+            self.certificates.oldest_unsaved().map(|oldest| self.holds.ballots(oldest, own_hash));
         self.checking = headers.chain(holds.filter(is_due)).flat_map(|set| set.unchecked).collect();
         if !self.checking.is_empty() {
             out.run(Task::CheckVotes(self.checking.iter().map(|ballot| ballot.claim).collect()));

@@ -61,8 +61,15 @@ impl Signing {
     }
 
     pub fn own_header(&self, number: u64) -> Option<&Header> {
-        let offset = usize::try_from(number.checked_sub(self.oldest()?)?).ok()?;
-        self.rounds.get(offset).map(|it| &it.header)
+        self.round(number).map(|it| &it.header)
+    }
+
+    pub(super) fn own_hash(&self, number: u64) -> Option<Hash> {
+        self.round(number).map(|it| it.hash)
+    }
+
+    fn round(&self, number: u64) -> Option<&Uncertified> {
+        self.rounds.get(usize::try_from(number.checked_sub(self.oldest()?)?).ok()?)
     }
 
     pub fn rounds(&self) -> impl Iterator<Item = &Round> {

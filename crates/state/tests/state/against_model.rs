@@ -67,8 +67,8 @@ fn step(state: &mut State, traffic: &mut Traffic, manifest: &Manifest) -> RoundR
     let Round { header, inputs: logged, results } = state.replay(inputs.clone());
     assert_eq!((&logged, &results), (&inputs, &expected));
     assert_eq!((header.previous, header.inputs), (previous, inputs.digest()));
-    assert_eq!(header.transfer_count as usize, expected.applied_leaves().len());
-    assert_eq!(header.transfers_root, merkle::root(expected.applied_leaves()));
+    assert_eq!(header.transfer_count as usize, expected.applied_ids().len());
+    assert_eq!(header.transfers_root, merkle::root(header.transfer_leaves(expected.applied_ids())));
     assert_same_money(state, &traffic.model, manifest);
     results
 }

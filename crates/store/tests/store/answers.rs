@@ -172,7 +172,7 @@ fn receipts_verify_also_through_links() {
     {
         let receipt = receipt(transfer, saved(last)).unwrap();
         assert_eq!(receipt.verify(&crate::model::MANIFEST, None), Ok(snapshot));
-        assert_eq!(receipt.links.len(), links);
+        assert_eq!(receipt.snapshot.links.len(), links);
     }
     assert_eq!(receipt(unsent, saved(last)), None);
     assert_eq!(receipt(third, saved(direct)), None);

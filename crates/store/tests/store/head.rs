@@ -23,8 +23,11 @@ pub fn by_alice(body: Body) -> Transfer {
     body.sign([&key(ALICE)])
 }
 
+/// Of version 1.
 pub fn holds(number: u64) -> Vec<Hold> {
-    (0..3).map(|member| Hold::new(MANIFEST.head_id(), number, &key(member))).collect()
+    let digest = headwater_format::hash_of("hold", &(MANIFEST.head_id(), number));
+    let signature = |member| key(member).sign(headwater_format::Domain::Hold, &digest);
+    (0..3).map(|member| Hold { number, header: None, signature: signature(member) }).collect()
 }
 
 pub struct Head {

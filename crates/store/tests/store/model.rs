@@ -42,7 +42,7 @@ pub fn transfer(nonce: u64) -> Transfer {
 pub fn part(round: u64, transfers: &[Vec<u8>]) -> Part {
     let chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
     let (hashes, proposals) = (chunks.iter().map(Chunk::hash).collect(), Proposals::default());
-    let seal = Seal { round, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+    let seal = Seal { round, salt: None, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
     Part { seal, signature: Signature([5; 64]), chunks }
 }
 
@@ -194,9 +194,11 @@ impl Script {
             70..78 if !uncertified.is_empty() => {
                 Record::Round(round_of(self.0.random_range(uncertified), &self.transfers()))
             }
-            80..90 => {
-                Record::Holds(vec![Hold { number: self.0.random(), signature: Signature([3; 64]) }])
-            }
+            80..90 => Record::Holds(vec![Hold {
+                number: self.0.random(),
+                header: Some(Default::default()),
+                signature: Signature([3; 64]),
+            }]),
             90..100 => {
                 let chunks = Chunk::pack(self.transfers().iter().map(Vec::as_slice));
                 Record::Pending { replaces: self.0.random_bool(0.5), chunks }

@@ -1,0 +1,114 @@
+"""Proof that a transfer was saved, which verifies offline."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from . import merkle, wire
+from .errors import Invalid, require
+from .header import Header, PublicHeader, chained_hash
+from .keys import is_signed
+from .model import U32, U64, Hex32, Model, Signature, SparseModel
+from .proofs import Manifest, verify_signed
+from .transfer import Body
+
+# No member seals a round until the one this far before it is saved.
+_MAX_OPEN_ROUNDS = 64
+_NO_CHAIN = "its headers do not form a chain"
+
+# A bare hash is the digest of a header's summary. The link before gives the rest.
+Link = Header | PublicHeader | Hex32
+
+
+class _Place(NamedTuple):
+    head: str
+    number: int
+    hash: str
+
+
+class Hold(SparseModel):
+    number: U64
+    header: Hex32 | None = None
+    signature: Signature
+
+    def is_by(self, key: str, head: str) -> bool:
+        layout = wire.HOLD_V1 if self.header is None else wire.HOLD
+        digest = wire.hash_of("hold", layout, {"head": head, **self.model_dump()})
+        return is_signed("headwater/hold", digest, key, self.signature)
+
+
+class SignedHeader(Model):
+    header: Header | PublicHeader
+    signatures: tuple[Signature, ...]
+
+
+class Receipt(SparseModel):
+    """Once it is verified, `transfer` shows what was paid, and to whom."""
+
+    id: Hex32
+    transfer: Body | None = None
+    index: U32
+    salt: Hex32 | None = None
+    proof: tuple[Hex32, ...]
+    links: tuple[Link, ...]
+    certificate: SignedHeader
+    later: tuple[Link, ...] | None = None
+    holds: tuple[Hold, ...]
+
+    def verify(self, manifest: Manifest, transfer_id: str, settled: int | None = None) -> int:
+        """Returns the snapshot that saved that transfer, or raises `Invalid`. It needs no network.
+
+        `manifest` must be one that you trust. `settled` is the number that the head finally
+        settled on, if you have seen that on the main ledger.
+        """
+        require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
+        manifest.check()
+        certified = self.certificate.header
+        verify_signed(certified, self.certificate.signatures, manifest)
+        own, *rest = *self.links, certified
+        if isinstance(own, str):
+            raise Invalid("Links", _NO_CHAIN)
+        _follow(own, rest)
+        is_its = self.transfer is None or self.transfer.id == self.id
+        require(is_its, "Transfer", "the transfer that it shows does not have its id")
+        leaf = self.id if self.salt is None else merkle.parent(self.salt, self.id)
+        root = merkle.root_from_proof(leaf, self.index, own.transfer_count, self.proof)
+        is_in = root == own.transfers_root and _is_v1(own) == (self.salt is None)
+        require(is_in, "Proof", "the transfer is not in that snapshot")
+        # A certificate alone may be one that a liar hid from the other members.
+        is_far = certified.number - own.number >= _MAX_OPEN_ROUNDS
+        if not is_far and (settled is None or settled < certified.number):
+            self._verify_holds(manifest)
+        return own.number
+
+    def _verify_holds(self, manifest: Manifest) -> None:
+        require(bool(self.holds), "NeedsSettlement", "it has no holds, so it needs `settled`")
+        certified = self.certificate.header
+        chain = {(place.number, place.hash) for place in _follow(certified, self.later or ())}
+
+        def covers(hold: Hold) -> bool:
+            if _is_v1(certified):
+                return hold.number >= certified.number
+            return (hold.number, hold.header) in chain
+
+        are_held = len(self.holds) == len(manifest.members) and all(
+            covers(hold) and hold.is_by(card.keys.head, certified.head)
+            for hold, card in zip(self.holds, manifest.members, strict=True)
+        )
+        require(are_held, "Holds", "not every member has a valid hold for that snapshot")
+
+
+def _is_v1(header: Header | PublicHeader) -> bool:
+    return header.manifest is None
+
+
+def _follow(first: Header | PublicHeader, links: Sequence[Link]) -> list[_Place]:
+    chain = [_Place(first.head, first.number, first.hash)]
+    for link in links:
+        head, number, previous = chain[-1]
+        if isinstance(link, str):
+            require(number + 1 < 2**64, "Links", _NO_CHAIN)
+            chain.append(_Place(head, number + 1, chained_hash(head, number + 1, previous, link)))
+        else:
+            require(link.previous == previous, "Links", _NO_CHAIN)
+            chain.append(_Place(link.head, link.number, link.hash))
+    return chain

@@ -1,0 +1,115 @@
+/** Proof that a transfer was saved, which verifies offline. */
+
+import * as P from "micro-packed";
+import { z } from "zod";
+
+import { ensure } from "./errors.js";
+import { chainedHash, headerHash, ShownHeader } from "./header.js";
+import { fromJson, Hex32, Signature, toJson, U32, U64 } from "./json.js";
+import { isSigned } from "./keys.js";
+import { merkleRoot, parent } from "./merkle.js";
+import { checkManifest, everyPair, type Manifest, verifySigned } from "./proofs.js";
+import { Body, bodyId } from "./transfer.js";
+import { HASH, hashOf } from "./wire.js";
+
+/** No member seals a round until the one this far before it is saved. */
+const MAX_OPEN_ROUNDS = 64n;
+const NO_CHAIN = "its headers do not form a chain";
+const HOLD_V1 = P.tuple([HASH, P.U64LE]);
+const HOLD = P.tuple([HASH, P.U64LE, HASH]);
+
+/** A bare hash is the digest of a header's summary. The link before gives the rest. */
+const Link = z.union([ShownHeader, Hex32]);
+type Link = z.output<typeof Link>;
+
+export const Receipt = z.object({
+  id: Hex32,
+  transfer: Body.optional(),
+  index: U32,
+  salt: Hex32.optional(),
+  proof: z.array(Hex32),
+  links: z.array(Link),
+  certificate: z.object({ header: ShownHeader, signatures: z.array(Signature) }),
+  later: z.array(Link).optional(),
+  holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: Signature })),
+});
+/** Once it is verified, `transfer` shows what was paid, and to whom. */
+export type Receipt = z.output<typeof Receipt>;
+
+export const parseReceipt = (json: string): Receipt => fromJson(Receipt, json);
+export const receiptToJson = (receipt: Receipt): string => toJson(Receipt, receipt);
+
+/**
+ * Returns the snapshot that saved that transfer, or throws `Invalid`. It needs no network.
+ *
+ * `manifest` must be one that you trust. `settled` is the number that the head finally settled
+ * on, if you have seen that on the main ledger.
+ */
+export function verifyReceipt(
+  receipt: Receipt,
+  manifest: Manifest,
+  transferId: string,
+  settled?: number,
+): number {
+  const { id, transfer, salt } = receipt;
+  ensure(id === transferId.toLowerCase(), "OtherTransfer", "it is for another transfer");
+  checkManifest(manifest);
+  const certified = receipt.certificate.header;
+  verifySigned(certified, receipt.certificate.signatures, manifest);
+  const [own, ...rest] = [...receipt.links, certified];
+  ensure(typeof own === "object", "Links", NO_CHAIN);
+  follow(own, rest);
+  const isIts = transfer === undefined || bodyId(transfer) === id;
+  ensure(isIts, "Transfer", "the transfer that it shows does not have its id");
+  const leaf = salt === undefined ? id : parent(salt, id);
+  const root = merkleRoot(leaf, receipt.index, own.transfer_count, receipt.proof);
+  const isIn = root === own.transfers_root && isV1(own) === (salt === undefined);
+  ensure(isIn, "Proof", "the transfer is not in that snapshot");
+  // A certificate alone may be one that a liar hid from the other members.
+  const isFar = certified.number - own.number >= MAX_OPEN_ROUNDS;
+  if (!isFar && !(settled !== undefined && settled >= certified.number)) {
+    verifyHolds(receipt, manifest);
+  }
+  return Number(own.number);
+}
+
+function verifyHolds({ certificate, later = [], holds }: Receipt, manifest: Manifest): void {
+  ensure(holds.length > 0, "NeedsSettlement", "it has no holds, so it needs `settled`");
+  const certified = certificate.header;
+  const chain = follow(certified, later);
+  const areHeld = everyPair(manifest.members, holds, (card, { number, header, signature }) => {
+    const covers = isV1(certified)
+      ? number >= certified.number
+      : chain.some((place) => place.number === number && place.hash === header);
+    const digest =
+      header === undefined
+        ? hashOf("hold", HOLD_V1, [certified.head, number])
+        : hashOf("hold", HOLD, [certified.head, number, header]);
+    return covers && isSigned("headwater/hold", digest, card.keys.head, signature);
+  });
+  ensure(areHeld, "Holds", "not every member has a valid hold for that snapshot");
+}
+
+const isV1 = (header: ShownHeader): boolean => header.manifest === undefined;
+
+function placeOf(header: ShownHeader) {
+  return { head: header.head, number: header.number, hash: headerHash(header) };
+}
+
+function follow(first: ShownHeader, links: Link[]) {
+  let last = placeOf(first);
+  const chain = [last];
+  for (const link of links) {
+    const { head, hash: previous } = last;
+    if (typeof link === "string") {
+      const number = last.number + 1n;
+      ensure(number < 2n ** 64n, "Links", NO_CHAIN);
+      last = { head, number, hash: chainedHash(head, number, previous, link) };
+    } else {
+      ensure(link.previous === previous, "Links", NO_CHAIN);
+      last = placeOf(link);
+    }
+    chain.push(last);
+  }
+  return chain;
+}

@@ -1,0 +1,92 @@
+//! Hashing a version 2 header in parts, so that a proof shows one part and hides the others.
+//!
+//! Every hidden value is hashed with a salt that comes from the header's `inputs`. That digest
+//! covers each member's secret salt for the round and is itself hidden, so guesses cannot be tested.
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, HeadId, Header, HeaderVersion, hash_bytes, hash_of, merkle};
+
+/// What a version 2 header says, with all amounts hidden behind hashes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct HeaderSummary {
+    pub manifest: Hash,
+    pub time_ms: u64,
+    pub transfer_count: u32,
+    pub transfers_root: Hash,
+    /// The Merkle root over each member's [`total_leaf`].
+    pub totals_root: Hash,
+    /// The hash of all other fields.
+    pub hidden: Hash,
+}
+
+impl HeaderSummary {
+    /// All that [`chained_hash`] needs of a header to pass over it.
+    pub fn digest(&self) -> Hash {
+        hash_of("summary", self)
+    }
+}
+
+/// The hash of a version 2 header, from the [`HeaderSummary::digest`] of its summary.
+pub fn chained_hash(head: HeadId, number: u64, previous: Hash, summary: Hash) -> Hash {
+    hash_bytes("header", &[&[2], &head.0, &number.to_le_bytes(), &previous.0, &summary.0])
+}
+
+pub fn total_leaf(salt: Hash, total: u64) -> Hash {
+    hash_bytes("total", &[&salt.0, &total.to_le_bytes()])
+}
+
+impl Header {
+    pub fn hash(&self) -> Hash {
+        match self.summary() {
+            None => hash_of("header", self),
+            Some(summary) => chained_hash(self.head, self.number, self.previous, summary.digest()),
+        }
+    }
+
+    /// None for version 1, which can only be shown whole.
+    pub fn summary(&self) -> Option<HeaderSummary> {
+        let HeaderVersion::V2 { manifest, record, time_fall } = self.version else { return None };
+        let Self { inputs, ledger_height, other_owners, deposits, withdrawals, .. } = self;
+        let funds = (other_owners, deposits, withdrawals);
+        let hidden = (inputs, record, time_fall, ledger_height, funds, self.checkpoint, self.last);
+        Some(HeaderSummary {
+            manifest,
+            time_ms: self.time_ms,
+            transfer_count: self.transfer_count,
+            transfers_root: self.transfers_root,
+            totals_root: merkle::root(self.total_leaves()),
+            hidden: hash_of("hidden", &hidden),
+        })
+    }
+
+    /// The leaves of `transfers_root`, from the ids of the transfers that this snapshot applied.
+    /// They depend on the header's version and `inputs`.
+    pub fn transfer_leaves(&self, ids: Vec<Hash>) -> Vec<Hash> {
+        if self.is_v1() {
+            return ids;
+        }
+        merkle::parents(self.transfer_salts(ids.len()).into_iter().zip(ids).map(Into::into))
+    }
+
+    pub(crate) fn transfer_salt(&self, index: usize) -> Option<Hash> {
+        self.transfer_salts(index + 1).pop().filter(|_| !self.is_v1())
+    }
+
+    /// Showing one salt tells nothing about the others. A BLAKE3 stream costs far less than a hash each.
+    fn transfer_salts(&self, count: usize) -> Vec<Hash> {
+        let mut salts = vec![[0; 32]; count];
+        blake3::Hasher::new_keyed(&self.inputs.0).finalize_xof().fill(salts.as_flattened_mut());
+        salts.into_iter().map(Hash).collect()
+    }
+
+    fn total_salt(&self, member: usize) -> Hash {
+        hash_bytes("total salt", &[&self.inputs.0, &(member as u32).to_le_bytes()])
+    }
+
+    fn total_leaves(&self) -> Vec<Hash> {
+        let totals = self.member_totals.iter().enumerate();
+        totals.map(|(member, &total)| total_leaf(self.total_salt(member), total)).collect()
+    }
+}

@@ -1,0 +1,147 @@
+//! Proof that every member signed a header, which shows as little of it as its version allows.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header, HeaderSummary,
+    Manifest, Signature, all_true, chained_hash,
+};
+
+/// A version 2 header with no amounts in it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicHeader {
+    pub head: HeadId,
+    pub number: u64,
+    pub previous: Hash,
+    #[serde(flatten)]
+    pub summary: HeaderSummary,
+}
+
+/// As much of a header as a proof shows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a header, a public header or a summary's digest")]
+pub enum Link {
+    Whole(Box<Header>),
+    Public(Box<PublicHeader>),
+    /// Its [`HeaderSummary::digest`]. The link before gives the rest.
+    Digest(Hash),
+}
+
+/// A header's place in its head's chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub head: HeadId,
+    pub number: u64,
+    pub hash: Hash,
+}
+
+impl Link {
+    pub(crate) fn public(header: &Header) -> Self {
+        let Header { head, number, previous, .. } = *header;
+        match header.summary() {
+            Some(summary) => {
+                Self::Public(Box::new(PublicHeader { head, number, previous, summary }))
+            }
+            None => Self::Whole(Box::new(header.clone())),
+        }
+    }
+
+    pub(crate) fn digest(header: &Header) -> Self {
+        header.summary().map_or_else(|| Self::public(header), |it| Self::Digest(it.digest()))
+    }
+
+    pub(crate) fn is_v1(&self) -> bool {
+        matches!(self, Self::Whole(header) if header.is_v1())
+    }
+
+    /// None unless it follows `before`.
+    pub(crate) fn place(&self, before: Option<Place>) -> Option<Place> {
+        let (head, number, previous, summary) = match self {
+            Self::Whole(header) => {
+                let Header { head, number, previous, .. } = **header;
+                let place = Place { head, number, hash: header.hash() };
+                return before.is_none_or(|it| it.hash == previous).then_some(place);
+            }
+            Self::Public(it) => (it.head, it.number, it.previous, it.summary.digest()),
+            Self::Digest(digest) => {
+                (before?.head, before?.number.checked_add(1)?, before?.hash, *digest)
+            }
+        };
+        let place = Place { head, number, hash: chained_hash(head, number, previous, summary) };
+        before.is_none_or(|it| it.hash == previous).then_some(place)
+    }
+
+    fn manifest_hash(&self) -> Option<Hash> {
+        match self {
+            Self::Whole(header) => Some(header.manifest_hash()),
+            Self::Public(header) => Some(header.summary.manifest),
+            Self::Digest(_) => None,
+        }
+    }
+}
+
+/// A certificate without its amounts and withdrawals.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedLink {
+    pub header: Link,
+    pub signatures: Vec<Signature>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderProof {
+    /// From the proven header up to just before the certified one. Empty if they are the same.
+    pub links: Vec<Link>,
+    pub certificate: SignedLink,
+}
+
+impl HeaderProof {
+    /// `headers` run from the one to prove up to just before the certificate's.
+    pub fn new(headers: &[Header], certificate: &Certificate) -> Self {
+        let first = headers.iter().take(1).map(Link::public);
+        let links = first.chain(headers.iter().skip(1).map(Link::digest)).collect();
+        let (header, signatures) =
+            (Link::public(&certificate.header), certificate.signatures.clone());
+        Self { links, certificate: SignedLink { header, signatures } }
+    }
+
+    /// The header that it proves.
+    pub fn header(&self) -> &Link {
+        self.links.first().unwrap_or(&self.certificate.header)
+    }
+
+    /// Returns the number of that header.
+    pub fn verify(&self, manifest: &Manifest) -> Result<u64, BadReceipt> {
+        self.ends(manifest).map(|(proven, _)| proven.number)
+    }
+
+    /// Verifies, and gives the places of the proven header and the certified one.
+    pub(crate) fn ends(&self, manifest: &Manifest) -> Result<(Place, Place), BadReceipt> {
+        let SignedLink { header, signatures } = &self.certificate;
+        let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
+        if certified.head != head || header.manifest_hash() != Some(Hash(head.0)) {
+            return Err(BadCertificate::OtherHead.into());
+        }
+        if signatures.len() != manifest.members.len() {
+            return Err(BadCertificate::MemberCount.into());
+        }
+        if !all_true(&header_claims(certified.hash, signatures, manifest)) {
+            return Err(BadCertificate::Signature.into());
+        }
+        let mut chain = self.links.iter().chain([header]);
+        chain
+            .try_fold(None, |before, link| link.place(before).map(Some))
+            .ok_or(BadReceipt::Links)?;
+        Ok((self.header().place(None).ok_or(BadReceipt::Links)?, certified))
+    }
+}
+
+pub(crate) fn header_claims(
+    hash: Hash,
+    signatures: &[Signature],
+    manifest: &Manifest,
+) -> Vec<Claim> {
+    let signers = manifest.members.iter().map(|card| card.keys.head).zip(signatures);
+    signers
+        .map(|(key, &signature)| Claim { domain: Domain::Header, hash, key, signature })
+        .collect()
+}
