@@ -3,13 +3,15 @@
 //! Every hidden value is hashed with a salt that comes from the header's `inputs`. That digest
 //! covers each member's secret salt for the round and is itself hidden, so guesses cannot be tested.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, HeadId, Header, HeaderVersion, hash_bytes, hash_of, merkle};
 
 /// What a version 2 header says, with all amounts hidden behind hashes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct HeaderSummary {
     pub manifest: Hash,
     pub time_ms: u64,

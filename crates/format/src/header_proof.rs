@@ -1,5 +1,6 @@
 //! Proof that every member signed a header, which shows as little of it as its version allows.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -8,7 +9,9 @@ use crate::{
 };
 
 /// A version 2 header with no amounts in it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct PublicHeader {
     pub head: HeadId,
     pub number: u64,
@@ -18,7 +21,7 @@ pub struct PublicHeader {
 }
 
 /// As much of a header as a proof shows.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(untagged, expecting = "a header, a public header or a summary's digest")]
 pub enum Link {
     Whole(Box<Header>),
@@ -81,13 +84,13 @@ impl Link {
 }
 
 /// A certificate without its amounts and withdrawals.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedLink {
     pub header: Link,
     pub signatures: Vec<Signature>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HeaderProof {
     /// From the proven header up to just before the certified one. Empty if they are the same.
     pub links: Vec<Link>,

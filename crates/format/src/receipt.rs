@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::header_proof::Place;
@@ -12,7 +13,7 @@ use crate::{
     all_true, merkle,
 };
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Receipt {
     pub id: TransferId,
     /// What was paid, and to whom. A receipt without it still proves the id.
