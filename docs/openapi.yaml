@@ -341,6 +341,29 @@ paths:
           description: It is put off
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/group/hand-over:
+    post:
+      operationId: handOver
+      summary: Have another node of this member's group lead
+      x-scope: admin
+      responses:
+        "200":
+          description: The leader has begun to hand over
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/group/retire:
+    post:
+      operationId: retire
+      summary: Say that a node of this member's group is gone for good
+      x-scope: admin
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Retirement" } } }
+      responses:
+        "200":
+          description: The group will never take it back
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/stream:
     get:
       operationId: stream
@@ -785,7 +808,7 @@ components:
         [head, member, members, condition, halted, obstacle, waiting_for, unreachable, stall_ms,
          signed, certified, saved, history_from, snapshot_height, ledger, entries,
          open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
-         version, recent, disk]
+         group, version, recent, disk]
       properties:
         head: { $ref: "#/components/schemas/Bytes32" }
         member: { $ref: "#/components/schemas/Count" }
@@ -808,9 +831,34 @@ components:
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
+        group: { oneOf: [{ $ref: "#/components/schemas/GroupStatus" }, { type: "null" }] }
         version: { type: string }
         recent: { $ref: "#/components/schemas/Recent" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
+    GroupStatus:
+      type: object
+      required: [node, role, term, has_slack, nodes, retired]
+      properties:
+        node: { type: string }
+        role: { $ref: "#/components/schemas/NodeRole" }
+        term: { $ref: "#/components/schemas/Count" }
+        has_slack: { type: boolean }
+        nodes: { type: array, items: { $ref: "#/components/schemas/GroupNode" } }
+        retired: { type: array, items: { type: string } }
+    GroupNode:
+      type: object
+      required: [name, role, lag_rounds, trouble]
+      properties:
+        name: { type: string }
+        role: { $ref: "#/components/schemas/NodeRole" }
+        lag_rounds: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        trouble: { enum: [stopping, halted, full_disk, slow_disk, catching_up, no_ledger, null] }
+    NodeRole: { type: string, enum: [starting, joining, follower, leader, retired, unreachable] }
+    Retirement:
+      type: object
+      required: [node]
+      properties:
+        node: { type: string }
     LedgerStatus:
       type: object
       required:

@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let store = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 14 };
     let (mut log, archive, summary) =
         headwater_store::open(Arc::new(FakeDisk::new(0)), manifest.head_id(), store).unwrap();
-    let incarnation = Incarnation { started_ms: 1, nonce: 1 };
+    let incarnation = Incarnation { started_ms: 1, nonce: 1, term: None };
     let config = Config {
         manifest,
         head_key: HEAD.members[0].head.clone(),

@@ -14,6 +14,7 @@ mod demo;
 mod deposit;
 mod devnet;
 mod exit;
+mod group;
 mod keygen;
 mod ledger;
 mod manifest;
@@ -54,6 +55,7 @@ commands! {
     Manifest => manifest,
     Configure => configure,
     Node => node,
+    Group => group,
     Address => address,
     Status => status,
     Balance => balance,

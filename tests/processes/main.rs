@@ -5,6 +5,7 @@ mod bench;
 mod commands;
 mod endpoints;
 mod exit;
+mod group;
 mod hosting;
 mod joining;
 mod links;

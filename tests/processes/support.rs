@@ -54,7 +54,7 @@ impl Net {
 
     pub async fn fund(&self) {
         self.wait_until_all_saving().await.unwrap();
-        let deposits: Vec<_> = self.members().map(|(id, _)| (id, DEPOSIT)).collect();
+        let deposits: Vec<_> = self.plan().members().map(|it| (it.id, DEPOSIT)).collect();
         self.deposit(&deposits).await.unwrap();
     }
 

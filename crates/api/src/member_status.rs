@@ -1,10 +1,15 @@
 //! What a member says about itself.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+use crate::GroupStatus;
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
     /// Has not yet heard from every peer and caught up.
@@ -22,7 +27,7 @@ pub enum Condition {
 }
 
 #[serde_as]
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub head: HeadId,
     pub member: usize,
@@ -60,10 +65,12 @@ pub struct Status {
     pub withdrawals_in_transit: u128,
     /// Whether this member proposes to end the head.
     pub proposes_end: bool,
+    /// None at a lone node.
+    pub group: Option<GroupStatus>,
 }
 
 #[serde_as]
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct LedgerStatus {
     pub height: u64,
     pub final_height: u64,

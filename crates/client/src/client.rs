@@ -163,6 +163,14 @@ impl Client {
         self.json(self.post("/v1/head/postpone").json(&Postponement { blocks })).await
     }
 
+    pub async fn hand_over(&self) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/group/hand-over")).await
+    }
+
+    pub async fn retire(&self, node: String) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/group/retire").json(&headwater_api::Retirement { node })).await
+    }
+
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
     }

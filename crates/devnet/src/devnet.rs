@@ -23,7 +23,8 @@ const CROWD_NICENESS: i32 = 19;
 pub struct Devnet {
     plan: Plan,
     root: PathBuf,
-    members: BTreeMap<MemberId, Process>,
+    /// By member and machine.
+    members: BTreeMap<(MemberId, usize), Process>,
     ledger: Option<Process>,
     ledger_client: LedgerClient,
 }
@@ -43,10 +44,11 @@ impl Devnet {
     pub fn lay_out(binary: &Path, root: &Path, plan: Plan) -> Result<Self> {
         let root = std::path::absolute(root)?;
         let mut members = BTreeMap::new();
-        for member in plan.local_members() {
-            let folder = layout::member_folder(&root, member.id);
+        for member in plan.local_machines() {
+            let folder = layout::machine_folder(&root, member.id, member.machine);
             let arguments = layout::member(&folder, &plan, member)?;
-            members.insert(member.id, Process::new(binary, arguments, folder.join("node.log")));
+            let process = Process::new(binary, arguments, folder.join("node.log"));
+            members.insert((member.id, member.machine), process);
         }
         let mut ledger = None;
         if plan.ledger_is_local() {
@@ -80,25 +82,37 @@ impl Devnet {
     }
 
     pub async fn wait_until_all_saving(&self) -> Result<()> {
-        for &id in self.members.keys() {
-            self.wait_until_saving(id).await?;
+        for &(id, machine) in self.members.keys() {
+            self.wait_until_machine_saves(id, machine).await?;
         }
         Ok(())
     }
 
     pub async fn wait_until_saving(&self, id: MemberId) -> Result<()> {
-        let client = self.client(id)?;
+        self.wait_until_machine_saves(id, 0).await
+    }
+
+    pub async fn wait_until_machine_saves(&self, id: MemberId, machine: usize) -> Result<()> {
+        let client = self.machine_client(id, machine)?;
         let probe = || async {
             let status = client.status().await?.member;
             ensure!(status.condition == Condition::Saving, "its status is {status:?}");
             Ok(())
         };
-        wait_for(self.members.get(&id), probe).await.with_context(|| format!("{id} is not saving"))
+        wait_for(self.members.get(&(id, machine)), probe)
+            .await
+            .with_context(|| format!("{id} is not saving"))
     }
 
     /// A new client with every scope. For another host's member, its `tls` must be the plan's.
     pub fn client(&self, id: MemberId) -> Result<Client> {
         self.client_at(id, &self.plan.member(id).api_url())
+    }
+
+    /// A client of that one machine.
+    pub fn machine_client(&self, id: MemberId, machine: usize) -> Result<Client> {
+        let plan = self.plan.machines(id).nth(machine).context("there is no such machine")?;
+        self.client_at(id, &plan.api_url())
     }
 
     /// For reaching the member through a proxy.
@@ -132,18 +146,27 @@ impl Devnet {
         self.ledger.as_ref()
     }
 
-    /// Panics if the member runs on another host.
+    /// Its first machine. Panics if that runs on another host.
     pub fn member(&self, id: MemberId) -> &Process {
-        &self.members[&id]
+        self.machine(id, 0)
     }
 
+    pub fn machine(&self, id: MemberId, machine: usize) -> &Process {
+        &self.members[&(id, machine)]
+    }
+
+    /// Every local machine, with its member.
     pub fn members(&self) -> impl Iterator<Item = (MemberId, &Process)> {
-        self.members.iter().map(|(&id, process)| (id, process))
+        self.members.iter().map(|(&(id, _), process)| (id, process))
     }
 
     /// Holds `node.toml`, `manifest.json`, `token`, and `head.key`, `fuel.key` and `funds.key`.
     pub fn folder(&self, id: MemberId) -> PathBuf {
-        layout::member_folder(&self.root, id)
+        self.machine_folder(id, 0)
+    }
+
+    pub fn machine_folder(&self, id: MemberId, machine: usize) -> PathBuf {
+        layout::machine_folder(&self.root, id, machine)
     }
 
     /// All that the member itself writes.
@@ -154,7 +177,17 @@ impl Devnet {
     /// Makes each of the member's syncs take longer, until called with zero. Needs `disk_faults`,
     /// with which a kill also loses every write that was not synced.
     pub fn set_sync_delay(&self, id: MemberId, delay: Duration) -> Result<()> {
-        layout::write(&self.folder(id), layout::SYNC_DELAY, &delay.as_millis().to_string())
+        self.set_machine_sync_delay(id, 0, delay)
+    }
+
+    pub fn set_machine_sync_delay(
+        &self,
+        id: MemberId,
+        machine: usize,
+        delay: Duration,
+    ) -> Result<()> {
+        let folder = self.machine_folder(id, machine);
+        layout::write(&folder, layout::SYNC_DELAY, &delay.as_millis().to_string())
     }
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use headwater_files::{key_text, pretty_json};
 use toml::{Table, toml};
 
-use crate::{ApiTls, MemberId, MemberPlan, Plan};
+use crate::{ApiTls, MACHINE_NAMES, MemberId, MemberPlan, Plan};
 
 pub const CONFIG: &str = "node.toml";
 pub const DATA: &str = "data";
@@ -18,8 +18,9 @@ pub const TLS_CERTIFICATE: &str = "tls.pem";
 const TLS_KEY: &str = "tls.key";
 pub const SYNC_DELAY: &str = "sync-delay-ms";
 
-pub fn member_folder(root: &Path, id: MemberId) -> PathBuf {
-    root.join(format!("head-{}/member-{}", id.head, id.member))
+pub fn machine_folder(root: &Path, id: MemberId, machine: usize) -> PathBuf {
+    let suffix = if machine == 0 { String::new() } else { format!("-{}", MACHINE_NAMES[machine]) };
+    root.join(format!("head-{}/member-{}{suffix}", id.head, id.member))
 }
 
 /// Writes the ledger's files, and returns its arguments.
@@ -73,12 +74,18 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
     let peers: Table = others
         .map(|peer| {
             let route = member.routes.get(&peer.id.member).cloned();
-            (peer.id.member.to_string(), route.unwrap_or_else(|| peer.peer_address()).into())
+            let direct = || plan.machines(peer.id).map(MemberPlan::peer_address).collect();
+            let addresses: Vec<String> = route.map_or_else(direct, |route| vec![route]);
+            let value = match &addresses[..] {
+                [lone] => lone.as_str().into(),
+                _ => addresses.into(),
+            };
+            (peer.id.member.to_string(), value)
         })
         .collect();
     let cores = plan.spec.cores.unwrap_or_else(|| {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        (cores / plan.local_members().count()).clamp(1, 8)
+        (cores / plan.local_machines().count()).clamp(1, 8)
     });
     let mut config = toml! {
         manifest = "manifest.json"
@@ -91,6 +98,19 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
         peers = peers
         api = (api(member))
     };
+    if let Some(port) = member.group_port {
+        let node = |it: &MemberPlan| {
+            let address = format!("{}:{}", it.host, it.group_port?);
+            Some((MACHINE_NAMES[it.machine].to_owned(), address.into()))
+        };
+        let nodes: Table = plan.machines(member.id).filter_map(node).collect();
+        let group = toml! {
+            name = (MACHINE_NAMES[member.machine])
+            listen = (listen_address(plan.spec.hosts.is_some(), port))
+            nodes = nodes
+        };
+        config.insert("group".into(), group.into());
+    }
     if plan.tls.is_some() {
         config.insert("ledger_ca_file".into(), format!("../../{LEDGER_CA}").into());
     }

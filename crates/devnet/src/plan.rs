@@ -1,6 +1,6 @@
 //! Every key, manifest and address of a devnet, worked out from a seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +16,8 @@ pub struct Spec {
     pub seed: Option<u64>,
     /// The number of members in each head.
     pub heads: Vec<usize>,
+    /// The members that are groups of three machines. The others are lone nodes.
+    pub groups: BTreeSet<MemberId>,
     pub terms: Terms,
     pub ledger: LedgerSettings,
     /// What each member's funds key owns on the main ledger at the start, one amount an entry.
@@ -48,7 +50,8 @@ pub struct Hosts {
     pub ledger_host: usize,
     /// The host of each member of each head.
     pub placement: Vec<Vec<usize>>,
-    /// Each host uses ports from here up: one for the ledger, then two for each of its members.
+    /// Each host uses ports from here up: one for the ledger, then two for each lone
+    /// member, and three for each machine of a group.
     pub first_port: u16,
 }
 
@@ -58,6 +61,7 @@ impl Spec {
         Self {
             seed: None,
             heads,
+            groups: BTreeSet::new(),
             terms: Terms::default(),
             ledger: LedgerSettings { block_ms: 1000, tx_per_block, background_tx: 0, max_tx_bytes },
             member_funds: vec![1_000_000_000; 4],
@@ -82,9 +86,17 @@ impl fmt::Display for MemberId {
     }
 }
 
+/// The names of a group's nodes.
+pub const MACHINE_NAMES: [&str; 3] = ["a", "b", "c"];
+
+/// One machine of a member.
 #[derive(Debug, Clone)]
 pub struct MemberPlan {
     pub id: MemberId,
+    /// Counted from 0. A lone member has only that one.
+    pub machine: usize,
+    /// In a group: for links from its other nodes.
+    pub group_port: Option<u16>,
     pub head_key: SecretKey,
     pub fuel_key: SecretKey,
     pub funds_key: SecretKey,
@@ -148,7 +160,9 @@ pub struct Plan {
     pub tls: Option<ApiTls>,
     /// One for each head.
     pub manifests: Vec<Manifest>,
+    /// The first machine of each.
     members: Vec<Vec<MemberPlan>>,
+    other_machines: Vec<MemberPlan>,
     _reserved: Ports,
 }
 
@@ -162,7 +176,7 @@ impl Plan {
         let mut ports = Ports::new(spec.hosts.as_ref());
         let (ledger_host, ledger_port) =
             ports.take(spec.hosts.as_ref().map_or(0, |hosts| hosts.ledger_host))?;
-        let (mut manifests, mut members) = (Vec::new(), Vec::new());
+        let (mut manifests, mut members, mut other_machines) = (Vec::new(), Vec::new(), Vec::new());
         for (head, &size) in spec.heads.iter().enumerate() {
             let mut plans = Vec::new();
             for member in 0..size {
@@ -171,8 +185,14 @@ impl Plan {
                 let key = |purpose| SecretKey::from_seed(derive(purpose, head, member).0);
                 let ((host, peer_port), (_, api_port)) =
                     (ports.take(host_index)?, ports.take(host_index)?);
-                plans.push(MemberPlan {
+                let is_group = spec.groups.contains(&id);
+                let first = MemberPlan {
                     id,
+                    machine: 0,
+                    group_port: is_group
+                        .then(|| ports.take(host_index))
+                        .transpose()?
+                        .map(|it| it.1),
                     head_key: key("head"),
                     fuel_key: key("fuel"),
                     funds_key: key("funds"),
@@ -184,7 +204,15 @@ impl Plan {
                     tower: None,
                     token: derive("token", head, member).to_string(),
                     routes: BTreeMap::new(),
-                });
+                };
+                for machine in (1..MACHINE_NAMES.len()).filter(|_| is_group) {
+                    let mut port = || ports.take(host_index).map(|(_, port)| port);
+                    let (peer_port, api_port, group_port) = (port()?, port()?, Some(port()?));
+                    let plan =
+                        MemberPlan { machine, peer_port, api_port, group_port, ..first.clone() };
+                    other_machines.push(plan);
+                }
+                plans.push(first);
             }
             let card = |m: &MemberPlan| MemberCard::new(&m.head_key, &m.fuel_key, &m.funds_key);
             let manifest = Manifest {
@@ -211,6 +239,7 @@ impl Plan {
             admin_token,
             manifests,
             members,
+            other_machines,
             _reserved: ports,
         })
     }
@@ -238,6 +267,16 @@ impl Plan {
 
     pub fn members(&self) -> impl Iterator<Item = &MemberPlan> {
         self.members.iter().flatten()
+    }
+
+    /// One for a lone member, and three for a group.
+    pub fn machines(&self, id: MemberId) -> impl Iterator<Item = &MemberPlan> {
+        let others = self.other_machines.iter().filter(move |machine| machine.id == id);
+        std::iter::once(self.member(id)).chain(others)
+    }
+
+    pub fn local_machines(&self) -> impl Iterator<Item = &MemberPlan> {
+        self.members().chain(&self.other_machines).filter(|machine| machine.is_local)
     }
 
     pub fn local_members(&self) -> impl Iterator<Item = &MemberPlan> {

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{HeadId, Manifest, SecretKey};
 use serde::{Deserialize, Serialize};
 
+use crate::term::Term;
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Now {
     /// From a clock that runs through pauses and suspends: the ledger lease is timed on it.
@@ -29,6 +31,8 @@ pub struct Incarnation {
     pub started_ms: u64,
     /// Random. It also keys the member's hash tables.
     pub nonce: u64,
+    /// A group's leader has one. Between two that do, the higher wins.
+    pub term: Option<Term>,
 }
 
 /// Settings that affect speed and memory, never safety.
@@ -100,7 +104,7 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub const PROCESS: Incarnation = Incarnation { started_ms: 0, nonce: 0 };
+    pub const PROCESS: Incarnation = Incarnation { started_ms: 0, nonce: 0, term: None };
 
     /// The first member's configuration, and the keys of both.
     pub fn two_members() -> (Config, TestHead) {

@@ -8,6 +8,7 @@
 
 mod config;
 mod request;
+mod term;
 
 mod message;
 
@@ -38,10 +39,13 @@ mod report;
 mod member;
 
 pub use config::{Config, Incarnation, LinkId, Now, Tuning};
-pub use headwater_api::{Condition, LedgerStatus, Status};
+pub use headwater_api::{
+    Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
+};
 pub use interface::*;
 pub use jobs::{Done, Job, JobKind};
 pub use member::Member;
 pub use message::*;
 pub use notice::*;
 pub use request::*;
+pub use term::Term;

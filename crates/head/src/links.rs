@@ -38,6 +38,19 @@ struct Link {
     silent_pings: u32,
 }
 
+impl Link {
+    fn new(id: LinkId, now_us: u64) -> Self {
+        Self {
+            id,
+            is_greeted: false,
+            heard_us: now_us,
+            pinged_us: now_us,
+            pings: 0,
+            silent_pings: 0,
+        }
+    }
+}
+
 pub(crate) struct Links {
     identity: Arc<Identity>,
     /// In the manifest's order.
@@ -60,10 +73,22 @@ impl Links {
         if peer == self.identity.me || peer >= self.peers.len() {
             return Err("it is not a peer");
         }
+        if incarnation.term.is_some_and(|term| term.number == 0) {
+            return Err("it only tried the path");
+        }
         if let Some((newest, known)) = self.peers[peer].newest {
             let is_same_process = known == incarnation;
+            let terms = known.term.zip(incarnation.term).filter(|_| !mutant("link-to-any-term"));
+            let is_later_term = terms.map(|(known, new)| new.number > known.number);
+            if is_later_term == Some(false) && !is_same_process {
+                out.push(Effect::Send { links: vec![id], message: Message::Superseded(known) });
+                return Err("its group has had a later leader");
+            }
             // A slow handshake from a process that has since died must not displace its successor.
-            if id < newest && (!is_same_process || self.is_linked(peer)) {
+            if id < newest
+                && is_later_term != Some(true)
+                && (!is_same_process || self.is_linked(peer))
+            {
                 return Err("a newer link exists");
             }
             if !is_same_process {
@@ -71,17 +96,22 @@ impl Links {
             }
         }
         self.disconnect(peer, "a newer link replaces it", out);
-        let now_us = out.now_us();
         self.peers[peer].newest = Some((id, incarnation));
-        self.peers[peer].link = Some(Link {
-            id,
-            is_greeted: false,
-            heard_us: now_us,
-            pinged_us: now_us,
-            pings: 0,
-            silent_pings: 0,
-        });
+        self.peers[peer].link = Some(Link::new(id, out.now_us()));
         Ok(())
+    }
+
+    /// A follower has no peers. It fetches from a node of its group, which takes one's place.
+    pub fn set_source(&mut self, id: Option<LinkId>, now_us: u64) {
+        let place = (self.identity.me + 1) % self.peers.len();
+        if self.link_to(place) != id {
+            self.peers[place].link = id.map(|id| Link::new(id, now_us));
+        }
+    }
+
+    /// What another node of this member's group fetches is counted under this member's own place.
+    pub fn is_own_group(&self, peer: usize) -> bool {
+        peer == self.identity.me
     }
 
     pub fn disconnect(&mut self, peer: usize, why: &str, out: &mut Outbox) {

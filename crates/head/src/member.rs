@@ -1,6 +1,7 @@
 //! Routes events to the parts, runs their stages in order, and makes the changes of phase that
 //! touch several. Every decision of substance is some part's.
 
+mod grouped;
 #[cfg(test)]
 mod tests;
 
@@ -132,6 +133,7 @@ impl Member {
                 self.out.on_log_failed();
                 self.halt(Halt::LogFailed(error));
             }
+            Event::Done(done) if self.out.is_outdated(&done) => {}
             Event::Done(done) => self.on_finished(done.0),
             Event::TowerHas(certificate) => self.on_tower(Some(certificate)),
             Event::TowerEmpty => self.on_tower(None),
@@ -210,6 +212,9 @@ impl Member {
                 lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
                 self.reads.on_pong(sent_us);
             }
+            Message::Superseded(Incarnation { term: Some(term), .. })
+                if !term.is_signed_by(self.identity.head, self.identity.key.public())
+                    || life.on_remembered(term.number) => {}
             // A liar can send this too, but it could stop the head anyway, and the guard runs on.
             Message::Superseded(by) if by > self.identity.incarnation => {
                 self.halt(Halt::Superseded { peer });
@@ -242,6 +247,9 @@ impl Member {
                 self.out.append(Record::Ending);
                 return self.reads.accept(ticket, &self.out);
             }
+            Request::HandOver | Request::Retire { .. } => {
+                Reply::Failed(Failure::Group("this member is a lone node, not a group".to_owned()))
+            }
             read => return self.reads.on_read(ticket, read, read_sources!(self), &mut self.out),
         };
         self.out.reply(ticket, reply);
@@ -267,10 +275,14 @@ impl Member {
         self.countdown.on_view(self.report().oldest_work_us(), &self.ledger, now_us);
         if is_broken {
             self.halt(Halt::FinalityBroken);
+        }
+        // In a group, only the leader decides to close.
+        let decides = !self.life.is_follower() || mutant("follower-starts-a-close");
+        if is_broken && decides {
             self.close(CloseReason::FinalityBroken);
         } else if is_closed {
             self.close(CloseReason::OnLedger);
-        } else if self.report().closes_in_blocks() == Some(0) {
+        } else if decides && self.report().closes_in_blocks() == Some(0) {
             self.close(CloseReason::Stalled);
         }
     }
@@ -374,7 +386,7 @@ impl Member {
         // In a close, this member's own state matters more than helping a peer.
         let best = self.votes.certificates().best().filter(|_| !self.life.is_closing());
         let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
-        self.executor.load_if_wanted(checkpoint, &mut self.out);
+        self.executor.load_if_wanted(checkpoint, self.life.is_follower(), &mut self.out);
         let is_behind = self.votes.certificates().best_number() > self.executor.executed();
         if self.life.is_caught_up() && is_behind && self.ledger.final_certificate().is_none() {
             self.out.notify(Notice::FellBehind);
@@ -404,6 +416,9 @@ impl Member {
 
     fn tend_links(&mut self) {
         self.drop_taken_events();
+        if self.life.is_follower() {
+            return;
+        }
         let (is_stalled, awaited) = (self.report().is_stalled(), self.catch_up.awaited_link());
         for peer in self.identity.peers() {
             if self.links.awaits_greeting(peer) && self.executor.is_loaded() {
@@ -469,6 +484,9 @@ impl Member {
         self.votes.feed_tower(&self.life, &mut self.out);
         if self.life.may_vote() && (self.ledger.is_leased(&self.out) || mutant("no-lease")) {
             self.votes.hold(&self.links, &mut self.out);
+        }
+        if self.life.is_follower() {
+            self.votes.save_as_logged(&mut self.out);
         }
         // The window has moved, which may let the next round start.
         if self.votes.save(&mut self.out) {
@@ -548,6 +566,11 @@ impl Member {
     fn guard(&mut self) {
         let certificates = self.votes.certificates();
         self.executor.forget_pages_below(certificates.certified());
+        // Routine work is the leader's: three guards would only outbid each other.
+        let is_idle = !self.life.is_closing() || mutant("only-the-leader-guards");
+        if self.life.is_follower() && is_idle {
+            return;
+        }
         let head = self.ledger.view().and_then(|view| view.head.as_ref());
         let knows = Knowledge {
             best: certificates.best().map(Arc::as_ref),
@@ -650,7 +673,10 @@ impl Member {
     }
 
     fn disconnect_all(&mut self, why: &str) {
-        self.identity.peers().for_each(|peer| self.disconnect(peer, why));
+        // A follower's one link is its group's, and not this member's to close.
+        if !self.life.is_follower() {
+            self.identity.peers().for_each(|peer| self.disconnect(peer, why));
+        }
     }
 
     fn drop_taken_events(&mut self) {

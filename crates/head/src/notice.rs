@@ -81,6 +81,8 @@ pub enum CloseReason {
     Operator,
     #[error("the main ledger shows a close")]
     OnLedger,
+    #[error("its group has decided to")]
+    Group,
     #[error("it has stalled for longer than the manifest allows")]
     Stalled,
     #[error("the main ledger erased a final block")]

@@ -7,7 +7,7 @@ use headwater_store::Record;
 
 use crate::config::Now;
 use crate::interface::Effect;
-use crate::jobs::{Job, Task};
+use crate::jobs::{Done, Job, Task};
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 
@@ -26,12 +26,22 @@ pub(crate) struct Outbox {
     appended: LogPosition,
     durable: LogPosition,
     has_log_failed: bool,
+    /// Counts changes of role. Each job carries it.
+    era: u64,
 }
 
 impl Outbox {
     pub fn new(now: Now) -> Self {
         let (effects, appended, durable) = Default::default();
-        Self { now, effects, wake_at_us: now.mono_us, appended, durable, has_log_failed: false }
+        Self {
+            now,
+            effects,
+            wake_at_us: now.mono_us,
+            appended,
+            durable,
+            has_log_failed: false,
+            era: 0,
+        }
     }
 
     pub fn set_now(&mut self, now: Now) {
@@ -119,7 +129,16 @@ impl Outbox {
     }
 
     pub fn run(&mut self, task: Task) {
-        self.push(Effect::Run(Job(task)));
+        self.push(Effect::Run(Job(task, self.era)));
+    }
+
+    pub fn outdate_jobs(&mut self) {
+        self.era += 1;
+    }
+
+    /// Whether the part that asked for this job has been replaced since.
+    pub fn is_outdated(&self, Done(finished, era): &Done) -> bool {
+        *era < self.era && finished.is_for_one_role()
     }
 
     pub fn notify(&mut self, notice: Notice) {

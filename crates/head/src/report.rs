@@ -53,14 +53,14 @@ impl Report<'_> {
         self.oldest_work_us().and(self.countdown.blocks_left(self.stall_us(), self.ledger))
     }
 
-    fn is_out_of_room(&self) -> bool {
+    pub fn is_out_of_room(&self) -> bool {
         self.upkeep.is_out_of_room(self.executor.pending_checkpoint().is_some())
     }
 
     pub fn refusing(&self) -> Refusing {
         if self.life.is_closing() || self.executor.header().is_some_and(|header| header.last) {
             Refusing::All(Refusal::Closing)
-        } else if self.life.halted().is_some() || self.is_out_of_room() {
+        } else if self.life.halted().is_some() || self.is_out_of_room() || self.life.is_follower() {
             Refusing::All(Refusal::Stalled)
         } else if !self.life.is_caught_up() {
             Refusing::WhenFull(Refusal::CatchingUp)
@@ -89,7 +89,7 @@ impl Report<'_> {
         self.identity.peers().filter(is_missing).collect()
     }
 
-    fn condition(&self) -> Condition {
+    pub fn condition(&self) -> Condition {
         let is_open = self.ledger.view().is_some_and(|view| view.head.is_some());
         let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
         match self.life.phase() {
@@ -147,6 +147,7 @@ impl Report<'_> {
                 .filter(|_| !is_settled)
                 .map_or(0, |best| best.unpaid.iter().map(|it| u128::from(it.amount)).sum()),
             proposes_end: self.proposes_end,
+            group: None,
         }
     }
 

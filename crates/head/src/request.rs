@@ -1,5 +1,6 @@
 //! What clients and operators ask a member, apart from submitting transfers.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Status;
 use headwater_format::{
     Address, Answer, Certificate, Entry, EntryId, Page, PublicKey, Receipt, TransferId,
@@ -8,7 +9,7 @@ use headwater_format::{
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Needs no peer.
     Status,
@@ -53,9 +54,26 @@ pub enum Request {
     Postpone {
         blocks: u64,
     },
+    /// Has another node of this member's group lead.
+    HandOver,
+    /// Says that a node of this member's group is gone for good.
+    Retire {
+        node: String,
+    },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+impl Request {
+    /// Whether its reply may have to pass the read barrier.
+    pub fn is_read(&self) -> bool {
+        use Request::{Certificate, Close, End, HandOver, Postpone, Retire, Status};
+        !matches!(
+            self,
+            Status | Certificate | Close | End | Postpone { .. } | HandOver | Retire { .. }
+        )
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     Status(Box<Status>),
     Certificate(Option<Box<Certificate>>),
@@ -72,7 +90,7 @@ pub enum Reply {
     Failed(Failure),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadValue {
     Barrier,
     Balance { amount: u64, entries: u64 },
@@ -82,7 +100,7 @@ pub enum ReadValue {
     Page(Option<Page>),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
     #[error("the head is not saving (waiting for members {waiting_for:?}); try again later")]
     Stalled { waiting_for: Vec<usize> },
@@ -90,4 +108,8 @@ pub enum Failure {
     Busy,
     #[error("the member cannot read its history: {0}")]
     Disk(String),
+    #[error("this node is behind its group; try again later, or ask another")]
+    Behind,
+    #[error("{0}")]
+    Group(String),
 }

@@ -11,6 +11,7 @@ use headwater_http::ServerConfig;
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 
+use crate::GroupConfig;
 use crate::link::{Addresses, MAX_ADDRESSES};
 
 const MAX_CORES: usize = 256;
@@ -38,6 +39,7 @@ pub struct Config {
     #[serde_as(as = "BTreeMap<Same, OneOrMany<Same>>")]
     pub peers: BTreeMap<String, Vec<String>>,
     pub api: ServerConfig,
+    pub group: Option<GroupConfig>,
     pub tower: Option<TowerConfig>,
     pub testing: Option<Testing>,
 }
@@ -87,6 +89,7 @@ impl Setup {
             HISTORY_MIB.start(),
             HISTORY_MIB.end()
         );
+        config.group.iter().try_for_each(GroupConfig::check)?;
         let manifest = read_manifest(&config.manifest).context("`manifest`")?;
         let head_key = read_key(&config.head_key).context("`head_key`")?;
         let fuel_key = read_key(&config.fuel_key).context("`fuel_key`")?;

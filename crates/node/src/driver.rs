@@ -1,19 +1,22 @@
 //! The loop around the core: gathers events, polls once, and carries out the effects.
 
+mod core;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use headwater_format::{Certificate, Transfer, ViewQuery};
-use headwater_head::{Effect, Event, Incarnation, Job, JobKind, LinkId, Member, Message, Notice};
+use headwater_group as group;
+use headwater_head::{Effect, Event, Job, JobKind, LinkId, Message};
 use headwater_server::Call;
 use headwater_store::{Archive, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
-use tokio::task::JoinSet;
 use tracing::{debug, info, warn};
 
+pub use self::core::Core;
 use crate::clock::{self, Timer};
-use crate::link::{Outbox, frame};
+use crate::link::{Outbox, Peers, Remote, frame};
 use crate::storage::LogWriter;
 use crate::threads::Pools;
 use crate::tickets::Tickets;
@@ -26,8 +29,10 @@ pub type Inputs = mpsc::Sender<Input>;
 
 pub enum Input {
     Event(Event),
-    LinkUp { link: LinkId, incarnation: Incarnation, outbox: Outbox },
+    Group(group::Event),
+    LinkUp { link: LinkId, outbox: Outbox },
     Message { link: LinkId, message: Message, _room: OwnedSemaphorePermit },
+    FromMate { link: LinkId, message: group::Message, _room: OwnedSemaphorePermit },
     LinkDown { link: LinkId, why: String },
 }
 
@@ -40,8 +45,7 @@ impl From<Event> for Input {
 /// Where effects go.
 pub struct Outlets {
     pub inputs: Inputs,
-    /// The tasks that dial and accept.
-    pub mesh: JoinSet<()>,
+    pub peers: Peers,
     pub log: LogWriter,
     pub archive: Archive,
     pub pools: Pools,
@@ -52,7 +56,7 @@ pub struct Outlets {
 }
 
 pub struct Driver {
-    member: Member,
+    core: Core,
     inputs: mpsc::Receiver<Input>,
     calls: mpsc::Receiver<Call>,
     outlets: Outlets,
@@ -65,14 +69,14 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        member: Member,
+        core: Core,
         inputs: mpsc::Receiver<Input>,
         calls: mpsc::Receiver<Call>,
         outlets: Outlets,
     ) -> Result<Self> {
         let (tickets, links, records, quick_jobs) = Default::default();
         Ok(Self {
-            member,
+            core,
             inputs,
             calls,
             outlets,
@@ -95,9 +99,9 @@ impl Driver {
             self.run_quick_jobs();
             self.drain();
             self.poll();
-            if self.member.is_fenced() {
+            if self.core.is_fenced() {
                 // Each new link would displace the process that has taken this member's place.
-                self.outlets.mesh.abort_all();
+                self.outlets.peers.stop();
             }
             if !self.quick_jobs.is_empty() {
                 // Peers wait for the slowest member, so its messages leave before its own checks.
@@ -107,7 +111,7 @@ impl Driver {
             if is_done(self) {
                 return Ok(());
             }
-            let wake_at_us = self.member.wake_at_us();
+            let wake_at_us = self.core.wake_at_us();
             let due = wake_at_us <= clock::mono_us();
             if due || !self.inputs.is_empty() || !self.calls.is_empty() {
                 // Links may share this thread, and must write what was just sent.
@@ -151,11 +155,22 @@ impl Driver {
         match input {
             Input::Message { link, message, .. } => self.handle(Event::Message { link, message }),
             Input::Event(event) => self.handle(event),
-            Input::LinkUp { link, incarnation, outbox } => {
-                let peer = outbox.peer;
-                info!(peer, link, "link up");
+            Input::FromMate { link, message, .. } => {
+                self.core.handle_in_group(group::Event::Message { link, message });
+            }
+            Input::Group(event) => self.core.handle_in_group(event),
+            Input::LinkUp { link, outbox } => {
+                let remote = outbox.remote.clone();
+                info!(peer = remote.peer(), node = remote.node(), link, "link up");
                 self.links.insert(link, outbox);
-                self.handle(Event::LinkUp { link, peer, incarnation });
+                match remote {
+                    Remote::Peer { peer, incarnation } => {
+                        self.handle(Event::LinkUp { link, peer, incarnation })
+                    }
+                    Remote::Mate { node } => {
+                        self.core.handle_in_group(group::Event::LinkUp { link, node })
+                    }
+                }
             }
             Input::LinkDown { link, why } => self.lose(link, &why),
         }
@@ -167,22 +182,35 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event) {
-        self.member.handle(clock::now(), event);
+        self.core.handle(event);
     }
 
     fn lose(&mut self, link: LinkId, why: &str) {
-        if let Some(outbox) = self.links.remove(&link) {
-            info!(peer = outbox.peer, link, why, "link down");
-            self.handle(Event::LinkDown { link });
+        let Some(Outbox { remote, .. }) = self.links.remove(&link) else { return };
+        info!(peer = remote.peer(), node = remote.node(), link, why, "link down");
+        match remote {
+            Remote::Peer { .. } => self.handle(Event::LinkDown { link }),
+            Remote::Mate { .. } => self.core.handle_in_group(group::Event::LinkDown { link }),
+        }
+    }
+
+    fn disconnect(&mut self, link: LinkId, why: &str) {
+        if let Some(mut outbox) = self.links.remove(&link) {
+            info!(
+                peer = outbox.remote.peer(),
+                node = outbox.remote.node(),
+                link,
+                why,
+                "link dropped"
+            );
+            outbox.flush();
         }
     }
 
     /// Each peer gets one write.
     fn poll(&mut self) {
         loop {
-            for effect in self.member.poll(clock::now()) {
-                self.apply(effect);
-            }
+            self.poll_core();
             if !self.records.is_empty() {
                 self.outlets.log.append(std::mem::take(&mut self.records));
             }
@@ -220,12 +248,7 @@ impl Driver {
                     }
                 }
             }
-            Effect::Disconnect { link, why } => {
-                if let Some(mut outbox) = self.links.remove(&link) {
-                    info!(peer = outbox.peer, link, why, "link dropped");
-                    outbox.flush();
-                }
-            }
+            Effect::Disconnect { link, why } => self.disconnect(link, &why),
             Effect::Append(record) => self.records.push(record),
             Effect::Run(job) => match job.kind() {
                 JobKind::Quick => self.quick_jobs.push(job),
@@ -270,7 +293,7 @@ fn log_stage(effect: &Effect) {
 }
 
 /// A notice may quote a peer, who must not be able to forge log lines.
-fn escaped(notice: &Notice) -> String {
+fn escaped(notice: &impl std::fmt::Display) -> String {
     let plain = |c: char| if c.is_control() { c.escape_default().collect() } else { c.to_string() };
     notice.to_string().chars().map(plain).collect()
 }

@@ -4,6 +4,7 @@ mod clock;
 mod config;
 mod driver;
 mod exit_kit;
+mod group;
 mod ledger;
 mod link;
 mod node;
@@ -14,5 +15,6 @@ mod tickets;
 mod tower;
 
 pub use config::*;
+pub use group::{GroupConfig, check_node_name};
 pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC};
 pub use node::{check, run};

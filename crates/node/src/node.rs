@@ -1,11 +1,13 @@
 //! Starts a member's parts, and stops them in order.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_files::fingerprint;
+use headwater_group::Replica;
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
 use headwater_ledger_net::{LedgerClient, Stamp, start_offering};
@@ -17,9 +19,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
+use crate::driver::{CALL_CAPACITY, Core, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
-use crate::link::{Addresses, Identity, Mesh};
+use crate::group::{MateIdentity, Nodes, link_to_mates};
+use crate::link::{Addresses, Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, clock, ledger, storage, tower};
 
@@ -56,13 +59,18 @@ fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerClient>)> {
 async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses } = setup;
     let (new_addresses, addresses) = watch::channel(addresses);
-    tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses));
+    let listed = config.group.as_ref().map(|group| group.nodes.clone());
+    let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
+    tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses, new_nodes));
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
-    let listener = TcpListener::bind(config.listen).await;
-    let listener = listener.with_context(|| format!("`listen`: cannot use {}", config.listen))?;
+    let listener = bind("listen", config.listen).await?;
+    let group = match &config.group {
+        Some(group) => Some((group, bind("group.listen", group.listen).await?)),
+        None => None,
+    };
 
     let (manifest, head) = (Arc::new(manifest.clone()), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
@@ -73,26 +81,39 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let ledger = ledger.expecting(least);
 
     let now = clock::now();
-    let incarnation = Incarnation { started_ms: now.wall_ms, nonce: rand::random() };
+    let incarnation = Incarnation { started_ms: now.wall_ms, nonce: rand::random(), term: None };
     let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
     let core_config = headwater_head::Config {
         manifest: (*manifest).clone(),
-        head_key,
+        head_key: head_key.clone(),
         fuel_key,
         incarnation,
         has_tower: tower.is_some(),
         tuning: Tuning::default(),
     };
-    let mut core = Member::new(core_config, stored.summary, now);
+    let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
+    let (mut core, _links_in_group) = match group {
+        None => {
+            peers.start(incarnation, &inputs);
+            (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
+        }
+        Some((group, listener)) => {
+            let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
+            let links = link_to_mates(identity, listener, nodes, inputs.clone());
+            let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
+            let group = headwater_group::Config { name, nodes };
+            let replica = Replica::new(group, core_config, stored.summary, &stored.archive, now);
+            (Core::Grouped(Box::new(replica)), Some(links))
+        }
+    };
     if let Some(why) = stored.failure {
-        core.handle(now, Event::LogFailed(why));
+        core.handle(Event::LogFailed(why));
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
-    let mesh = Mesh::new(listener, addresses);
     let outlets = Outlets {
         inputs: inputs.clone(),
-        mesh: mesh.start(identity, inputs.clone()),
+        peers,
         log: stored.log,
         archive: stored.archive.clone(),
         pools,
@@ -119,6 +140,8 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     driver.run_while(stop).await?;
 
     info!("stopping");
+    driver.begin_stopping();
+    let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
     drop(stop_api);
     let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
     drop(stop_kit);
@@ -129,16 +152,30 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     Ok(())
 }
 
-async fn reload_addresses(mut hangup: Signal, path: PathBuf, addresses: watch::Sender<Addresses>) {
+async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("`{field}`: cannot use {address}"))
+}
+
+async fn reload_addresses(
+    mut hangup: Signal,
+    path: PathBuf,
+    addresses: watch::Sender<Addresses>,
+    nodes: watch::Sender<Nodes>,
+) {
     while hangup.recv().await.is_some() {
         let path = path.clone();
         let setup = tokio::task::spawn_blocking(move || Setup::load(&path)).await;
         match setup.map_err(anyhow::Error::from).flatten() {
             Ok(setup) => {
                 addresses.send_replace(setup.addresses);
-                info!("read [peers] again; other changes need a restart");
+                if let Some(group) = setup.config.group {
+                    nodes.send_replace(group.nodes);
+                }
+                info!("read [peers] and [group.nodes] again; other changes need a restart");
             }
-            Err(error) => warn!(why = format!("{error:#}"), "keeping the old [peers]"),
+            Err(error) => {
+                warn!(why = format!("{error:#}"), "keeping the old [peers] and [group.nodes]")
+            }
         }
     }
 }

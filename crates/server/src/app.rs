@@ -163,6 +163,8 @@ fn failed(failure: Failure) -> Problem {
             ..ApiError::new(ErrorCode::Stalled, text)
         }),
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
+        Failure::Behind => Problem::new(ErrorCode::NotReady, text),
+        Failure::Group(_) => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),
     }
 }

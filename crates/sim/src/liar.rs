@@ -191,7 +191,11 @@ impl World {
                 .into_iter()
                 .collect(),
             (Lie::FalseTwin, Message::Seal { .. }) => {
-                vec![Message::Superseded(Incarnation { started_ms: u64::MAX, nonce: 0 })]
+                vec![Message::Superseded(Incarnation {
+                    started_ms: u64::MAX,
+                    nonce: 0,
+                    term: None,
+                })]
             }
             (Lie::Babble, message) if self.dice.percent(25) => {
                 let mut bytes = encode(&message);

@@ -193,7 +193,8 @@ impl World {
             .reach_if(!summary.pending.is_empty(), "pending transfers offered again at a start");
 
         let now = this.clock(self.agenda.now_us());
-        let incarnation = Incarnation { started_ms: now.wall_ms, nonce: self.dice.any() };
+        let incarnation =
+            Incarnation { started_ms: now.wall_ms, nonce: self.dice.any(), term: None };
         let firm = &head.cast.firms[this.member];
         let config = Config {
             manifest: head.cast.manifest.clone(),

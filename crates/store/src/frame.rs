@@ -24,6 +24,7 @@ pub enum Kind {
     Certified,
     Rebase,
     Fact,
+    Rewind,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

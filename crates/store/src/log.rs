@@ -67,7 +67,8 @@ impl Log {
 
     fn stage(&mut self, record: &Record) -> io::Result<()> {
         let (kind, number) = self.classify(record)?;
-        let goes_back = kind == Kind::Rebase || (kind == Kind::Round && number < self.next_round);
+        let goes_back = matches!(kind, Kind::Rebase | Kind::Rewind)
+            || (kind == Kind::Round && number < self.next_round);
         let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
         let stays = |writer: &Writer| {
             !writer.has_records || (!goes_back && writer.end() + bytes <= writer.capacity)
@@ -82,7 +83,7 @@ impl Log {
         writer.has_records = true;
         self.facts.apply(record);
         match kind {
-            Kind::Round => self.next_round = number + 1,
+            Kind::Round | Kind::Rewind => self.next_round = number + 1,
             Kind::Certified => self.certified = number,
             Kind::Rebase => (self.next_round, self.certified) = (number + 1, 0),
             Kind::Opening | Kind::Fact => {}
@@ -106,6 +107,10 @@ impl Log {
             },
             Record::Rebase(base) if *base < u64::MAX / 2 => Ok((Kind::Rebase, *base)),
             Record::Rebase(base) => Err(misuse(format!("no head reaches round {base}"))),
+            Record::Rewind(last) if (certified..next).contains(last) => Ok((Kind::Rewind, *last)),
+            Record::Rewind(last) => Err(misuse(format!(
+                "cannot go back to round {last}: {certified} is certified, and {next} is next"
+            ))),
             _ => Ok((Kind::Fact, 0)),
         }
     }

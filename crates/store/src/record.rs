@@ -26,6 +26,10 @@ pub enum Record {
     Ending,
     /// Drops all rounds. The next is this number plus one.
     Rebase(u64),
+    /// Drops the rounds above this one, none of which is certified.
+    Rewind(u64),
+    /// Where a node stands in its group, as of all the records before it.
+    Group(Vec<u8>),
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -39,15 +43,22 @@ pub struct Summary {
     pub pending: Vec<Chunk>,
     pub closing: bool,
     pub ending: bool,
+    /// The newest `Group` record. Only a group's node has one, so it is stored after all else.
+    #[borsh(skip)]
+    pub group: Option<Vec<u8>>,
+    /// This start found that records which had been synced are gone.
+    #[borsh(skip)]
+    pub is_damaged: bool,
     /// What this start cut or dropped, for the operator.
     #[borsh(skip)]
     pub repairs: Vec<String>,
 }
 
 impl Summary {
-    pub(crate) fn apply(&mut self, record: &Record) {
+    pub fn apply(&mut self, record: &Record) {
         self.salvage(record);
         match record {
+            Record::Group(mark) => self.group = Some(mark.clone()),
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Pending { replaces, chunks } => {
                 if *replaces {

@@ -31,7 +31,7 @@ pub fn open(
     let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
-    let Recovery { facts, mut repairs, .. } = recovery;
+    let Recovery { facts, mut repairs, is_damaged, .. } = recovery;
     if !identified && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
     }
@@ -45,7 +45,7 @@ pub fn open(
     let stock = Stock::new(&ids, written);
     let archive = Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints);
     let log = Log::new(archive.clone(), head, facts.clone(), failure);
-    Ok((log, archive, Summary { repairs, ..facts }))
+    Ok((log, archive, Summary { repairs, is_damaged, ..facts }))
 }
 
 #[derive(Default)]
@@ -55,6 +55,7 @@ struct Recovery {
     runs: Vec<Spans>,
     /// The next frame follows the last run directly.
     in_run: bool,
+    is_damaged: bool,
     repairs: Vec<String>,
 }
 
@@ -96,6 +97,7 @@ impl Recovery {
             let (opening, contents) = match read_segment(disk, head, id) {
                 Err(error) if is_damage(&error) => {
                     self.repairs.push(format!("{id} cannot be read: {error}"));
+                    self.is_damaged = true;
                     continue;
                 }
                 other => other?,
@@ -120,6 +122,7 @@ impl Recovery {
             if frame.offset != expected {
                 if expected < synced {
                     self.repairs.push(format!("{id} is damaged at byte {expected}"));
+                    self.is_damaged = true;
                 }
                 torn |= frame.offset > synced;
                 // Only a segment's first record can rebase, or replace a round. A later hole that

@@ -2,7 +2,7 @@
 //!
 //! Each segment opens with a copy of this and of the sticky facts, so a start reads only the newest.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::HeadId;
@@ -12,12 +12,28 @@ use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
 
 /// The first frame of a segment.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Opening {
     pub version: u32,
     pub head: HeadId,
     pub facts: Summary,
     pub logged: Spans,
+}
+
+impl BorshSerialize for Opening {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
+        writer.write_all(self.facts.group.as_deref().unwrap_or_default())
+    }
+}
+
+impl BorshDeserialize for Opening {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, head, facts, logged) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        let group = (!rest.is_empty()).then_some(rest);
+        Ok(Self { version, head, facts: Summary { group, ..facts }, logged })
+    }
 }
 
 /// The part of one segment that counts. Its rounds are consecutive: replacing a round or rebasing
@@ -56,12 +72,8 @@ impl Spans {
         let (number, next) = (frame.number, frame.number.saturating_add(1));
         match frame.kind {
             Kind::Rebase => *self = Self::starting_at(next),
-            Kind::Round if number < self.rounds.end => {
-                self.spans
-                    .iter_mut()
-                    .for_each(|span| span.rounds.end = span.rounds.end.min(number));
-                self.rounds.start = self.rounds.start.min(number);
-            }
+            Kind::Round => self.drop_from(number),
+            Kind::Rewind => self.drop_from(next),
             _ => {}
         }
         if self.spans.last().is_none_or(|last| last.id != id) {
@@ -84,6 +96,13 @@ impl Spans {
                 self.certified = number;
             }
             _ => {}
+        }
+    }
+
+    fn drop_from(&mut self, first: u64) {
+        if first < self.rounds.end {
+            self.spans.iter_mut().for_each(|span| span.rounds.end = span.rounds.end.min(first));
+            self.rounds = self.rounds.start.min(first)..first;
         }
     }
 

@@ -140,7 +140,13 @@ async fn every_path_answers_as_the_openapi_file_says() {
     let orders =
         [("postpone", json!({ "blocks": 9 })), ("end", confirm.clone()), ("close", confirm)];
     let posts = paths.values().filter(|path| path.get("post").is_some());
-    assert_eq!(posts.count(), orders.len() + 1, "every POST is tried");
+    let for_groups = [("hand-over", json!({})), ("retire", json!({ "node": "c" }))];
+    assert_eq!(posts.count(), orders.len() + for_groups.len() + 1, "every POST is tried");
+    for (order, body) in for_groups {
+        let path = format!("/v1/group/{order}");
+        let reply = checker.send(Method::POST, &path, &checker.token, body.to_string()).await;
+        checker.assert_error(reply, (409, "conflict"));
+    }
     for (order, body) in orders {
         let path = format!("/v1/head/{order}");
         checker.call(&path, &path, &body).await;

@@ -60,14 +60,14 @@ impl Executor {
     }
 
     /// If the log is cut off from `checkpoint`, the load goes back to that one.
-    pub fn load_if_wanted(&mut self, checkpoint: u64, out: &mut Outbox) {
+    pub fn load_if_wanted(&mut self, checkpoint: u64, is_follower: bool, out: &mut Outbox) {
         if let Slot::Wanted { through } = self.slot
             && (out.is_all_durable() || out.has_log_failed())
         {
             self.slot = Slot::Loading;
             let Identity { manifest, incarnation, .. } = &*self.identity;
             let (manifest, hash_seed) = (manifest.clone(), incarnation.nonce);
-            out.run(Task::Load { manifest, hash_seed, through, checkpoint });
+            out.run(Task::Load { manifest, hash_seed, through, checkpoint, is_follower });
         }
     }
 

@@ -73,6 +73,12 @@ pub(crate) fn load(
     Loaded { needs_rebase: true, history_from, troubles, ..loaded }
 }
 
+/// A follower's uncertified rounds may be replaced at any moment, also while they are being read.
+pub(crate) fn last_to_load(archive: &Archive, is_follower: bool) -> u64 {
+    let certified = archive.certified().unwrap_or(0).max(anchor(archive, u64::MAX));
+    if is_follower { certified } else { u64::MAX }
+}
+
 /// This member's newest checkpoint up to the `certified` one, or 0. History stays from there.
 pub(crate) fn anchor(archive: &Archive, certified: u64) -> u64 {
     let own = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);

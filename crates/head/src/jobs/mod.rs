@@ -27,10 +27,10 @@ use crate::config::LinkId;
 use crate::message::{Fetch, FetchedRound, Found};
 
 /// Jobs may run in any order, and at the same time.
-pub struct Job(pub(crate) Task);
+pub struct Job(pub(crate) Task, pub(crate) u64);
 
 /// A job's result, to be handed back to the member.
-pub struct Done(pub(crate) Finished);
+pub struct Done(pub(crate) Finished, pub(crate) u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum JobKind {
@@ -72,6 +72,7 @@ pub(crate) enum Task {
         hash_seed: u64,
         through: u64,
         checkpoint: u64,
+        is_follower: bool,
     },
     Serve {
         peer: usize,
@@ -128,6 +129,14 @@ pub(crate) enum Finished {
     Upkeep(io::Result<Upkeep>),
 }
 
+impl Finished {
+    /// Whether it is for a part that a change of role replaces: intake, lanes or reads.
+    pub fn is_for_one_role(&self) -> bool {
+        use Finished::{Chunks, Lookup, Submissions, Verdicts};
+        matches!(self, Submissions { .. } | Chunks(_) | Verdicts { .. } | Lookup { .. })
+    }
+}
+
 impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
@@ -149,7 +158,7 @@ impl Job {
     }
 
     pub fn run(self, archive: &Archive) -> Done {
-        Done(match self.0 {
+        let finished = match self.0 {
             Task::CheckSubmissions { batch, transfers, .. } => {
                 let checked = check_transfers(transfers.iter().map(|bytes| &bytes[..]));
                 Finished::Submissions { batch, checked }
@@ -162,7 +171,8 @@ impl Job {
                 Finished::Verdicts { asker, verdicts }
             }
             Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(archive) },
-            Task::Load { manifest, hash_seed, through, checkpoint } => {
+            Task::Load { manifest, hash_seed, through, checkpoint, is_follower } => {
+                let through = through.min(load::last_to_load(archive, is_follower));
                 let loaded = load::load(archive, &manifest, hash_seed, through, checkpoint);
                 Finished::Loaded(Box::new(loaded))
             }
@@ -180,6 +190,7 @@ impl Job {
                 checkpoint::store_download(archive, number, stored, &wanted, pieces),
             ),
             Task::Upkeep => Finished::Upkeep(upkeep::run(archive)),
-        })
+        };
+        Done(finished, self.1)
     }
 }

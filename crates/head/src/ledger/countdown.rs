@@ -18,6 +18,10 @@ impl Countdown {
         self.postponed_to = ledger.tip().saturating_add(blocks);
     }
 
+    pub fn restart(&mut self) {
+        self.noticed = None;
+    }
+
     pub fn on_view(&mut self, oldest_work_us: Option<u64>, ledger: &LedgerView, now_us: u64) {
         self.noticed = oldest_work_us.map(|oldest_us| {
             let standing = self.noticed.filter(|&(noticed_us, _)| oldest_us <= noticed_us);

@@ -56,6 +56,10 @@ impl Duties {
         self.close = Close::Decided { logged_at: out.append(Record::Closing), offer_at_us };
     }
 
+    pub fn take_back_close(&mut self) {
+        self.close = Close::No;
+    }
+
     /// Offers the ledger whatever is due. `knows.closing` is decided here.
     pub fn run(&mut self, ledger: &LedgerView, knows: Knowledge, out: &mut Outbox) {
         // A close that was sent but not recorded would let this member hold again after a restart.

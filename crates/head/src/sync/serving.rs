@@ -7,6 +7,7 @@ use std::io;
 use headwater_format::limits::MAX_MEMBERS;
 
 use crate::config::LinkId;
+use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message, Offence};
@@ -50,8 +51,11 @@ impl Serving {
             out.notify(Notice::CannotServe(error.to_string()));
             Found::Nothing
         });
-        if links.link_to(peer) == Some(link) {
-            links.send(peer, Message::Fetched { asked, found }, out);
+        if links.is_own_group(peer) || links.link_to(peer) == Some(link) {
+            out.push(Effect::Send {
+                links: vec![link],
+                message: Message::Fetched { asked, found },
+            });
         }
     }
 }

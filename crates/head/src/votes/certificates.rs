@@ -181,6 +181,10 @@ impl Certificates {
         self.raise_best(certificate)
     }
 
+    pub(super) fn copy_first(&mut self, first: &Option<Arc<Certificate>>) {
+        self.first = self.first.take().or_else(|| first.clone());
+    }
+
     pub(super) fn on_saved(&mut self, saved: u64) {
         self.unsaved.retain(|(certificate, ..)| certificate.number() > saved);
     }

@@ -92,6 +92,10 @@ impl Holds {
         self.full_set.iter().map(|hold| hold.number).min().unwrap_or(0)
     }
 
+    pub(super) fn copy_full_set(&mut self, full_set: &[Hold]) {
+        full_set.clone_into(&mut self.full_set);
+    }
+
     pub(super) fn on_executed(&mut self, number: u64, out: &mut Outbox) {
         self.log(out);
         self.unsaved_since_us.push_back((number, out.now_us()));

@@ -280,6 +280,18 @@ impl Votes {
         number.is_some()
     }
 
+    pub fn copy_from_leader(&mut self, facts: &Summary) {
+        self.holds.copy_full_set(&facts.holds);
+        self.certificates.copy_first(&facts.first);
+    }
+
+    /// A follower counts no holds. It goes by the full set that its leader has logged.
+    pub fn save_as_logged(&mut self, out: &mut Outbox) {
+        if let Some(number) = self.certificates.newest_durable(self.holds.logged_as_saved(), out) {
+            self.mark_saved(number, out);
+        }
+    }
+
     pub fn mark_saved(&mut self, number: u64, out: &mut Outbox) {
         self.holds.mark_saved(number, out);
         self.certificates.on_saved(self.holds.saved());

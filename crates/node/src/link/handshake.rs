@@ -1,33 +1,17 @@
 //! Turns a TCP connection into a link with a proven member.
 //!
-//! 1. Both sides send `headwater-link` and their version, in the clear.
-//! 2. They set up TLS.
-//! 3. The dialler sends a [`Hello`]. The listener answers with its own, or with why it refuses.
+//! Once it is secured, the dialler sends a [`Hello`]. The listener answers with its own, or with
+//! why it refuses.
 
-use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Claim, Domain, Hash, HeadId, Manifest, SecretKey, Signature, hash_of};
 use headwater_head::Incarnation;
-use rustls::ConnectionCommon;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::frame::{frame, read_frame};
-
-pub const MAGIC: &[u8; 14] = b"headwater-link";
-/// Covers the handshake and every peer message.
-pub const LINK_VERSION: u16 = 1;
-const MAX_HELLO_BYTES: usize = 1024;
-const TIME_LIMIT: Duration = Duration::from_secs(10);
-/// Rustls by itself would read 4 KiB with each system call.
-const READ_BUFFER_BYTES: usize = 64 * 1024;
-
-pub type Stream = TlsStream<BufReader<TcpStream>>;
+use super::secure::{LINK_VERSION, Securer, Stream, in_time};
 
 pub struct Session {
     pub stream: Stream,
@@ -36,14 +20,14 @@ pub struct Session {
 }
 
 /// Who this process is to its peers.
+#[derive(Clone)]
 pub struct Identity {
     manifest: Arc<Manifest>,
     head: HeadId,
     member: usize,
     key: SecretKey,
     incarnation: Incarnation,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    securer: Securer,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -74,8 +58,12 @@ impl Identity {
         key: SecretKey,
         incarnation: Incarnation,
     ) -> Result<Self> {
-        let (head, (connector, acceptor)) = (manifest.head_id(), super::tls::endpoints()?);
-        Ok(Self { manifest, head, member, key, incarnation, connector, acceptor })
+        let (head, securer) = (manifest.head_id(), Securer::new()?);
+        Ok(Self { manifest, head, member, key, incarnation, securer })
+    }
+
+    pub fn as_incarnation(&self, incarnation: Incarnation) -> Self {
+        Self { incarnation, ..self.clone() }
     }
 
     pub fn member(&self) -> usize {
@@ -88,31 +76,26 @@ impl Identity {
 
     pub async fn dial(&self, socket: TcpStream, peer: usize) -> Result<Session> {
         in_time(async {
-            let socket = exchange_versions(socket).await?;
-            // With an address for a name, TLS sends no name.
-            let mut tls = self.connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?;
-            let binding = binding(tls.get_ref().1)?;
-            tls.write_all(&frame(&self.hello(peer, &binding))).await?;
-            tls.flush().await?;
-            let reply: Result<Hello, String> = read_frame(&mut tls, MAX_HELLO_BYTES).await?;
+            let mut secured = self.securer.dial(socket).await?;
+            let binding = secured.binding;
+            secured.send(&self.hello(peer, &binding)).await?;
+            let reply: Result<Hello, String> = secured.receive().await?;
             let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
             let (from, incarnation) = self.check(hello, &binding)?;
             ensure!(from == peer, "member {from} answered, not member {peer}");
-            Ok(Session { stream: tls.into(), peer, incarnation })
+            Ok(Session { stream: secured.stream, peer, incarnation })
         })
         .await
     }
 
     pub async fn accept(&self, socket: TcpStream) -> Result<Session> {
         in_time(async {
-            let mut tls = self.acceptor.accept(exchange_versions(socket).await?).await?;
-            let binding = binding(tls.get_ref().1)?;
-            let checked = self.check(read_frame(&mut tls, MAX_HELLO_BYTES).await?, &binding);
-            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &binding));
-            tls.write_all(&frame(&reply.map_err(ToString::to_string))).await?;
-            tls.flush().await?;
+            let mut secured = self.securer.accept(socket).await?;
+            let checked = self.check(secured.receive().await?, &secured.binding);
+            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &secured.binding));
+            secured.send(&reply.map_err(ToString::to_string)).await?;
             let (peer, incarnation) = checked?;
-            Ok(Session { stream: tls.into(), peer, incarnation })
+            Ok(Session { stream: secured.stream, peer, incarnation })
         })
         .await
     }
@@ -140,31 +123,6 @@ impl Identity {
         ensure!(to == me && from != me, "member {me} is at this address: check [peers]");
         Ok((from, introduction.incarnation))
     }
-}
-
-async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await?;
-    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-    let mut magic = [0; MAGIC.len()];
-    socket.read_exact(&mut magic).await?;
-    ensure!(magic == *MAGIC, "it does not speak Headwater's peer protocol");
-    let version = socket.read_u16_le().await?;
-    ensure!(
-        version == LINK_VERSION,
-        "it speaks version {version} of the peer protocol, and this node version {LINK_VERSION}: \
-         upgrade the older of the two"
-    );
-    Ok(socket)
-}
-
-/// A secret that only the two ends of this TLS session share (RFC 9266).
-fn binding<Side>(connection: &ConnectionCommon<Side>) -> Result<[u8; 32]> {
-    Ok(connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)?)
-}
-
-async fn in_time(handshake: impl Future<Output = Result<Session>>) -> Result<Session> {
-    tokio::time::timeout(TIME_LIMIT, handshake).await.context("the handshake took too long")?
 }
 
 #[cfg(test)]

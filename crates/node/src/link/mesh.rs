@@ -6,22 +6,22 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use headwater_head::LinkId;
 use headwater_http::retry::{Backoff, jittered};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::warn;
 
 use super::handshake::{Identity, Session};
-use super::pump;
+use super::pump::{self, Remote};
+use super::secure::connect;
 use crate::driver::Inputs;
 
 /// Strangers who use these up delay only inbound links, and this member dials too.
 const MAX_HANDSHAKES: usize = 64;
-const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const LONGEST_REDIAL: Duration = Duration::from_secs(1);
 /// After this many failures, about 45 s, each redial waits longer. A peer that restarts dials by
 /// itself, so only the end of a long partition is noticed later.
@@ -65,6 +65,10 @@ impl Mesh {
         let arrivals = watch::Sender::new(None);
         let listening = tokio::spawn(listen(listener, arrivals.subscribe())).abort_handle();
         Self { addresses, next_link: Arc::default(), arrivals, listening }
+    }
+
+    pub fn addresses_of(&self, peer: usize) -> Vec<String> {
+        self.addresses.borrow().get(&peer).cloned().unwrap_or_default()
     }
 
     /// Links to all peers, until the tasks are aborted or dropped. That ends their links and
@@ -122,9 +126,10 @@ impl Links {
     }
 
     async fn run_link(&self, link: LinkId, session: Session) {
-        let count = &self.link_counts[session.peer];
+        let Session { stream, peer, incarnation } = session;
+        let count = &self.link_counts[peer];
         count.send_modify(|count| *count += 1);
-        pump::run(link, session, &self.inputs).await;
+        pump::run(link, stream, Remote::Peer { peer, incarnation }, &self.inputs).await;
         count.send_modify(|count| *count -= 1);
     }
 
@@ -208,18 +213,7 @@ impl Links {
     }
 
     async fn dial(&self, peer: usize, address: &str) -> Result<(LinkId, Session)> {
-        // Resolving has its own time limits, and would go on in the background past ours.
-        let mut last_error = None;
-        for target in tokio::net::lookup_host(address).await? {
-            match timeout(CONNECT_LIMIT, TcpStream::connect(target)).await {
-                Ok(Ok(socket)) => {
-                    let link = self.new_link_id();
-                    return Ok((link, self.identity.dial(socket, peer).await?));
-                }
-                Ok(Err(error)) => last_error = Some(error),
-                Err(elapsed) => last_error = Some(elapsed.into()),
-            }
-        }
-        Err(last_error.context("the name has no address")?.into())
+        let (socket, link) = (connect(address).await?, self.new_link_id());
+        Ok((link, self.identity.dial(socket, peer).await?))
     }
 }

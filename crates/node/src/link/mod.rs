@@ -1,14 +1,18 @@
 //! Links to peers: encrypted, and authenticated by the manifest's head keys.
 
-pub(crate) mod frame;
+mod frame;
 mod handshake;
 mod mesh;
+mod peers;
 mod pump;
+mod secure;
 #[cfg(test)]
 mod tests;
-pub(crate) mod tls;
+mod tls;
 
 pub use frame::frame;
-pub use handshake::{Identity, LINK_VERSION, MAGIC};
+pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
-pub use pump::Outbox;
+pub use peers::Peers;
+pub use pump::{Outbox, Remote, describe, run as pump};
+pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use headwater_head::{LinkId, MAX_MESSAGE_BYTES};
+use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::frame::{read_length, read_value};
-use super::handshake::{Session, Stream};
+use super::secure::Stream;
 use crate::driver::{Input, Inputs};
 
 /// A peer further behind than this loses its link, and catches up over the next one.
@@ -26,9 +26,35 @@ const FRAME_OVERHEAD_BYTES: usize = 128;
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
+/// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
+const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
+
+/// Who is at the other end.
+#[derive(Clone)]
+pub enum Remote {
+    Peer {
+        peer: usize,
+        incarnation: Incarnation,
+    },
+    /// Another node of this member's group.
+    Mate {
+        node: String,
+    },
+}
+
+impl Remote {
+    pub fn peer(&self) -> Option<usize> {
+        if let Self::Peer { peer, .. } = self { Some(*peer) } else { None }
+    }
+
+    pub fn node(&self) -> Option<&str> {
+        if let Self::Mate { node } = self { Some(node) } else { None }
+    }
+}
+
 /// The driver's end of a link. Dropping it closes the link, once what was sent has left.
 pub struct Outbox {
-    pub peer: usize,
+    pub remote: Remote,
     staged: Vec<Bytes>,
     batches: mpsc::UnboundedSender<Vec<Bytes>>,
     queued_bytes: Arc<AtomicUsize>,
@@ -59,8 +85,8 @@ fn weight(frames: &[Bytes]) -> usize {
 }
 
 /// Hands the link to the driver, and runs until either end closes it.
-pub async fn run(link: LinkId, session: Session, inputs: &Inputs) {
-    let Session { mut stream, peer, incarnation } = session;
+pub async fn run(link: LinkId, mut stream: Stream, remote: Remote, inputs: &Inputs) {
+    let is_peer = remote.peer().is_some();
     let buffer_limit = Some(WRITE_BUFFER_BYTES);
     match &mut stream {
         Stream::Client(tls) => tls.get_mut().1.set_buffer_limit(buffer_limit),
@@ -69,8 +95,9 @@ pub async fn run(link: LinkId, session: Session, inputs: &Inputs) {
     let (batches, outgoing) = mpsc::unbounded_channel();
     let (_open, dropped) = oneshot::channel();
     let queued = Arc::new(AtomicUsize::new(0));
-    let outbox = Outbox { peer, staged: Vec::new(), batches, queued_bytes: queued.clone(), _open };
-    if inputs.send(Input::LinkUp { link, incarnation, outbox }).await.is_err() {
+    let outbox =
+        Outbox { remote, staged: Vec::new(), batches, queued_bytes: queued.clone(), _open };
+    if inputs.send(Input::LinkUp { link, outbox }).await.is_err() {
         return;
     }
     let (reader, writer) = tokio::io::split(stream);
@@ -81,7 +108,7 @@ pub async fn run(link: LinkId, session: Session, inputs: &Inputs) {
     let result = tokio::select! {
         biased;
         result = write(writer, outgoing, &queued) => result,
-        result = read(reader, link, inputs) => result,
+        result = read(reader, link, is_peer, inputs) => result,
         () = given_up => Ok(()),
     };
     if let Err(error) = result {
@@ -96,13 +123,30 @@ pub fn describe(error: &anyhow::Error) -> String {
     }
 }
 
-async fn read(mut reader: impl AsyncRead + Unpin, link: LinkId, inputs: &Inputs) -> Result<()> {
+async fn read(
+    mut reader: impl AsyncRead + Unpin,
+    link: LinkId,
+    is_peer: bool,
+    inputs: &Inputs,
+) -> Result<()> {
+    let limit = if is_peer { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
     let room = Arc::new(Semaphore::new(MAX_UNREAD_BYTES));
     loop {
-        let length = read_length(&mut reader, MAX_MESSAGE_BYTES).await?;
+        let length = read_length(&mut reader, limit).await?;
         let room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
-        let message = read_value(&mut reader, length).await?;
-        if inputs.send(Input::Message { link, message, _room: room }).await.is_err() {
+        let input = match is_peer {
+            true => Input::Message {
+                link,
+                message: read_value(&mut reader, length).await?,
+                _room: room,
+            },
+            false => Input::FromMate {
+                link,
+                message: read_value(&mut reader, length).await?,
+                _room: room,
+            },
+        };
+        if inputs.send(input).await.is_err() {
             return Ok(());
         }
     }

@@ -7,8 +7,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 
-use super::handshake::{Session, Stream};
-use super::{Addresses, Identity, Mesh, Outbox, frame, pump};
+use super::handshake::Session;
+use super::{Addresses, Identity, Mesh, Outbox, Remote, Stream, frame, pump};
 use crate::driver::Input;
 
 fn key(seed: usize) -> SecretKey {
@@ -25,7 +25,7 @@ pub fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
         terms: Terms::default(),
         members: (0..3).map(card).collect(),
     };
-    let incarnation = Incarnation { started_ms: 1, nonce: member as u64 };
+    let incarnation = Incarnation { started_ms: 1, nonce: member as u64, term: None };
     Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
 }
 
@@ -75,7 +75,10 @@ async fn a_listener_without_the_key_is_refused() {
 async fn link() -> (Outbox, mpsc::Receiver<Input>, Stream) {
     let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
     let (inputs, mut queue) = mpsc::channel(4);
-    tokio::spawn(async move { pump::run(1, near.unwrap(), &inputs).await });
+    let Session { stream, peer, incarnation } = near.unwrap();
+    tokio::spawn(
+        async move { pump::run(1, stream, Remote::Peer { peer, incarnation }, &inputs).await },
+    );
     let Some(Input::LinkUp { outbox, .. }) = queue.recv().await else { panic!("no link") };
     (outbox, queue, far.unwrap().stream)
 }

@@ -1,7 +1,7 @@
-//! Ending the head.
+//! Ending the head, and running a group.
 
 use axum::{Json, extract::State, routing::post};
-use headwater_api::{Accepted, Confirmation, ErrorCode, Postponement};
+use headwater_api::{Accepted, Confirmation, ErrorCode, Postponement, Retirement};
 use headwater_head::{Reply, Request};
 
 use crate::app::{App, Routes, Shared};
@@ -16,6 +16,8 @@ pub fn routes() -> Routes {
         .route("/v1/head/close", post(close))
         .route("/v1/head/end", post(end))
         .route("/v1/head/postpone", post(postpone))
+        .route("/v1/group/hand-over", post(hand_over))
+        .route("/v1/group/retire", post(retire))
 }
 
 async fn close(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
@@ -38,6 +40,16 @@ async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     }
     let message = format!("a stall will not make this member close in the next {blocks} blocks");
     order(&app, Request::Postpone { blocks }, message).await
+}
+
+async fn hand_over(State(app): Shared) -> Result<Json<Accepted>> {
+    order(&app, Request::HandOver, "the leader is handing over to another node".into()).await
+}
+
+async fn retire(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+    let Retirement { node } = body.json()?;
+    let message = "that node is retired for good; list a new one in its place in [group.nodes]";
+    order(&app, Request::Retire { node }, message.into()).await
 }
 
 fn require_confirmation(app: &App, body: &Body) -> Result<()> {

@@ -176,6 +176,8 @@ fn records_out_of_order_are_refused() {
     let wrong = [
         vec![certified_round(2)[0].clone()],
         vec![certified.clone()],
+        vec![round.clone(), certified.clone(), Record::Rewind(0)],
+        vec![round.clone(), Record::Rewind(2)],
         vec![round.clone(), certified, round],
         vec![Record::Rebase(u64::MAX)],
     ];

@@ -116,6 +116,8 @@ impl Model {
             Record::Pending { replaces: false, chunks } => self.facts.pending.extend(chunks),
             Record::Closing => self.facts.closing = true,
             Record::Ending => self.facts.ending = true,
+            Record::Rewind(last) => self.rounds.truncate((last - self.base) as usize),
+            Record::Group(mark) => self.facts.group = Some(mark),
             Record::Rebase(base) => {
                 *self = Self { base, facts: self.facts.clone(), ..Self::default() };
             }
@@ -127,6 +129,7 @@ impl Model {
         let rounds = archive.rounds();
         (rounds.start > self.base && rounds.end == self.end())
             && (&summary.holds, &summary.pending) == (&self.facts.holds, &self.facts.pending)
+            && summary.group == self.facts.group
             && rounds.into_iter().all(|number| {
                 archive.round(number).unwrap().as_ref() == Some(self.round(number))
                     && archive.certificate(number).unwrap().as_ref()
@@ -207,6 +210,8 @@ impl Script {
             104 => Record::Closing,
             105 => Record::Ending,
             106 => Record::Rebase(self.0.random_range(0..model.end() + 9)),
+            107..111 => Record::Rewind(self.0.random_range(model.certified()..model.end())),
+            111..125 => Record::Group(encode(&self.0.random::<u64>())),
             _ => Record::Round(round_of(model.end(), &self.transfers())),
         }
     }

@@ -1,0 +1,85 @@
+//! A member that is a group of three nodes, as one of them sees it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct GroupStatus {
+    /// The name of the node that answers, and its role.
+    pub node: String,
+    pub role: NodeRole,
+    /// Rises with each election.
+    pub term: u64,
+    /// Whether the group would go on saving if any one node failed now.
+    pub has_slack: bool,
+    /// By name, with the one that answers.
+    pub nodes: Vec<GroupNode>,
+    pub retired: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct GroupNode {
+    pub name: String,
+    pub role: NodeRole,
+    /// How many certified rounds it is behind the best node. None if it is unreachable.
+    pub lag_rounds: Option<u64>,
+    pub trouble: Option<NodeTrouble>,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// Has yet to hear from both other nodes since it started.
+    Starting,
+    /// Has no leader, or has yet to catch up with it.
+    Joining,
+    Follower,
+    Leader,
+    Retired,
+    /// The node that answers has no link to it.
+    Unreachable,
+}
+
+/// Why a node would make a poor leader.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeTrouble {
+    #[error("it is stopping")]
+    Stopping,
+    #[error("it has stopped signing")]
+    Halted,
+    #[error("its disk is full")]
+    FullDisk,
+    #[error("its disk is slow")]
+    SlowDisk,
+    #[error("its state is not yet current")]
+    CatchingUp,
+    #[error("the main ledger is not answering it")]
+    NoLedger,
+}
+
+impl NodeTrouble {
+    /// Whether it would do as the leader for want of a better one.
+    pub fn can_lead(self) -> bool {
+        !matches!(self, Self::Stopping | Self::Halted)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    pub node: String,
+}

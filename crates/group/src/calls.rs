@@ -1,0 +1,216 @@
+//! This node's clients' transfers and requests, until they are answered. They go to whichever node
+//! leads, and again to the next if that one does not answer.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use headwater_format::{Answer, Refusal};
+use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket, Tuning};
+use headwater_mutants::mutant;
+
+use crate::outbox::Outbox;
+
+const MAX_OPEN_BYTES: usize = 64 << 20;
+const FIRST_RETRY_US: u64 = 20_000;
+const LONGEST_RETRY_US: u64 = 2_000_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// To this node's member, which leads.
+    Here {
+        term: u64,
+    },
+    Mate {
+        link: LinkId,
+        term: u64,
+    },
+    /// To this node's member, which can only answer from history, and close.
+    Alone,
+}
+
+/// A run of calls, in the order in which they came.
+pub(crate) enum Calling {
+    Submit(Vec<(Ticket, Bytes)>),
+    Request(Ticket, Request),
+}
+
+enum Open {
+    Transfer { bytes: Bytes, sends: u32, is_pending: bool },
+    Request(Request),
+}
+
+pub(crate) struct Calls {
+    tuning: Tuning,
+    route: Option<Route>,
+    leaderless_since_us: Option<u64>,
+    open: BTreeMap<Ticket, Open>,
+    open_bytes: usize,
+    unsent: Vec<Ticket>,
+    /// Refused, though an earlier leader may have put them in a round.
+    retries: Vec<Ticket>,
+    retry_at_us: u64,
+    retry_gap_us: u64,
+    /// Barriers that have passed: each with its snapshot, and when to give up on it.
+    barriers: Vec<(Ticket, u64, u64)>,
+    saved: u64,
+}
+
+impl Calls {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            route: None,
+            leaderless_since_us: None,
+            open: BTreeMap::new(),
+            open_bytes: 0,
+            unsent: Vec::new(),
+            retries: Vec::new(),
+            retry_at_us: 0,
+            retry_gap_us: FIRST_RETRY_US,
+            barriers: Vec::new(),
+            saved: 0,
+        }
+    }
+
+    pub fn open_transfers(&self) -> usize {
+        self.open.values().filter(|open| matches!(open, Open::Transfer { .. })).count()
+    }
+
+    pub fn submit(&mut self, transfers: Vec<(Ticket, Bytes)>, out: &mut Outbox) {
+        let mut refused = Vec::new();
+        for (ticket, bytes) in transfers {
+            if self.open.len() >= self.tuning.max_open_transfers || self.open_bytes > MAX_OPEN_BYTES
+            {
+                let refusal = if self.route.is_some() { Refusal::Busy } else { Refusal::Stalled };
+                refused.push((ticket, Answer::Refused(refusal)));
+                continue;
+            }
+            self.open_bytes += bytes.len();
+            self.open.insert(ticket, Open::Transfer { bytes, sends: 0, is_pending: false });
+            self.unsent.push(ticket);
+        }
+        tell(refused, out);
+    }
+
+    pub fn request(&mut self, ticket: Ticket, request: Request) {
+        self.open.insert(ticket, Open::Request(request));
+        self.unsent.push(ticket);
+    }
+
+    /// Returns where calls go now, and those that have yet to go there.
+    pub fn send(
+        &mut self,
+        leader: Option<Route>,
+        out: &mut Outbox,
+    ) -> Option<(Route, Vec<Calling>)> {
+        self.fail_overdue_barriers(out);
+        let route = self.choose_route(leader, out);
+        if std::mem::replace(&mut self.route, route) != route {
+            self.unsent = self.open.keys().copied().collect();
+            (self.retries, self.retry_gap_us) = (Vec::new(), FIRST_RETRY_US);
+        }
+        if !self.retries.is_empty() && out.is_due(self.retry_at_us) {
+            self.unsent.append(&mut self.retries);
+            self.unsent.sort_unstable();
+            self.retry_gap_us = LONGEST_RETRY_US.min(2 * self.retry_gap_us);
+        }
+        let (route, mut runs) = (route?, Vec::new());
+        for ticket in self.unsent.drain(..) {
+            match (self.open.get_mut(&ticket), runs.last_mut()) {
+                (None, _) => {}
+                (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
+                (Some(Open::Transfer { bytes, sends, .. }), run) => {
+                    *sends = sends.saturating_add(1);
+                    match run {
+                        Some(Calling::Submit(run)) => run.push((ticket, bytes.clone())),
+                        _ => runs.push(Calling::Submit(vec![(ticket, bytes.clone())])),
+                    }
+                }
+            }
+        }
+        Some((route, runs))
+    }
+
+    fn choose_route(&mut self, leader: Option<Route>, out: &mut Outbox) -> Option<Route> {
+        if leader.is_some() {
+            self.leaderless_since_us = None;
+            return leader;
+        }
+        let since_us = *self.leaderless_since_us.get_or_insert(out.now_us());
+        out.is_due(since_us.saturating_add(self.patience_us())).then_some(Route::Alone)
+    }
+
+    fn patience_us(&self) -> u64 {
+        self.tuning.read_timeout_ms.saturating_mul(1000)
+    }
+
+    pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+        answers.retain(|&(ticket, answer)| {
+            let Some(Open::Transfer { bytes, sends, is_pending }) = self.open.get_mut(&ticket)
+            else {
+                return false;
+            };
+            if answer == Answer::Pending {
+                return !std::mem::replace(is_pending, true);
+            }
+            // "Refused" says that this submission did nothing, which a later leader cannot know.
+            let is_turned_away = match answer {
+                // It may lack an input only because the transfer before it was turned away.
+                Answer::Refused(it @ Refusal::Invalid(_)) => {
+                    it.can_retry() && self.retries.first().is_some_and(|first| *first < ticket)
+                }
+                Answer::Refused(refusal) => refusal != Refusal::NotHereYet,
+                _ => false,
+            };
+            if is_turned_away && *sends > 1 && !mutant("refuse-a-resend") {
+                if self.retries.is_empty() {
+                    self.retry_at_us = out.now_us() + self.retry_gap_us;
+                    out.wake_by(self.retry_at_us);
+                }
+                self.retries.push(ticket);
+                return false;
+            }
+            self.open_bytes -= bytes.len();
+            self.open.remove(&ticket).is_some()
+        });
+        tell(answers, out);
+    }
+
+    pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Outbox) {
+        if self.open.remove(&ticket).is_none() {
+            return;
+        }
+        match reply {
+            // Whoever asks for a barrier goes on to read this node's own history.
+            Reply::Read { snapshot, value: ReadValue::Barrier } if snapshot > self.saved => {
+                let until_us = out.now_us().saturating_add(self.patience_us());
+                self.barriers.push((ticket, snapshot, until_us));
+                out.wake_by(until_us);
+            }
+            reply => out.pass_on(Effect::Reply { ticket, reply }),
+        }
+    }
+
+    pub fn on_saved(&mut self, saved: u64, out: &mut Outbox) {
+        self.saved = self.saved.max(saved);
+        for (ticket, snapshot, _) in self.barriers.extract_if(.., |(_, it, _)| *it <= saved) {
+            let reply = Reply::Read { snapshot, value: ReadValue::Barrier };
+            out.pass_on(Effect::Reply { ticket, reply });
+        }
+    }
+
+    fn fail_overdue_barriers(&mut self, out: &mut Outbox) {
+        while let Some(&(ticket, _, until_us)) = self.barriers.first()
+            && out.is_due(until_us)
+        {
+            self.barriers.remove(0);
+            out.pass_on(Effect::Reply { ticket, reply: Reply::Failed(Failure::Behind) });
+        }
+    }
+}
+
+fn tell(answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+    if !answers.is_empty() {
+        out.pass_on(Effect::Answers(answers));
+    }
+}

@@ -1,0 +1,198 @@
+//! What only a leader does: propose, stream, have its term confirmed, and hand over.
+
+use headwater_mutants::mutant;
+use raft::{INVALID_ID, ReadState, StateRole};
+
+use super::streams::Stream;
+use super::timers::{HEARTBEAT_US, LONELY_LEADER_US};
+use super::{Consensus, ME, Position, Progress, RaftMessage, Seat};
+
+/// A follower that has not taken over by then is given up on.
+const HAND_OVER_US: u64 = 500_000;
+
+pub(super) struct Leading {
+    term: u64,
+    /// The index of this term's first entry.
+    first: u64,
+    streams: [Option<Stream>; 2],
+    heard_us: u64,
+    heartbeat_at_us: u64,
+    hand_over_until_us: Option<u64>,
+    /// Confirmations of the term are numbered, and one is under way at a time.
+    wanted: u64,
+    asked: u64,
+    confirmed: u64,
+}
+
+impl Consensus {
+    /// Whether it has won its term.
+    pub fn is_leader(&self) -> bool {
+        self.leading.is_some()
+    }
+
+    /// The newest entry on a majority, once this leader's first is.
+    pub fn committed(&self) -> Option<u64> {
+        let (leading, log) = (self.leading.as_ref()?, &self.raft.raft.raft_log);
+        (log.committed >= leading.first).then_some(log.committed)
+    }
+
+    /// The newest entry on this node's own disk.
+    pub fn persisted(&self) -> u64 {
+        self.raft.raft.raft_log.persisted
+    }
+
+    /// The newest entry that the follower has synced, if it is being sent them.
+    pub fn acknowledged(&self, seat: Seat) -> Option<u64> {
+        self.leading.as_ref()?.streams[seat.0].as_ref()?;
+        Some(self.raft.raft.prs().get(seat.id())?.matched).filter(|&matched| matched > 0)
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| leading.hand_over_until_us.is_some())
+    }
+
+    /// Returns the entry's index.
+    ///
+    /// # Panics
+    /// Unless it leads, and is not handing over.
+    pub fn propose(&mut self, data: Vec<u8>) -> u64 {
+        assert!(self.is_leader(), "only a leader proposes");
+        self.raft.propose(Vec::new(), data).expect("it is not handing over");
+        self.position().index
+    }
+
+    /// Sends that follower each entry from now on. The caller sends it an image of the log so far.
+    pub fn open_stream(&mut self, seat: Seat) -> Position {
+        let position = self.position();
+        self.raft.raft.msgs.retain(|message| message.to != seat.id());
+        if let (Some(leading), Some(follower)) =
+            (&mut self.leading, self.raft.raft.mut_prs().get_mut(seat.id()))
+        {
+            leading.streams[seat.0] = Some(Stream::default());
+            follower.become_replicate();
+            follower.optimistic_update(position.index);
+        }
+        position
+    }
+
+    /// Sends that follower no more entries, and forgets what it had acknowledged.
+    pub fn forget_follower(&mut self, seat: Seat) {
+        if let (Some(leading), Some(follower)) =
+            (&mut self.leading, self.raft.raft.mut_prs().get_mut(seat.id()))
+        {
+            leading.streams[seat.0] = None;
+            follower.become_snapshot(u64::MAX);
+            if !mutant("remember-acknowledgements") {
+                follower.matched = 0;
+            }
+        }
+    }
+
+    /// Once [`Self::confirmed`] reaches the number returned, a majority has stood by this term
+    /// since this call.
+    pub fn confirm(&mut self) -> u64 {
+        self.leading.as_mut().map_or(u64::MAX, |leading| {
+            leading.wanted = leading.asked + 1;
+            leading.wanted
+        })
+    }
+
+    pub fn confirmed(&self) -> u64 {
+        self.leading.as_ref().map_or(0, |leading| leading.confirmed)
+    }
+
+    pub fn hand_over(&mut self, to: Seat, now_us: u64) {
+        if let Some(leading) = &mut self.leading {
+            leading.hand_over_until_us = Some(now_us + HAND_OVER_US);
+            self.raft.transfer_leader(to.id());
+        }
+    }
+
+    /// Stops leading. The next leader's term will be above `term`.
+    pub fn step_down(&mut self, term: u64, now_us: u64) {
+        let raft = &mut self.raft.raft;
+        raft.become_follower(term.max(raft.term), INVALID_ID);
+        raft.vote = ME;
+        self.note_role(now_us);
+    }
+
+    pub(super) fn note_role(&mut self, now_us: u64) {
+        let term = (self.raft.raft.state == StateRole::Leader).then(|| self.term());
+        if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
+            self.timers.on_leader_heard(now_us);
+            self.timers.on_leader_gone(now_us + HEARTBEAT_US);
+        }
+        if let Some(term) = term.filter(|_| self.leading.is_none()) {
+            self.leading = Some(Leading {
+                term,
+                first: self.position().index,
+                streams: [None, None],
+                heard_us: now_us,
+                heartbeat_at_us: now_us,
+                hand_over_until_us: None,
+                wanted: 0,
+                asked: 0,
+                confirmed: 0,
+            });
+            Seat::BOTH.into_iter().for_each(|seat| self.forget_follower(seat));
+        }
+    }
+
+    pub(super) fn on_follower_heard(&mut self, seat: Seat, now_us: u64) {
+        let acknowledged = self.acknowledged(seat).unwrap_or(0);
+        let Some(leading) = &mut self.leading else { return };
+        leading.heard_us = now_us;
+        leading.streams[seat.0].iter_mut().for_each(|it| it.on_acknowledged(acknowledged));
+    }
+
+    /// Returns whether these entries may go to that follower.
+    pub(super) fn note_sent(&mut self, to: Seat, append: &RaftMessage) -> bool {
+        let stream = self.leading.as_mut().and_then(|leading| leading.streams[to.0].as_mut());
+        // An empty one would only ask for an acknowledgement that is already on its way.
+        let Some(stream) = stream.filter(|_| !append.entries.is_empty()) else { return false };
+        let indexed = (append.position.index + 1..).zip(&append.entries);
+        indexed.for_each(|(index, data)| stream.on_sent(index, data.len()));
+        true
+    }
+
+    pub(super) fn on_confirmed(&mut self, reads: &[ReadState]) {
+        let Some(leading) = &mut self.leading else { return };
+        if reads.iter().any(|read| read.request_ctx == context(leading)) {
+            leading.confirmed = leading.asked;
+        }
+        if leading.confirmed == leading.asked && leading.wanted > leading.asked {
+            self.wake_at_us = 0;
+        }
+    }
+
+    pub(super) fn tend_followers(&mut self, now_us: u64, overslept: bool, progress: &mut Progress) {
+        let is_established = self.committed().is_some();
+        let Some(leading) = &mut self.leading else { return };
+        if overslept {
+            leading.heard_us = leading.heard_us.max(now_us.saturating_sub(LONELY_LEADER_US / 2));
+        }
+        if now_us > leading.heard_us + LONELY_LEADER_US {
+            return self.step_down(0, now_us);
+        }
+        if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
+            self.raft.raft.abort_leader_transfer();
+        }
+        if is_established && leading.confirmed == leading.asked && leading.wanted > leading.asked {
+            leading.asked += 1;
+            self.raft.read_index(context(leading));
+        }
+        if leading.heartbeat_at_us <= now_us {
+            leading.heartbeat_at_us = now_us + HEARTBEAT_US;
+            self.raft.ping();
+        }
+        self.wake_at_us = leading.heartbeat_at_us;
+        let is_overrun =
+            |seat: &Seat| leading.streams[seat.0].as_ref().is_some_and(Stream::is_overrun);
+        progress.overrun.extend(Seat::BOTH.into_iter().filter(is_overrun));
+        progress.overrun.iter().for_each(|&seat| self.forget_follower(seat));
+    }
+}
+
+fn context(leading: &Leading) -> Vec<u8> {
+    headwater_format::encode(&(leading.term, leading.asked))
+}

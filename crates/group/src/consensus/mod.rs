@@ -1,0 +1,301 @@
+//! Terms, elections and commitment, which the `raft` library decides.
+//!
+//! The library is never ticked, since its time-outs are random: [`timers`] says when to act.
+
+mod leading;
+mod streams;
+mod terms;
+mod timers;
+mod wire;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use headwater_mutants::mutant;
+use raft::{INVALID_ID, RawNode, StateRole};
+
+use self::leading::Leading;
+pub use self::terms::Position;
+use self::terms::Terms;
+use self::timers::Timers;
+use self::wire::Kind;
+pub use self::wire::RaftMessage;
+use crate::start::Floor;
+
+/// Ids never leave a node: to itself each is the first voter.
+const ME: u64 = 1;
+const VOTERS: [u64; 3] = [ME, 2, 3];
+
+/// One of the two other nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat(usize);
+
+impl Seat {
+    pub const BOTH: [Self; 2] = [Self(0), Self(1)];
+
+    pub fn index(self) -> usize {
+        self.0
+    }
+
+    fn id(self) -> u64 {
+        VOTERS[self.0 + 1]
+    }
+
+    fn of(id: u64) -> Option<Self> {
+        Self::BOTH.into_iter().find(|seat| seat.id() == id)
+    }
+}
+
+/// How ready a node is to lead, and how it ranks beside the others.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stance {
+    pub will: Will,
+    /// By seat: which of two equal candidates the other gives way to.
+    pub gives_way_to: [bool; 2],
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Will {
+    #[default]
+    Eager,
+    Reluctant,
+    Never,
+}
+
+/// What one poll leaves for the caller to do.
+#[derive(Default)]
+pub struct Progress {
+    /// The term and position must be written, and this number given back to `on_written`.
+    pub write: Option<u64>,
+    /// Each may leave once all writes so far are durable, if it says so, and otherwise at once.
+    pub messages: Vec<(Seat, RaftMessage, bool)>,
+    /// Followers that are too far behind to be sent more entries.
+    pub overrun: Vec<Seat>,
+}
+
+pub struct Consensus {
+    raft: RawNode<Terms>,
+    floor: Floor,
+    stance: Stance,
+    timers: Timers,
+    wake_at_us: u64,
+    leading: Option<Leading>,
+    /// The term whose leader has sent this node an image, and every entry since.
+    joined: Option<u64>,
+    /// Each write under way, and the library's number for it unless an image has outdated that.
+    writes: VecDeque<(u64, Option<u64>)>,
+    last_write: u64,
+    must_write: bool,
+}
+
+impl Consensus {
+    /// It casts no vote in `term` itself.
+    pub fn new(term: u64, position: Position, floor: Floor, now_us: u64) -> Self {
+        let vote = if mutant("vote-in-a-reached-term") { INVALID_ID } else { ME };
+        Self {
+            raft: new_raft(term, vote, position),
+            floor,
+            stance: Stance::default(),
+            timers: Timers::new(0, now_us),
+            wake_at_us: now_us,
+            leading: None,
+            joined: None,
+            writes: VecDeque::new(),
+            last_write: 0,
+            must_write: false,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn position(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// The other node that leads in this term, as far as this one has heard.
+    pub fn leader(&self) -> Option<Seat> {
+        Seat::of(self.raft.raft.leader_id)
+    }
+
+    /// Whether it gets each of its leader's entries.
+    pub fn is_joined(&self) -> bool {
+        self.joined == Some(self.term())
+    }
+
+    pub fn wake_at_us(&self) -> u64 {
+        self.wake_at_us
+    }
+
+    pub fn set_floor(&mut self, floor: Floor) {
+        self.floor = floor;
+    }
+
+    pub fn set_stance(&mut self, stance: Stance) {
+        let rank = stance.gives_way_to.into_iter().filter(|&gives_way| gives_way).count();
+        self.timers.set_place(rank as u64, stance.will != Will::Eager);
+        self.stance = stance;
+    }
+
+    /// The link to that node is gone. It may come back with an older disk.
+    pub fn on_link_lost(&mut self, seat: Seat, now_us: u64) {
+        if self.leader() == Some(seat) {
+            self.raft.raft.leader_id = INVALID_ID;
+            self.timers.on_leader_gone(now_us);
+        }
+        self.forget_follower(seat);
+    }
+
+    /// It needs another image before it takes entries again.
+    pub fn leave(&mut self) {
+        self.joined = None;
+    }
+
+    /// Returns the data of the entries that this adds to the log.
+    pub fn step(&mut self, from: Seat, message: RaftMessage, now_us: u64) -> Vec<Bytes> {
+        if !self.timers.is_loyal(now_us) && self.leader().is_some() && asks_for_vote(&message) {
+            self.raft.raft.leader_id = INVALID_ID;
+        }
+        if !self.admits(from, &message) {
+            return Vec::new();
+        }
+        // The library refuses only messages of kinds, or from nodes, that cannot get this far.
+        let _ = self.raft.step(message.to_raft(from));
+        self.note_role(now_us);
+        if message.term == self.term() {
+            if self.leader() == Some(from) && matches!(message.kind, Kind::Append | Kind::Heartbeat)
+            {
+                self.timers.on_leader_heard(now_us);
+            }
+            self.on_follower_heard(from, now_us);
+        }
+        if message.term == self.term() { message.entries } else { Vec::new() }
+    }
+
+    fn admits(&mut self, from: Seat, message: &RaftMessage) -> bool {
+        match message.kind {
+            Kind::Append if message.term >= self.term() => {
+                let follows_on = message.term == self.term() && message.position == self.position();
+                self.joined = self.joined.filter(|_| follows_on);
+                self.is_joined()
+            }
+            // A follower never refuses entries of its own term, so this only tells of a later one.
+            Kind::Appended => !message.is_refusal || message.term > self.term(),
+            Kind::TakeOver => self.is_joined() && self.stance.will != Will::Never,
+            Kind::AskPreVote | Kind::AskVote if !self.floor.admits(message.position) => false,
+            Kind::AskPreVote | Kind::AskVote if self.leader() == Some(from) => {
+                // Its own leader has stepped down.
+                self.raft.raft.leader_id = INVALID_ID;
+                true
+            }
+            Kind::AskPreVote if self.raft.raft.state == StateRole::PreCandidate => {
+                let gives_way = self.stance.gives_way_to[from.0];
+                let is_better = (message.position, gives_way) > (self.position(), false);
+                if is_better {
+                    self.raft.raft.become_follower(self.term(), INVALID_ID);
+                }
+                is_better || message.term <= self.term()
+            }
+            _ => true,
+        }
+    }
+
+    /// Its log is now the one that its leader had at `position`.
+    pub fn take_image(&mut self, from: Seat, position: Position, now_us: u64) {
+        assert_eq!(position.term, self.term(), "an image ends in its leader's term");
+        self.raft = new_raft(self.term(), self.raft.raft.vote, position);
+        self.writes.iter_mut().for_each(|(_, ready)| *ready = None);
+        (self.joined, self.must_write) = (Some(position.term), true);
+        self.step(from, RaftMessage::bare(Kind::Append, position.term, position), now_us);
+    }
+
+    pub fn on_written(&mut self, write: u64) {
+        while let Some((_, ready)) = self.writes.pop_front_if(|(number, _)| *number <= write) {
+            ready.into_iter().for_each(|ready| self.raft.on_persist_ready(ready));
+        }
+    }
+
+    pub fn poll(&mut self, now_us: u64) -> Progress {
+        let has_overslept = self.timers.on_woken(self.wake_at_us, now_us);
+        let mut progress = Progress::default();
+        self.wake_at_us = u64::MAX;
+        self.tend_followers(now_us, has_overslept, &mut progress);
+        self.stand_if_due(now_us);
+        if self.raft.has_ready() {
+            self.take_ready(now_us, &mut progress);
+        }
+        if self.leading.is_none() {
+            self.wake_at_us = self.timers.stand_at_us();
+        }
+        progress
+    }
+
+    fn stand_if_due(&mut self, now_us: u64) {
+        if self.leading.is_some() || now_us < self.timers.stand_at_us() {
+            return;
+        }
+        self.raft.raft.leader_id = INVALID_ID;
+        self.timers.on_leader_gone(now_us);
+        self.timers.on_tried(now_us);
+        // An election that waits for this node's own disk has not failed.
+        let is_writing = self.raft.raft.state == StateRole::Candidate && !self.writes.is_empty();
+        if self.stance.will != Will::Never && self.floor.admits(self.position()) && !is_writing {
+            let _ = self.raft.campaign();
+        }
+    }
+
+    fn take_ready(&mut self, now_us: u64, progress: &mut Progress) {
+        let mut ready = self.raft.ready();
+        self.raft.mut_store().extend(ready.entries());
+        self.on_confirmed(ready.read_states());
+        let mut messages = ready.take_messages();
+        messages.extend(ready.take_persisted_messages());
+        if ready.must_sync() || std::mem::take(&mut self.must_write) {
+            self.last_write += 1;
+            self.writes.push_back((self.last_write, Some(ready.number())));
+            progress.write = Some(self.last_write);
+        }
+        let number = ready.number();
+        self.raft.advance_append_async(ready);
+        if self.writes.is_empty() {
+            self.raft.on_persist_ready(number);
+        }
+        self.raft.advance_apply();
+        for (to, message) in messages.into_iter().filter_map(RaftMessage::from_raft) {
+            match message.kind {
+                Kind::Append if !self.note_sent(to, &message) => continue,
+                Kind::AskVote => self.timers.on_election(now_us, to.0 == 0),
+                Kind::Vote | Kind::PreVote if !message.is_refusal => {
+                    self.timers.on_election(now_us, message.kind == Kind::Vote);
+                }
+                _ => {}
+            }
+            let waits = match message.kind {
+                Kind::Appended => !mutant("acknowledge-before-sync"),
+                kind => matches!(kind, Kind::AskVote | Kind::Vote),
+            };
+            progress.messages.push((to, message, waits));
+        }
+    }
+}
+
+fn asks_for_vote(message: &RaftMessage) -> bool {
+    matches!(message.kind, Kind::AskPreVote | Kind::AskVote)
+}
+
+fn new_raft(term: u64, vote: u64, position: Position) -> RawNode<Terms> {
+    let config = raft::Config {
+        pre_vote: true,
+        // Makes a node that has a leader ignore candidates.
+        check_quorum: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: raft::NO_LIMIT,
+        max_inflight_msgs: 2 * streams::MAX_UNACKNOWLEDGED_ENTRIES,
+        ..raft::Config::new(ME)
+    };
+    let silent = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, Terms::new(term, vote, position), &silent)
+        .expect("the settings are valid")
+}

@@ -1,0 +1,79 @@
+//! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
+
+pub(super) const HEARTBEAT_US: u64 = 50_000;
+/// A follower that has heard its leader this recently helps nobody to replace it.
+const LOYALTY_US: u64 = 150_000;
+const SILENCE_US: u64 = 200_000;
+/// Longer than [`SILENCE_US`]: one large round can hold up both followers at once.
+pub(super) const LONELY_LEADER_US: u64 = 1_000_000;
+/// Nodes stand one after another, so that votes are seldom split.
+const TURN_US: u64 = 10_000;
+/// A node that could not lead well lets the others try first.
+const RELUCTANCE_US: u64 = 300_000;
+const FIRST_RETRY_US: u64 = 10_000;
+const ELECTION_US: u64 = 150_000;
+const MAX_DOUBLINGS: u32 = 5;
+/// A node that wakes this late was held up itself, and has news to read before it judges others.
+const OVERSLEPT_US: u64 = 20_000;
+
+pub(super) struct Timers {
+    /// This node's place among the three.
+    rank: u64,
+    is_reluctant: bool,
+    loyal_until_us: u64,
+    stand_from_us: u64,
+    /// Since it last had a leader.
+    tries: u32,
+    elections: u32,
+}
+
+impl Timers {
+    pub fn new(rank: u64, now_us: u64) -> Self {
+        let stand_from_us = now_us + 2 * HEARTBEAT_US;
+        Self { rank, is_reluctant: false, loyal_until_us: 0, stand_from_us, tries: 0, elections: 0 }
+    }
+
+    pub fn set_place(&mut self, rank: u64, is_reluctant: bool) {
+        (self.rank, self.is_reluctant) = (rank, is_reluctant);
+    }
+
+    pub fn on_leader_heard(&mut self, now_us: u64) {
+        (self.loyal_until_us, self.stand_from_us) = (now_us + LOYALTY_US, now_us + SILENCE_US);
+        (self.tries, self.elections) = (0, 0);
+    }
+
+    pub fn on_leader_gone(&mut self, now_us: u64) {
+        (self.loyal_until_us, self.stand_from_us) = (0, now_us);
+    }
+
+    /// It asked whether it would get votes.
+    pub fn on_tried(&mut self, now_us: u64) {
+        self.stand_from_us = now_us + (FIRST_RETRY_US << self.tries.min(MAX_DOUBLINGS));
+        self.tries += 1;
+    }
+
+    /// It gave or promised a vote, perhaps to itself.
+    pub fn on_election(&mut self, now_us: u64, is_new_term: bool) {
+        // Longer turns too, in case the network is slower than they are.
+        let wait_us = ELECTION_US + self.rank * 4 * TURN_US;
+        self.stand_from_us = now_us + (wait_us << self.elections.min(MAX_DOUBLINGS));
+        self.elections += u32::from(is_new_term);
+    }
+
+    pub fn on_woken(&mut self, planned_us: u64, now_us: u64) -> bool {
+        let has_overslept = now_us > planned_us.saturating_add(OVERSLEPT_US);
+        if has_overslept && self.loyal_until_us > 0 {
+            self.loyal_until_us = self.loyal_until_us.max(now_us + HEARTBEAT_US);
+            self.stand_from_us = self.stand_from_us.max(now_us + 2 * HEARTBEAT_US);
+        }
+        has_overslept
+    }
+
+    pub fn is_loyal(&self, now_us: u64) -> bool {
+        now_us < self.loyal_until_us
+    }
+
+    pub fn stand_at_us(&self) -> u64 {
+        self.stand_from_us + self.rank * TURN_US + u64::from(self.is_reluctant) * RELUCTANCE_US
+    }
+}

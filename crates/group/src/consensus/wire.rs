@@ -1,0 +1,84 @@
+//! The few of Raft's messages that nodes exchange, in the encoding that all else has.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::{ME, Position, Seat};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Kind {
+    Append,
+    Appended,
+    Heartbeat,
+    HeartbeatHeard,
+    AskPreVote,
+    PreVote,
+    AskVote,
+    Vote,
+    TakeOver,
+}
+
+const KINDS: [(Kind, MessageType); 9] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::Appended, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatHeard, MessageType::MsgHeartbeatResponse),
+    (Kind::AskPreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVote, MessageType::MsgRequestPreVoteResponse),
+    (Kind::AskVote, MessageType::MsgRequestVote),
+    (Kind::Vote, MessageType::MsgRequestVoteResponse),
+    (Kind::TakeOver, MessageType::MsgTimeoutNow),
+];
+
+/// It has no commit index: only a leader acts on one, and it counts for itself.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RaftMessage {
+    pub(super) kind: Kind,
+    pub(super) term: u64,
+    /// What the entries follow, what is acknowledged, or where a candidate's log ends.
+    pub(super) position: Position,
+    pub(super) is_refusal: bool,
+    context: Bytes,
+    /// All of this message's term.
+    pub(super) entries: Vec<Bytes>,
+}
+
+impl RaftMessage {
+    pub(super) fn bare(kind: Kind, term: u64, position: Position) -> Self {
+        let (context, entries) = Default::default();
+        Self { kind, term, position, is_refusal: false, context, entries }
+    }
+
+    pub(super) fn from_raft(message: Message) -> Option<(Seat, Self)> {
+        let (kind, _) = KINDS.into_iter().find(|(_, known)| *known == message.msg_type)?;
+        let this = Self {
+            kind,
+            term: message.term,
+            position: Position { term: message.log_term, index: message.index },
+            is_refusal: message.reject,
+            context: message.context,
+            entries: message.entries.into_iter().map(|entry| entry.data).collect(),
+        };
+        Some((Seat::of(message.to)?, this))
+    }
+
+    /// Without the entries' data, which Raft has no use for.
+    pub(super) fn to_raft(&self, from: Seat) -> Message {
+        let entry = |(_, index)| Entry { term: self.term, index, ..Entry::default() };
+        Message {
+            msg_type: KINDS[self.kind as usize].1,
+            to: ME,
+            from: from.id(),
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            // A follower takes back no entry by itself, so the library need not keep them apart.
+            commit: if self.kind == Kind::Append { u64::MAX } else { 0 },
+            reject: self.is_refusal,
+            context: self.context.clone(),
+            entries: self.entries.iter().zip(self.position.index + 1..).map(entry).collect(),
+            ..Message::default()
+        }
+    }
+}

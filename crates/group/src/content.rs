@@ -1,0 +1,238 @@
+//! What this node's log holds, as far as the group cares.
+//!
+//! Records reach the log from the leader and from this node's own member, at times the same ones.
+//! All pass through [`Content::admit`], which lets each through once.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Certificate, Hash, Round, encoded_len};
+use headwater_store::{Archive, Record, Summary};
+
+/// Certified rounds stay in memory for followers that are this far behind. Others fetch theirs.
+const KEPT_ROUNDS: usize = 512;
+const KEPT_BYTES: usize = 32 << 20;
+
+/// One entry of the group's log, or an image of all that a follower lacks.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Batch {
+    pub records: Vec<Record>,
+    /// A leader wants to close. A `Closing` record cannot be taken back, so it follows only once
+    /// this is committed.
+    pub proposes_close: bool,
+}
+
+/// How far a log goes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reach {
+    certified: u64,
+    /// The last round and its header's hash, if that is above `certified`.
+    uncertified: Option<(u64, Hash)>,
+}
+
+pub(crate) type Logged = (Arc<Round>, Option<Arc<Certificate>>);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Admitted {
+    New,
+    /// It drops the rounds above this one.
+    GoesBackTo(u64),
+    Known,
+    /// It does not follow on from the log.
+    Stray,
+}
+
+pub(crate) struct Content {
+    facts: Summary,
+    certified: u64,
+    /// The rounds above `base`, which is at most `certified`.
+    rounds: VecDeque<Logged>,
+    base: u64,
+    bytes: usize,
+}
+
+impl Content {
+    /// Fails if a round that has no certificate cannot be read, and then holds those before it.
+    pub fn read(facts: Summary, archive: &Archive) -> (Self, io::Result<()>) {
+        let logged = archive.rounds();
+        let certified = archive.certified().unwrap_or(0).max(logged.start - 1);
+        let mut content = Self::new(facts, certified);
+        let read = (certified + 1..logged.end).try_for_each(|number| {
+            let round = archive.round(number)?.ok_or(io::ErrorKind::NotFound)?;
+            content.push(round);
+            Ok(())
+        });
+        (content, read)
+    }
+
+    fn new(facts: Summary, certified: u64) -> Self {
+        Self { facts, certified, rounds: VecDeque::new(), base: certified, bytes: 0 }
+    }
+
+    pub fn facts(&self) -> &Summary {
+        &self.facts
+    }
+
+    pub fn certified(&self) -> u64 {
+        self.certified
+    }
+
+    pub fn last_round(&self) -> u64 {
+        self.base + self.rounds.len() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.last_round() == 0 && self.facts.best.is_none() && self.facts.pending.is_empty()
+    }
+
+    pub fn reach(&self) -> Reach {
+        let last = self.rounds.back().map(|(round, _)| &round.header);
+        let uncertified = last.filter(|header| header.number > self.certified);
+        Reach {
+            certified: self.certified,
+            uncertified: uncertified.map(|it| (it.number, it.hash())),
+        }
+    }
+
+    /// The rounds in `numbers`. None if the first has left memory.
+    pub fn rounds(&self, numbers: std::ops::RangeInclusive<u64>) -> Option<Vec<Logged>> {
+        let skipped = usize::try_from(numbers.start().checked_sub(self.base + 1)?).ok()?;
+        let wanted = self.rounds.iter().skip(skipped);
+        Some(
+            wanted
+                .take_while(|(round, _)| numbers.contains(&round.header.number))
+                .cloned()
+                .collect(),
+        )
+    }
+
+    /// The first round from `number` on that has a certificate of its own.
+    pub fn next_certified(&self, number: u64) -> u64 {
+        let later = self.rounds.iter().skip(number.saturating_sub(self.base + 1) as usize);
+        later.filter_map(|(_, it)| Some(it.as_ref()?.number())).next().unwrap_or(self.certified)
+    }
+
+    /// Whether an image starts at or before the end of this log.
+    pub fn is_followed_by(&self, image: &[Record]) -> bool {
+        let mut last = self.last_round();
+        image.iter().all(|record| match record {
+            Record::Round(round) => {
+                let follows = round.header.number <= last + 1;
+                last = last.max(round.header.number);
+                follows
+            }
+            Record::Certified(certificate) => certificate.number() <= last,
+            Record::Rewind(number) => *number <= last,
+            _ => true,
+        })
+    }
+
+    /// The records that make a log which reaches so far equal to this one, if memory has them.
+    pub fn image(&self, reach: Reach) -> Option<Vec<Record>> {
+        let is_shared = |&(number, hash): &(u64, Hash)| {
+            self.round(number).is_some_and(|round| round.header.hash() == hash)
+        };
+        let shared = reach.uncertified.filter(is_shared).map_or(0, |(number, _)| number);
+        let mut records = Vec::new();
+        for (round, certificate) in self.rounds(reach.certified + 1..=u64::MAX)? {
+            records.extend((round.header.number > shared).then_some(Record::Round(round)));
+            records.extend(certificate.map(Record::Certified));
+        }
+        records.push(Record::Rewind(self.last_round()));
+        let Summary { best, first, holds, pending, closing, ending, .. } = self.facts.clone();
+        records.extend(first.map(Record::Certified));
+        records.extend(best.map(Record::Best));
+        records.extend([Record::Holds(holds), Record::Pending { replaces: true, chunks: pending }]);
+        records.extend(closing.then_some(Record::Closing));
+        records.extend(ending.then_some(Record::Ending));
+        Some(records)
+    }
+
+    /// Takes the record in, unless it is known or stray. It may be cut down to what it can do.
+    pub fn admit(&mut self, record: &mut Record) -> Admitted {
+        let facts = &self.facts;
+        let new_if = |is_new| if is_new { Admitted::New } else { Admitted::Known };
+        let admitted = match record {
+            Record::Round(round) => self.admit_round(round),
+            Record::Certified(first) if first.number() == 0 => new_if(facts.first.is_none()),
+            Record::Certified(certificate) => self.admit_certificate(certificate),
+            Record::Rewind(number) => {
+                *number = self.certified.max(*number);
+                self.drop_above(*number).unwrap_or(Admitted::Known)
+            }
+            Record::Rebase(base) => {
+                let goes_back = *base < self.last_round();
+                *self = Self::new(std::mem::take(&mut self.facts), *base);
+                if goes_back { Admitted::GoesBackTo(*base) } else { Admitted::New }
+            }
+            Record::Best(it) => {
+                new_if(facts.best.as_ref().is_none_or(|b| b.number() < it.number()))
+            }
+            Record::Holds(holds) => new_if(!holds.is_empty() && *holds != facts.holds),
+            Record::Pending { replaces, chunks } => new_if(!*replaces || *chunks != facts.pending),
+            Record::Closing => new_if(!facts.closing),
+            Record::Ending => new_if(!facts.ending),
+            _ => Admitted::New,
+        };
+        if !matches!(admitted, Admitted::Known | Admitted::Stray) {
+            self.facts.apply(record);
+        }
+        admitted
+    }
+
+    fn admit_round(&mut self, round: &Arc<Round>) -> Admitted {
+        let number = round.header.number;
+        if number <= self.certified
+            || self.round(number).is_some_and(|it| it.header == round.header)
+        {
+            return Admitted::Known;
+        }
+        if number > self.last_round() + 1 {
+            return Admitted::Stray;
+        }
+        let admitted = self.drop_above(number - 1).unwrap_or(Admitted::New);
+        self.push(round.clone());
+        admitted
+    }
+
+    fn admit_certificate(&mut self, certificate: &Arc<Certificate>) -> Admitted {
+        let number = certificate.number();
+        if number <= self.certified {
+            return Admitted::Known;
+        }
+        let logged = self.rounds.get_mut((number - self.base - 1) as usize);
+        let Some((_, place)) = logged.filter(|(round, _)| round.header == certificate.header)
+        else {
+            return Admitted::Stray;
+        };
+        (*place, self.certified) = (Some(certificate.clone()), number);
+        while self.base < self.certified
+            && (self.rounds.len() > KEPT_ROUNDS || self.bytes > KEPT_BYTES)
+            && let Some((round, _)) = self.rounds.pop_front()
+        {
+            (self.base, self.bytes) = (self.base + 1, self.bytes - encoded_len(&round));
+        }
+        Admitted::New
+    }
+
+    fn round(&self, number: u64) -> Option<&Round> {
+        let offset = usize::try_from(number.checked_sub(self.base + 1)?).ok()?;
+        self.rounds.get(offset).map(|(round, _)| &**round)
+    }
+
+    fn push(&mut self, round: Arc<Round>) {
+        self.bytes += encoded_len(&round);
+        self.rounds.push_back((round, None));
+    }
+
+    /// None if there are none.
+    fn drop_above(&mut self, number: u64) -> Option<Admitted> {
+        let goes_back = number < self.last_round();
+        while let Some((round, _)) = self.rounds.pop_back_if(|(it, _)| it.header.number > number) {
+            self.bytes -= encoded_len(&round);
+        }
+        goes_back.then_some(Admitted::GoesBackTo(number))
+    }
+}

@@ -1,0 +1,61 @@
+//! Holds back what a deposed leader must not do, until a majority has confirmed its term.
+//!
+//! A seal needs no sync, so nothing else would keep a deposed leader from giving a restarted peer a
+//! second version of a round. A read needs none either, and would show a state that is outdated.
+
+use std::collections::VecDeque;
+
+use headwater_head::{Event, LinkId};
+use headwater_mutants::mutant;
+
+use crate::consensus::Consensus;
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    /// Each with the confirmation that it waits for, and those rise.
+    held: VecDeque<(u64, Event)>,
+    /// The links whose `LinkUp` is held. All that they bring waits behind it.
+    links: Vec<LinkId>,
+}
+
+impl Gate {
+    /// Returns the event if the member may have it now.
+    pub fn pass(&mut self, event: Event, consensus: &mut Consensus) -> Option<Event> {
+        let confirmation = match &event {
+            Event::LinkUp { link, .. } if !mutant("greet-unconfirmed") => {
+                self.links.push(*link);
+                consensus.confirm()
+            }
+            Event::Message { link, .. } | Event::LinkDown { link } if self.links.contains(link) => {
+                let ups = self.held.iter().enumerate();
+                let mut own = ups.filter(|(_, (_, held))| link_of(held) == Some(*link));
+                let (place, &(confirmation, _)) = own.next_back().expect("its `LinkUp` is held");
+                self.held.insert(place + 1, (confirmation, event));
+                return None;
+            }
+            Event::Request { request, .. } if request.is_read() && !mutant("read-unconfirmed") => {
+                consensus.confirm()
+            }
+            _ => return Some(event),
+        };
+        self.held.push_back((confirmation, event));
+        None
+    }
+
+    pub fn release(&mut self, consensus: &Consensus) -> Vec<Event> {
+        let is_confirmed = |(wanted, _): &mut (u64, Event)| *wanted <= consensus.confirmed();
+        let released = std::iter::from_fn(|| self.held.pop_front_if(is_confirmed));
+        let events: Vec<_> = released.map(|(_, event)| event).collect();
+        self.links.retain(|link| !events.iter().any(|event| link_of(event) == Some(*link)));
+        events
+    }
+}
+
+fn link_of(event: &Event) -> Option<LinkId> {
+    match event {
+        Event::LinkUp { link, .. } | Event::Message { link, .. } | Event::LinkDown { link } => {
+            Some(*link)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,125 @@
+//! When a leader should let another node lead, and which.
+
+use headwater_head::{NodeRole, NodeTrouble};
+use headwater_mutants::mutant;
+
+use crate::consensus::{Consensus, Seat};
+use crate::mates::Mates;
+use crate::outbox::Outbox;
+
+/// A write that trails a follower's by less than this shows a sound disk.
+const SLOW_WRITE_US: u64 = 50_000;
+/// Slow writes in a row may hold the head up for this long in all.
+const SLOW_DISK_US: u64 = 400_000;
+/// Only a leader can compare its disk with another, so the finding lapses.
+const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
+/// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
+const PASSING_TROUBLE_US: u64 = 500_000;
+/// Followers try a peer once the leader has had no link to it for this long, and then as often.
+pub(crate) const UNLINKED_US: u64 = 2_000_000;
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    troubled_since_us: Option<u64>,
+    /// Since when a follower has had an entry that this disk has yet to sync, and how far it had got.
+    trailing: Option<(u64, u64)>,
+    lost_us: u64,
+    slow_until_us: u64,
+    /// The peers that had no link at the last look, and those that had none at the one before too.
+    unlinked: u16,
+    long_unlinked: u16,
+    look_at_us: u64,
+    /// The certified round at the last look, and when this node last handed over for a peer. Once
+    /// in a stall is enough: a peer that answers only followers could else put off a close for ever.
+    certified: u64,
+    handed_over_at: Option<u64>,
+}
+
+impl Handover {
+    /// For a new term.
+    pub fn reset(&mut self) {
+        let Self { slow_until_us, handed_over_at, .. } = *self;
+        *self = Self { slow_until_us, handed_over_at, ..Self::default() };
+    }
+
+    pub fn is_disk_slow(&self, now_us: u64) -> bool {
+        now_us < self.slow_until_us
+    }
+
+    pub fn long_unlinked(&self) -> u16 {
+        self.long_unlinked
+    }
+
+    pub fn watch_links(&mut self, unlinked: u16, certified: u64, out: &mut Outbox) {
+        let unlinked = if self.handed_over_at == Some(certified) { 0 } else { unlinked };
+        self.certified = certified;
+        self.unlinked &= unlinked;
+        self.long_unlinked &= unlinked;
+        if unlinked != 0 && out.is_due(self.look_at_us) {
+            (self.long_unlinked, self.unlinked) = (self.unlinked, unlinked);
+            self.look_at_us = out.now_us() + UNLINKED_US;
+        }
+    }
+
+    /// A disk is slow only beside a follower's: when all are slow, no node can do better.
+    pub fn watch_disk(&mut self, consensus: &Consensus, out: &mut Outbox) {
+        let (now_us, persisted) = (out.now_us(), consensus.persisted());
+        if let Some((since_us, _)) = self.trailing.take_if(|(_, from)| persisted > *from) {
+            let waited_us = now_us - since_us;
+            self.lost_us = if waited_us < SLOW_WRITE_US { 0 } else { self.lost_us + waited_us };
+        }
+        if Seat::BOTH.into_iter().any(|seat| consensus.acknowledged(seat) > Some(persisted)) {
+            self.trailing.get_or_insert((now_us, persisted));
+        }
+        if let Some((since_us, _)) = self.trailing
+            && out.is_due(since_us + SLOW_DISK_US.saturating_sub(self.lost_us).max(SLOW_WRITE_US))
+        {
+            self.slow_until_us = now_us + SLOW_DISK_MEMORY_US;
+        }
+    }
+
+    /// The follower that can do better, and why.
+    pub fn choose(
+        &mut self,
+        trouble: Option<NodeTrouble>,
+        consensus: &Consensus,
+        mates: &Mates,
+        out: &mut Outbox,
+    ) -> Option<(Seat, String)> {
+        if mutant("never-hand-over") {
+            return None;
+        }
+        let Some(trouble) = trouble else {
+            self.troubled_since_us = None;
+            let all = self.long_unlinked;
+            let reaches_all =
+                |seat| all != 0 && mates.health(seat).is_some_and(|it| it.peers == all);
+            let seat = best(consensus, mates, |seat, it| it.is_none() && reaches_all(seat))?;
+            self.handed_over_at = Some(self.certified);
+            return Some((seat, "it has no path to a peer".to_owned()));
+        };
+        let since_us = *self.troubled_since_us.get_or_insert(out.now_us());
+        let may_pass = matches!(trouble, NodeTrouble::NoLedger | NodeTrouble::CatchingUp);
+        if may_pass && !out.is_due(since_us + PASSING_TROUBLE_US) {
+            return None;
+        }
+        let cannot_go_on = matches!(trouble, NodeTrouble::Stopping | NodeTrouble::Halted);
+        let will_do =
+            |theirs: Option<NodeTrouble>| theirs.is_none_or(|it| cannot_go_on && it.can_lead());
+        Some((best(consensus, mates, |_, theirs| will_do(theirs))?, trouble.to_string()))
+    }
+}
+
+/// Of the followers that get every entry and will do, the soundest, and then the most current.
+pub(crate) fn best(
+    consensus: &Consensus,
+    mates: &Mates,
+    will_do: impl Fn(Seat, Option<NodeTrouble>) -> bool,
+) -> Option<Seat> {
+    let rank = |seat| {
+        let health = mates.health(seat).filter(|it| it.role == NodeRole::Follower)?;
+        let acknowledged = consensus.acknowledged(seat)?;
+        will_do(seat, health.trouble).then_some((health.trouble.is_none(), acknowledged, seat))
+    };
+    Seat::BOTH.into_iter().filter_map(rank).max().map(|(.., seat)| seat)
+}

@@ -1,0 +1,29 @@
+//! What each node tells the others about itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_head::{NodeRole, NodeTrouble};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Health {
+    pub role: NodeRole,
+    pub term: u64,
+    /// Why it would make a poor leader.
+    pub trouble: Option<NodeTrouble>,
+    /// By bit. A leader's: the peers that it has long had no link to. A follower's: those of them
+    /// that it has reached.
+    pub peers: u16,
+    pub certified: u64,
+}
+
+impl Health {
+    /// Whether it differs in more than a number that moves with every round.
+    pub fn is_news_after(&self, earlier: &Self) -> bool {
+        *self != Self { certified: self.certified, ..*earlier }
+    }
+
+    /// The term in which it takes clients' calls. One that has halted is about to hand over.
+    pub fn leads(&self) -> Option<u64> {
+        let has_halted = self.trouble == Some(NodeTrouble::Halted);
+        (self.role == NodeRole::Leader && !has_halted).then_some(self.term)
+    }
+}

@@ -1,0 +1,123 @@
+//! What passes between a replica and the shell that runs it, and between the nodes of a group.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use headwater_format::{Answer, Certificate};
+use headwater_head::{self as head, Incarnation, LinkId, Reply, Request, Status, Ticket};
+
+use crate::consensus::{Position, RaftMessage};
+use crate::content::{Batch, Reach};
+use crate::health::Health;
+use crate::notice::Notice;
+use crate::roster::Roster;
+use crate::start::Standing;
+
+pub struct Config {
+    pub name: String,
+    /// The three nodes that the operator has listed, with this one.
+    pub nodes: BTreeSet<String>,
+}
+
+pub enum Event {
+    /// As for a lone member. `Durable` counts this replica's `Append`s.
+    Member(head::Event),
+    /// A handshake showed that this node of the group is at the other end. The ids of these links
+    /// rise, and differ from those of links to peers.
+    LinkUp {
+        link: LinkId,
+        node: String,
+    },
+    LinkDown {
+        link: LinkId,
+    },
+    Message {
+        link: LinkId,
+        message: Message,
+    },
+    /// The operator's list of nodes has changed.
+    Listed(BTreeSet<String>),
+    /// A handshake with this peer, which [`Effect::Probe`] asked for, has succeeded.
+    Reached {
+        peer: usize,
+    },
+    /// The node is about to stop, and should lead no more.
+    Stopping,
+}
+
+pub enum Effect {
+    Member(head::Effect),
+    Send {
+        link: LinkId,
+        message: Message,
+    },
+    /// Flush, then close.
+    Disconnect {
+        link: LinkId,
+        why: String,
+    },
+    /// Make and accept links to peers, as this incarnation.
+    Speak(Incarnation),
+    /// Close all links to peers, and make no more.
+    FallSilent,
+    Notice(Notice),
+    /// Shake hands with this peer as this incarnation, and hang up.
+    Probe {
+        peer: usize,
+        incarnation: Incarnation,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    /// First on each link, and again when the roster changes.
+    Hello {
+        roster: Roster,
+        standing: Standing,
+    },
+    Health(Health),
+    /// The leader's, as only it knows how the head is doing.
+    Status(Box<Status>),
+    /// The operator has put off the close after a stall. A later leader must know that too.
+    Postponed {
+        blocks: u64,
+    },
+    Raft(RaftMessage),
+    /// A follower asks for an image, and the entries after it.
+    Join {
+        term: u64,
+        reach: Reach,
+        best: Option<Arc<Certificate>>,
+    },
+    /// What makes the follower's log equal to the leader's, which ends at `position`.
+    Image {
+        position: Position,
+        batch: Batch,
+    },
+    /// The follower gets no entries until it has caught up, and joined again.
+    Behind {
+        best: Option<Arc<Certificate>>,
+    },
+    /// For the leader of `term`. Any other node drops these, and the sender soon hears why.
+    Submit {
+        term: u64,
+        transfers: Vec<(Ticket, Bytes)>,
+    },
+    Request {
+        term: u64,
+        ticket: Ticket,
+        request: Request,
+    },
+    Answers(Vec<(Ticket, Answer)>),
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// A fetch of history, or its reply.
+    Member(head::Message),
+}

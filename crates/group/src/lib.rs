@@ -1,0 +1,29 @@
+//! A member as a group of three nodes, with no sockets or clocks: events in, effects out.
+//!
+//! Each node runs a [`Replica`], which wraps a member. To the leader's member a record is durable
+//! once a majority has it. The others' members only replay certified rounds, and guard.
+//! `docs/groups.md` has the rules.
+
+mod callers;
+mod calls;
+mod consensus;
+mod content;
+mod gate;
+mod handover;
+mod health;
+mod interface;
+mod log;
+mod mark;
+mod mates;
+mod notice;
+mod outbox;
+mod replica;
+mod roster;
+mod start;
+
+pub use consensus::Position;
+pub use interface::{Config, Effect, Event, Message};
+pub use notice::Notice;
+pub use replica::Replica;
+pub use roster::GROUP_SIZE;
+pub use start::{Floor, Standing, terms_of_entry};

@@ -1,0 +1,175 @@
+//! This node's log: one write for all that a poll adds, and what "durable" means to its member.
+
+use std::collections::VecDeque;
+
+use headwater_format::encode;
+use headwater_mutants::mutant;
+use headwater_store::Record;
+
+use crate::consensus::Consensus;
+use crate::content::{Admitted, Batch, Content};
+use crate::mark::Mark;
+use crate::outbox::Outbox;
+use crate::roster::Roster;
+use crate::start::Standing;
+
+/// What must hold before the member is told that its first `records` are durable.
+struct Backing {
+    records: u64,
+    /// This node's own count.
+    synced: u64,
+    /// The entry that a majority must have. Only a leading member's records need one.
+    committed: u64,
+}
+
+pub(crate) struct Log {
+    content: Content,
+    mark: Mark,
+    /// The last that was written, if this run has written any.
+    written: Mark,
+    is_mark_due: bool,
+    /// Logged here, and not yet sent to followers.
+    unproposed: Option<Batch>,
+    /// The entry that first proposed a close in this term.
+    close_at: Option<u64>,
+    member_records: u64,
+    backings: VecDeque<Backing>,
+    /// Each of the consensus's writes, after the count of records that ends it.
+    writes: VecDeque<(u64, u64)>,
+}
+
+impl Log {
+    pub fn new(content: Content, mark: Mark) -> Self {
+        Self {
+            content,
+            written: mark.clone(),
+            mark,
+            is_mark_due: false,
+            unproposed: None,
+            close_at: None,
+            member_records: 0,
+            backings: VecDeque::new(),
+            writes: VecDeque::new(),
+        }
+    }
+
+    pub fn content(&self) -> &Content {
+        &self.content
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.mark.standing
+    }
+
+    pub fn proposes_close(&self) -> bool {
+        self.mark.proposes_close
+    }
+
+    pub fn add(&mut self, mut record: Record, out: &mut Outbox) -> Admitted {
+        let admitted = self.content.admit(&mut record);
+        match admitted {
+            Admitted::Known | Admitted::Stray => return admitted,
+            // Or a write that is cut short would pass for damage.
+            Admitted::GoesBackTo(last_round) if !matches!(record, Record::Rebase(_)) => {
+                self.written.last_round = self.written.last_round.min(last_round);
+                out.append(self.written.record());
+            }
+            _ => {}
+        }
+        out.append(record);
+        self.is_mark_due = true;
+        admitted
+    }
+
+    /// Logs it, and has the followers log it.
+    pub fn share(&mut self, record: Record, out: &mut Outbox) -> Admitted {
+        let admitted = self.add(record.clone(), out);
+        if !matches!(admitted, Admitted::Known | Admitted::Stray) {
+            self.unproposed.get_or_insert_default().records.push(record);
+        }
+        admitted
+    }
+
+    pub fn set_proposes_close(&mut self, proposes_close: bool) {
+        self.is_mark_due |= self.mark.proposes_close != proposes_close;
+        self.mark.proposes_close = proposes_close;
+    }
+
+    pub fn propose_close(&mut self) {
+        self.set_proposes_close(true);
+        self.unproposed.get_or_insert_default();
+    }
+
+    pub fn set_roster(&mut self, roster: &Roster) {
+        if self.mark.roster != *roster {
+            (self.mark.roster, self.is_mark_due) = (roster.clone(), true);
+        }
+    }
+
+    /// The log may lack what this node has acknowledged.
+    pub fn disown(&mut self) {
+        self.mark.disown(&self.content);
+        self.is_mark_due = true;
+        self.writes.clear();
+    }
+
+    pub fn propose(&mut self, consensus: &mut Consensus, out: &mut Outbox) {
+        if self.close_at.take_if(|at| Some(*at) <= consensus.committed()).is_some() {
+            self.share(Record::Closing, out);
+        }
+        if !consensus.is_leader() {
+            self.unproposed = None;
+        }
+        let Some(mut batch) = self.unproposed.take_if(|_| !consensus.is_handing_over()) else {
+            return;
+        };
+        batch.proposes_close = self.mark.proposes_close;
+        let index = consensus.propose(encode(&batch));
+        if batch.proposes_close && !self.content.facts().closing {
+            self.close_at.get_or_insert(index);
+        }
+    }
+
+    /// Ends the write with a mark, if it has anything in it.
+    pub fn finish_write(&mut self, write: Option<(u64, Standing)>, out: &mut Outbox) {
+        if let Some((_, standing)) = write {
+            (self.mark.standing, self.is_mark_due) = (standing, true);
+        }
+        if std::mem::take(&mut self.is_mark_due) {
+            self.mark.last_round = self.content.last_round();
+            self.written = self.mark.clone();
+            out.append(self.mark.record());
+        }
+        self.writes.extend(write.map(|(write, _)| (out.appended(), write)));
+    }
+
+    /// The newest of the consensus's writes that is now durable.
+    pub fn take_written(&mut self, out: &Outbox) -> Option<u64> {
+        std::iter::from_fn(|| self.writes.pop_front_if(|(records, _)| *records <= out.durable()))
+            .last()
+            .map(|(_, write)| write)
+    }
+
+    /// The member has appended a record. With `leader`, it is durable only on a majority.
+    pub fn back_member_record(&mut self, leader: Option<&Consensus>, out: &Outbox) {
+        self.member_records += 1;
+        let next =
+            |leader: &Consensus| leader.position().index + u64::from(self.unproposed.is_some());
+        let committed = leader.filter(|_| !mutant("durable-without-majority")).map_or(0, next);
+        let backing = Backing { records: self.member_records, synced: out.appended(), committed };
+        self.backings.push_back(backing);
+    }
+
+    /// The member has stopped leading, and so can no longer act on what a majority may lack.
+    pub fn on_deposed(&mut self) {
+        self.backings.iter_mut().for_each(|backing| backing.committed = 0);
+        (self.close_at, self.unproposed) = (None, None);
+    }
+
+    /// How many of the member's records are durable, if more than before.
+    pub fn take_member_durable(&mut self, committed: Option<u64>, out: &Outbox) -> Option<u64> {
+        let is_backed =
+            |it: &mut Backing| it.synced <= out.durable() && it.committed <= committed.unwrap_or(0);
+        std::iter::from_fn(|| self.backings.pop_front_if(is_backed)).last().map(|it| it.records)
+    }
+}

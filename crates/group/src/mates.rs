@@ -1,0 +1,255 @@
+//! The two other nodes: their seats, their links, and what they have said on them.
+
+use std::collections::BTreeSet;
+
+use headwater_head::LinkId;
+use headwater_mutants::mutant;
+
+use crate::consensus::Seat;
+use crate::health::Health;
+use crate::interface::Body;
+use crate::outbox::Outbox;
+use crate::roster::Roster;
+use crate::start::Standing;
+use crate::{Config, Notice};
+
+const HEALTH_US: u64 = 500_000;
+/// Counting reports, not time, keeps a node that was itself paused from dropping good links.
+const UNANSWERED_REPORTS: u32 = 6;
+
+struct Mate {
+    name: String,
+    link: Option<Link>,
+    /// Its newest `Hello` since this node started.
+    hello: Option<(Roster, Standing)>,
+}
+
+struct Link {
+    id: LinkId,
+    is_greeted: bool,
+    health: Option<Health>,
+    told: Option<Health>,
+    unanswered: u32,
+}
+
+pub(crate) struct Mates {
+    me: String,
+    listed: BTreeSet<String>,
+    /// What is written down. Seats that only the operator's list gives are added once all agree.
+    settled: Roster,
+    roster: Roster,
+    seats: [Option<Mate>; 2],
+    /// Whose links have gone since the replica last looked.
+    lost: Vec<Seat>,
+    report_at_us: u64,
+}
+
+impl Mates {
+    pub fn new(config: Config, stored: Roster, out: &mut Outbox) -> Self {
+        let mut mates = Self {
+            settled: stored.for_node(&config.name),
+            me: config.name,
+            listed: config.nodes,
+            roster: Roster::default(),
+            seats: [None, None],
+            lost: Vec::new(),
+            report_at_us: 0,
+        };
+        mates.seat_all(out);
+        mates
+    }
+
+    pub fn me(&self) -> &str {
+        &self.me
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.roster.retired().contains(&self.me)
+    }
+
+    /// The roster to write down.
+    pub fn settle(&mut self, has_started: bool) -> &Roster {
+        if has_started && self.settled != self.roster {
+            self.settled = self.roster.clone();
+        }
+        &self.settled
+    }
+
+    pub fn set_listed(&mut self, listed: BTreeSet<String>, out: &mut Outbox) {
+        self.listed = listed;
+        self.seat_all(out);
+    }
+
+    pub fn retire(&mut self, name: &str, out: &mut Outbox) {
+        if !self.settled.retired().contains(name) {
+            out.notify(Notice::Retired(name.to_owned()));
+            self.settled.retire(name);
+            self.seat_all(out);
+        }
+    }
+
+    fn seat_all(&mut self, out: &mut Outbox) {
+        let mut roster = self.settled.clone();
+        roster.fill([&self.me].into_iter().chain(&self.listed));
+        if let Some(name) = self.listed.difference(roster.seated()).find(|it| **it != self.me) {
+            out.notify(match roster.retired().contains(name) {
+                true => Notice::ListsRetired(name.clone()),
+                false => Notice::ListsUnseated(name.clone()),
+            });
+        }
+        if roster == self.roster {
+            return;
+        }
+        self.roster = roster;
+        let mut wanted = self.roster.seated().clone();
+        wanted.retain(|name| *name != self.me && !self.is_retired());
+        for seat in Seat::BOTH {
+            if self.name(seat).is_some_and(|name| !wanted.remove(name)) {
+                self.disconnect(seat, "it has no seat in this group", out);
+                self.seats[seat.index()] = None;
+            }
+        }
+        for place in &mut self.seats {
+            let vacant = || wanted.pop_first().map(|name| Mate { name, link: None, hello: None });
+            *place = place.take().or_else(vacant);
+        }
+        self.links_mut().for_each(|link| link.is_greeted = false);
+    }
+
+    pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Outbox) {
+        let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
+            out.send(id, Body::Hello { roster: self.roster.clone(), standing });
+            return out.disconnect(id, "it has no seat in this group");
+        };
+        if self.link(seat) > Some(id) {
+            return out.disconnect(id, "a newer link exists");
+        }
+        self.disconnect(seat, "a newer link replaces it", out);
+        if let Some(mate) = &mut self.seats[seat.index()] {
+            mate.link =
+                Some(Link { id, is_greeted: false, health: None, told: None, unanswered: 0 });
+        }
+    }
+
+    pub fn on_link_down(&mut self, id: LinkId) {
+        if let Some(seat) = self.seat_on(id) {
+            self.forget_link(seat);
+        }
+    }
+
+    /// The seat that has spoken on this link.
+    pub fn hear(&mut self, id: LinkId) -> Option<Seat> {
+        self.links_mut().filter(|link| link.id == id).for_each(|link| link.unanswered = 0);
+        self.seat_on(id)
+    }
+
+    pub fn on_hello(&mut self, seat: Seat, roster: Roster, standing: Standing, out: &mut Outbox) {
+        let retired = roster.retired().clone();
+        if let Some(mate) = &mut self.seats[seat.index()] {
+            mate.hello = Some((roster, standing));
+        }
+        retired.iter().for_each(|name| self.retire(name, out));
+    }
+
+    pub fn on_health(&mut self, seat: Seat, health: Health) {
+        let link = self.seats[seat.index()].as_mut().and_then(|mate| mate.link.as_mut());
+        link.into_iter().for_each(|link| link.health = Some(health));
+    }
+
+    /// For each seated node, its answer, if that names the same nodes as this one does.
+    pub fn standings(&self) -> Vec<Option<Standing>> {
+        let agrees = |roster: &Roster| {
+            roster.seated() == self.roster.seated() || mutant("start-among-other-nodes")
+        };
+        let standing = |mate: &Mate| mate.hello.as_ref().filter(|it| agrees(&it.0)).map(|it| it.1);
+        self.seats.iter().flatten().map(standing).collect()
+    }
+
+    /// Forgets all that the others have said, as a restart would.
+    pub fn start_again(&mut self, out: &mut Outbox) {
+        Seat::BOTH.into_iter().for_each(|seat| self.disconnect(seat, "it starts again", out));
+        self.seats.iter_mut().flatten().for_each(|mate| mate.hello = None);
+    }
+
+    /// Call it after the roster was handed to the log: a node that has said `Hello` with one must
+    /// never come back with an earlier one.
+    pub fn report(&mut self, standing: Standing, health: Health, can_sync: bool, out: &mut Outbox) {
+        let is_due = out.is_due(self.report_at_us);
+        if is_due {
+            self.report_at_us = out.now_us() + HEALTH_US;
+            out.wake_by(self.report_at_us);
+        }
+        for seat in Seat::BOTH {
+            let mate = self.seats[seat.index()].as_mut();
+            let Some(link) = mate.and_then(|mate| mate.link.as_mut()) else { continue };
+            if !std::mem::replace(&mut link.is_greeted, true) {
+                let hello = Body::Hello { roster: self.roster.clone(), standing };
+                if can_sync {
+                    out.send_after_sync(link.id, hello)
+                } else {
+                    out.send(link.id, hello)
+                }
+            }
+            if is_due || link.told.is_none_or(|told| health.is_news_after(&told)) {
+                link.told = Some(health);
+                out.send(link.id, Body::Health(health));
+            }
+            link.unanswered += u32::from(is_due);
+            if link.unanswered > UNANSWERED_REPORTS {
+                self.disconnect(seat, "it has gone silent", out);
+                out.wake_by(0);
+            }
+        }
+    }
+
+    pub fn take_lost(&mut self) -> Vec<Seat> {
+        std::mem::take(&mut self.lost)
+    }
+
+    pub fn name(&self, seat: Seat) -> Option<&str> {
+        self.seats[seat.index()].as_ref().map(|mate| mate.name.as_str())
+    }
+
+    pub fn link(&self, seat: Seat) -> Option<LinkId> {
+        Some(self.seats[seat.index()].as_ref()?.link.as_ref()?.id)
+    }
+
+    pub fn health(&self, seat: Seat) -> Option<Health> {
+        self.seats[seat.index()].as_ref()?.link.as_ref()?.health
+    }
+
+    /// The node that says that it leads, in the highest term.
+    pub fn leader(&self) -> Option<(u64, Seat)> {
+        Seat::BOTH.into_iter().filter_map(|seat| Some((self.health(seat)?.leads()?, seat))).max()
+    }
+
+    pub fn send(&self, seat: Seat, body: Body, out: &mut Outbox) {
+        if let Some(link) = self.link(seat) {
+            out.send(link, body);
+        }
+    }
+
+    pub fn seat_on(&self, id: LinkId) -> Option<Seat> {
+        Seat::BOTH.into_iter().find(|&seat| self.link(seat) == Some(id))
+    }
+
+    fn links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.seats.iter_mut().flatten().filter_map(|mate| mate.link.as_mut())
+    }
+
+    fn disconnect(&mut self, seat: Seat, why: &str, out: &mut Outbox) {
+        if let Some(link) = self.link(seat) {
+            out.disconnect(link, why);
+            self.forget_link(seat);
+        }
+    }
+
+    fn forget_link(&mut self, seat: Seat) {
+        self.seats[seat.index()].iter_mut().for_each(|mate| mate.link = None);
+        self.lost.push(seat);
+    }
+}

@@ -1,0 +1,40 @@
+//! What a node has to tell its operator about its group.
+
+use thiserror::Error;
+
+#[derive(Debug, Clone, PartialEq, Eq, Error)]
+pub enum Notice {
+    #[error("has heard from its group, in term {term}")]
+    Started { term: u64 },
+    #[error("follows node {leader}, in term {term}")]
+    Follows { leader: String, term: u64 },
+    #[error("leads its group, in term {term}")]
+    Leads { term: u64 },
+    #[error("no longer leads its group, as it did in term {term}")]
+    Deposed { term: u64 },
+    #[error("hands over to node {to}, because {why}")]
+    HandsOver { to: String, why: String },
+
+    #[error("a peer remembers term {term}, so the next will be above that")]
+    Outranked { term: u64 },
+    #[error("the end of the log cannot be read: {0}")]
+    LogUnreadable(String),
+    #[error("has lost part of its log, and joins its group afresh")]
+    LogLost,
+    #[error("node {0} is retired for good")]
+    Retired(String),
+    #[error("node {0} is retired: list a node with a new name in its place")]
+    ListsRetired(String),
+    #[error("node {0} has no seat: first retire the node that it replaces")]
+    ListsUnseated(String),
+}
+
+impl Notice {
+    pub fn is_serious(&self) -> bool {
+        use Notice::{Deposed, Follows, HandsOver, Leads, Started};
+        !matches!(
+            self,
+            Started { .. } | Follows { .. } | Leads { .. } | Deposed { .. } | HandsOver { .. }
+        )
+    }
+}

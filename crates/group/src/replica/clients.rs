@@ -1,0 +1,144 @@
+//! Any node takes any request: each goes to the node that can answer it, and its answer comes back.
+
+use bytes::Bytes;
+use headwater_format::Answer;
+use headwater_head::{self as head, Failure, LinkId, Reply, Request, Ticket};
+
+use super::Replica;
+use crate::callers::Origin;
+use crate::calls::{Calling, Route};
+use crate::consensus::Seat;
+use crate::handover::best;
+use crate::interface::Body;
+
+impl Replica {
+    pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
+        let reply = match request {
+            Request::Status => Reply::Status(Box::new(self.status())),
+            Request::Certificate => Reply::Certificate(self.member.best().cloned().map(Box::new)),
+            Request::Retire { node } => self.retire(&node),
+            Request::Postpone { blocks } => {
+                self.member.postpone(blocks);
+                for seat in Seat::BOTH {
+                    self.mates.send(seat, Body::Postponed { blocks }, &mut self.out);
+                }
+                Reply::Accepted
+            }
+            request => return self.calls.request(ticket, request),
+        };
+        self.out.pass_on(head::Effect::Reply { ticket, reply });
+    }
+
+    fn retire(&mut self, node: &str) -> Reply {
+        let roster = self.mates.roster();
+        let seat = Seat::BOTH.into_iter().find(|&seat| self.mates.name(seat) == Some(node));
+        let refusal = match seat {
+            _ if roster.retired().contains(node) => return Reply::Accepted,
+            _ if node == self.mates.me() => "that is this node: stop it, and ask another",
+            None => "the group has no node of that name",
+            Some(seat) if self.mates.link(seat).is_some() => "that node is running: stop it first",
+            Some(_) if roster.seated().len() < crate::GROUP_SIZE => {
+                "the group would have one node left: first list a new one in place of the last"
+            }
+            Some(_) => {
+                self.mates.retire(node, &mut self.out);
+                return Reply::Accepted;
+            }
+        };
+        Reply::Failed(Failure::Group(refusal.to_owned()))
+    }
+
+    fn leader_route(&self) -> Option<Route> {
+        let own = self.health().leads().map(|term| Route::Here { term });
+        let mate = || {
+            let (term, seat) = self.mates.leader()?;
+            let link = self.mates.link(seat).filter(|_| !self.stage.is_leading())?;
+            Some(Route::Mate { link, term })
+        };
+        self.member.is_settled().then_some(Route::Alone).or(own).or_else(mate)
+    }
+
+    pub(super) fn send_calls(&mut self) {
+        let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) else {
+            return;
+        };
+        for calling in calls {
+            match (route, calling) {
+                (Route::Mate { link, term }, Calling::Submit(transfers)) => {
+                    self.out.send(link, Body::Submit { term, transfers });
+                }
+                (Route::Mate { link, term }, Calling::Request(ticket, request)) => {
+                    self.out.send(link, Body::Request { term, ticket, request });
+                }
+                (_, calling) => self.call_member(None, calling),
+            }
+        }
+    }
+
+    pub(super) fn on_forwarded_transfers(
+        &mut self,
+        from: LinkId,
+        term: u64,
+        all: Vec<(Ticket, Bytes)>,
+    ) {
+        if self.health().leads() == Some(term) {
+            self.call_member(Some(from), Calling::Submit(all));
+        }
+    }
+
+    pub(super) fn on_forwarded_request(
+        &mut self,
+        from: LinkId,
+        term: u64,
+        ticket: Ticket,
+        request: Request,
+    ) {
+        if self.health().leads() == Some(term) {
+            self.call_member(Some(from), Calling::Request(ticket, request));
+        }
+    }
+
+    fn call_member(&mut self, origin: Origin, calling: Calling) {
+        let (ticket, refusal) = match calling {
+            Calling::Request(ticket, Request::HandOver | Request::End)
+                if !self.stage.is_leading() =>
+            {
+                (ticket, Some("the group has no leader"))
+            }
+            Calling::Request(ticket, Request::HandOver) => {
+                let is_sound = |_, trouble: Option<_>| trouble.is_none();
+                let heir = self.consensus.as_ref().and_then(|it| best(it, &self.mates, is_sound));
+                heir.into_iter().for_each(|seat| self.hand_over(seat, "its operator asked for it"));
+                (ticket, heir.is_none().then_some("no follower is ready to lead"))
+            }
+            calling => {
+                let event = self.callers.admit(origin, calling);
+                return self.give_member(event);
+            }
+        };
+        let failed = |why: &str| Reply::Failed(Failure::Group(why.to_owned()));
+        self.reply(origin, ticket, refusal.map_or(Reply::Accepted, failed));
+    }
+
+    pub(super) fn on_member_answers(&mut self, answers: Vec<(Ticket, Answer)>) {
+        for (origin, answers) in self.callers.sort(answers) {
+            match origin {
+                Some(link) => self.out.send(link, Body::Answers(answers)),
+                None => self.calls.on_answers(answers, &mut self.out),
+            }
+        }
+    }
+
+    pub(super) fn on_member_reply(&mut self, own: Ticket, reply: Reply) {
+        if let Some((origin, ticket)) = self.callers.take(own) {
+            self.reply(origin, ticket, reply);
+        }
+    }
+
+    fn reply(&mut self, origin: Origin, ticket: Ticket, reply: Reply) {
+        match origin {
+            Some(link) => self.out.send(link, Body::Reply { ticket, reply }),
+            None => self.calls.on_reply(ticket, reply, &mut self.out),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Keeps a follower's log equal to its leader's, and its member level with that log.
+//!
+//! A follower joins with one image of what it lacks, and then gets each entry as it is proposed.
+//! One that is further behind than the leader's memory goes first fetches certified rounds, or a
+//! checkpoint, as any member does. Those are true whatever the term.
+
+use std::sync::Arc;
+
+use headwater_format::{Certificate, decode};
+use headwater_head::{self as head, Found, LinkId, NodeRole};
+
+use super::Replica;
+use crate::consensus::{Position, Seat};
+use crate::content::{Admitted, Batch, Reach};
+use crate::interface::Body;
+use crate::notice::Notice;
+
+const JOIN_AGAIN_US: u64 = 20_000;
+/// A member that is far behind its log catches up in steps, so that its node keeps answering.
+const ROUNDS_PER_POLL: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Copying {
+    /// The term whose leader has yet to answer this node's `Join`.
+    joining: Option<u64>,
+    join_at_us: u64,
+    has_new_facts: bool,
+    /// A source that had nothing to give.
+    passed_over: Option<LinkId>,
+}
+
+impl Copying {
+    pub fn on_link_lost(&mut self) {
+        self.joining = None;
+    }
+}
+
+impl Replica {
+    pub(super) fn join_if_due(&mut self) {
+        let Some(consensus) = self.consensus.as_ref().filter(|it| !it.is_joined()) else { return };
+        let (term, content) = (consensus.term(), self.log.content());
+        // Waiting for the disk keeps a slow one from piling up entries in memory.
+        let is_writing = self.out.durable() < self.out.appended() && self.copying.join_at_us > 0;
+        if let Some(leader) = consensus.leader()
+            && self.copying.joining != Some(term)
+            && !is_writing
+            && self.out.is_due(self.copying.join_at_us)
+        {
+            self.copying.joining = Some(term);
+            let (reach, best) = (content.reach(), content.facts().best.clone());
+            self.mates.send(leader, Body::Join { term, reach, best }, &mut self.out);
+        }
+    }
+
+    pub(super) fn on_join(
+        &mut self,
+        seat: Seat,
+        term: u64,
+        reach: Reach,
+        best: Option<Arc<Certificate>>,
+    ) {
+        best.into_iter().for_each(|best| self.member.learn(self.now, best));
+        let leader = self.consensus.as_mut().filter(|it| it.is_leader() && it.term() == term);
+        let Some((consensus, records)) = leader.zip(self.log.content().image(reach)) else {
+            return self.turn_away(seat);
+        };
+        consensus.forget_follower(seat);
+        let position = consensus.open_stream(seat);
+        let batch = Batch { records, proposes_close: self.log.proposes_close() };
+        self.mates.send(seat, Body::Image { position, batch }, &mut self.out);
+    }
+
+    pub(super) fn turn_away(&mut self, seat: Seat) {
+        self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
+        let best = self.log.content().facts().best.clone();
+        self.mates.send(seat, Body::Behind { best }, &mut self.out);
+    }
+
+    /// This node's log has jumped, so entries no longer lead from one log to the other.
+    pub(super) fn close_streams(&mut self) {
+        let Some(consensus) = &mut self.consensus else { return };
+        consensus.leave();
+        if consensus.is_leader() {
+            Seat::BOTH.into_iter().for_each(|seat| self.turn_away(seat));
+        }
+    }
+
+    pub(super) fn on_behind(&mut self, seat: Seat, best: Option<Arc<Certificate>>) {
+        best.into_iter().for_each(|best| self.member.learn(self.now, best));
+        if self.consensus.as_ref().is_some_and(|it| it.leader().is_none_or(|it| it == seat)) {
+            self.leave();
+        }
+    }
+
+    fn leave(&mut self) {
+        self.consensus.iter_mut().for_each(|consensus| consensus.leave());
+        (self.copying.joining, self.copying.join_at_us) = (None, self.now.mono_us + JOIN_AGAIN_US);
+    }
+
+    pub(super) fn on_image(&mut self, seat: Seat, position: Position, batch: Batch) {
+        let is_current = self.consensus.as_ref().is_some_and(|it| it.term() == position.term);
+        if !is_current || self.copying.joining.take_if(|term| *term == position.term).is_none() {
+            return;
+        }
+        // A member that was loading may have cut the log since this node asked.
+        if !self.log.content().is_followed_by(&batch.records) {
+            return self.leave();
+        }
+        self.log_batch(batch);
+        self.consensus.iter_mut().for_each(|it| it.take_image(seat, position, self.now.mono_us));
+        self.copying.join_at_us = 0;
+        let leader = self.mates.name(seat).unwrap_or_default().to_owned();
+        self.out.notify(Notice::Follows { leader, term: position.term });
+    }
+
+    pub(super) fn on_entry(&mut self, entry: &[u8]) {
+        // A term's first entry is empty, and comes only inside an image.
+        if self.consensus.is_none() {
+            return;
+        }
+        self.log_batch(decode(entry).expect("nodes of one version encode entries alike"));
+    }
+
+    fn log_batch(&mut self, batch: Batch) {
+        for record in batch.records {
+            match self.log.add(record, &mut self.out) {
+                Admitted::GoesBackTo(last) => self.member.on_rewound(self.now, last),
+                // It has fetched certified rounds that its leader lacks, so both have lost data.
+                Admitted::Stray => return self.start_again(),
+                Admitted::New | Admitted::Known => {}
+            }
+        }
+        self.log.set_proposes_close(batch.proposes_close);
+        self.copying.has_new_facts = true;
+    }
+
+    /// Only certified rounds are run, so a change of leader never makes a follower load again.
+    pub(super) fn feed_member(&mut self) {
+        if self.stage.is_leading() {
+            return;
+        }
+        self.member.set_source(self.now, self.source());
+        let content = self.log.content();
+        if let Some(reached) = self.member.certified().filter(|_| !self.member.is_over()) {
+            let last = content.certified().min(content.next_certified(reached + ROUNDS_PER_POLL));
+            match content.rounds(reached + 1..=last) {
+                Some(rounds) if rounds.is_empty() => {}
+                Some(rounds) => {
+                    self.member.take_logged(self.now, rounds);
+                    if last < content.certified() {
+                        return self.out.wake_by(0);
+                    }
+                }
+                // Its own disk has them, and no other node may.
+                None if self.mates.leader().is_none()
+                    && self.out.durable() == self.out.appended() =>
+                {
+                    self.member.load_again(self.now);
+                }
+                None => {}
+            }
+        }
+        if std::mem::take(&mut self.copying.has_new_facts) {
+            self.member.take_facts(self.now, content.facts());
+        }
+    }
+
+    /// A sound follower is asked first, to spare the leader.
+    fn source(&self) -> Option<LinkId> {
+        let rank = |seat| {
+            let (link, health) = (self.mates.link(seat)?, self.mates.health(seat)?);
+            let is_spare = health.role == NodeRole::Follower && health.trouble.is_none();
+            let is_leader = health.role == NodeRole::Leader;
+            let is_untried = self.copying.passed_over != Some(link);
+            Some((is_untried, is_spare, is_leader, health.certified, link))
+        };
+        Seat::BOTH.into_iter().filter_map(rank).max().map(|(.., link)| link)
+    }
+
+    pub(super) fn on_fetch_message(&mut self, link: LinkId, message: head::Message) {
+        match message {
+            head::Message::Fetch(asked) => self.member.serve_mate(self.now, link, asked),
+            message => {
+                if matches!(message, head::Message::Fetched { found: Found::Nothing, .. }) {
+                    self.copying.passed_over = Some(link);
+                }
+                self.member.handle(self.now, head::Event::Message { link, message });
+            }
+        }
+    }
+}

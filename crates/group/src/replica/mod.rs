@@ -1,0 +1,280 @@
+//! Joins a member to its group: routes events to the parts, and runs their stages in order.
+
+mod clients;
+mod copying;
+mod report;
+mod roles;
+
+use headwater_head::{self as head, LinkId, Member, Now, Status};
+use headwater_mutants::mutant;
+use headwater_store::{Archive, Record, Summary};
+
+use self::roles::Stage;
+use crate::callers::Callers;
+use crate::calls::Calls;
+use crate::consensus::{Consensus, Seat};
+use crate::content::{Admitted, Content};
+use crate::handover::Handover;
+use crate::interface::{Body, Config, Effect, Event};
+use crate::log::Log;
+use crate::mark::Mark;
+use crate::mates::Mates;
+use crate::notice::Notice;
+use crate::outbox::Outbox;
+use crate::start::Standing;
+
+pub struct Replica {
+    member: Member,
+    now: Now,
+    out: Outbox,
+    log: Log,
+    mates: Mates,
+    /// None until both other nodes have been heard, and again once this one can take no part.
+    consensus: Option<Consensus>,
+    stage: Stage,
+    handover: Handover,
+    calls: Calls,
+    callers: Callers,
+    copying: copying::Copying,
+    reports: report::Reports,
+    /// The leader's newest, and whose it is.
+    leader_status: Option<(Seat, Box<Status>)>,
+    is_stopping: bool,
+    has_log_failed: bool,
+}
+
+impl Replica {
+    /// Reads the log's uncertified rounds from `archive`.
+    ///
+    /// # Panics
+    /// If the head key is not in the manifest.
+    pub fn new(
+        config: Config,
+        member: head::Config,
+        summary: Summary,
+        archive: &Archive,
+        now: Now,
+    ) -> Self {
+        let mut out = Outbox::default();
+        out.set_time(now.mono_us);
+        let (content, read) = Content::read(summary.clone(), archive);
+        if let Err(error) = read {
+            out.notify(Notice::LogUnreadable(error.to_string()));
+        }
+        let mark = Mark::of(&content);
+        Self {
+            mates: Mates::new(config, mark.roster.clone(), &mut out),
+            log: Log::new(content, mark),
+            calls: Calls::new(member.tuning),
+            member: Member::follower(member, summary, now),
+            now,
+            out,
+            consensus: None,
+            stage: Stage::Following,
+            handover: Handover::default(),
+            callers: Callers::default(),
+            copying: Default::default(),
+            reports: Default::default(),
+            leader_status: None,
+            is_stopping: false,
+            has_log_failed: false,
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, event: Event) {
+        self.set_time(now);
+        match event {
+            Event::Member(event) => self.on_member_event(event),
+            Event::LinkUp { link, node } => {
+                let standing = self.standing();
+                self.mates.on_link_up(link, &node, standing, &mut self.out);
+            }
+            Event::LinkDown { link } => self.mates.on_link_down(link),
+            Event::Message { link, message } => {
+                if let Some(seat) = self.mates.hear(link) {
+                    self.on_message(seat, link, message.0);
+                }
+            }
+            Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
+            Event::Reached { peer } => self.reports.on_reached(peer),
+            Event::Stopping => self.is_stopping = true,
+        }
+        self.note_lost_links();
+    }
+
+    /// Does all that is now possible. As for a member, `now` must be read after the events.
+    pub fn poll(&mut self, now: Now) -> Vec<Effect> {
+        self.set_time(now);
+        self.out.begin_poll();
+        self.start_if_heard();
+        self.tell_durable();
+        self.note_deposed();
+        self.feed_member();
+        self.promote_if_ready();
+        self.send_calls();
+        self.open_gate();
+        for effect in self.member.poll(now) {
+            self.on_member_effect(effect);
+        }
+        self.out.wake_by(self.member.wake_at_us());
+        self.hand_over_if_better();
+        self.write_and_send();
+        self.join_if_due();
+        self.report();
+        self.note_lost_links();
+        self.out.take()
+    }
+
+    /// When to poll again if no event comes first.
+    pub fn wake_at_us(&self) -> u64 {
+        self.out.wake_at_us()
+    }
+
+    /// Another process has taken this member's place, so this one must make no more links.
+    pub fn is_fenced(&self) -> bool {
+        self.member.is_fenced()
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.now = now;
+        self.out.set_time(now.mono_us);
+    }
+
+    fn standing(&self) -> Standing {
+        let live = |it: &Consensus| Standing { term: it.term(), position: it.position() };
+        self.consensus.as_ref().map_or(self.log.standing(), live)
+    }
+
+    fn on_member_event(&mut self, event: head::Event) {
+        match event {
+            head::Event::Durable { records } => self.out.on_durable(records),
+            head::Event::Submit(transfers) => self.calls.submit(transfers, &mut self.out),
+            head::Event::Request { ticket, request } => self.on_request(ticket, request),
+            head::Event::LinkUp { link, .. } if !self.stage.is_leading() => {
+                let why = "this node does not lead its group".to_owned();
+                self.out.pass_on(head::Effect::Disconnect { link, why });
+            }
+            event => {
+                self.has_log_failed |= matches!(event, head::Event::LogFailed(_));
+                self.give_member(event);
+            }
+        }
+    }
+
+    fn give_member(&mut self, event: head::Event) {
+        let passed = match (&mut self.stage, &mut self.consensus) {
+            (Stage::Leading { gate, .. }, Some(consensus)) => gate.pass(event, consensus),
+            _ => Some(event),
+        };
+        passed.into_iter().for_each(|event| self.member.handle(self.now, event));
+    }
+
+    fn open_gate(&mut self) {
+        if let (Stage::Leading { gate, .. }, Some(consensus)) = (&mut self.stage, &self.consensus) {
+            gate.release(consensus).into_iter().for_each(|it| self.member.handle(self.now, it));
+        }
+    }
+
+    fn on_message(&mut self, seat: Seat, link: LinkId, body: Body) {
+        match body {
+            Body::Hello { roster, standing } => {
+                self.mates.on_hello(seat, roster, standing, &mut self.out);
+            }
+            Body::Health(health) => self.mates.on_health(seat, health),
+            Body::Status(status) => self.leader_status = Some((seat, status)),
+            Body::Postponed { blocks } => self.member.postpone(blocks),
+            Body::Raft(message) => {
+                let Some(consensus) = &mut self.consensus else { return };
+                let entries = consensus.step(seat, message, self.now.mono_us);
+                self.note_deposed();
+                entries.into_iter().for_each(|entry| self.on_entry(&entry));
+            }
+            Body::Join { term, reach, best } => self.on_join(seat, term, reach, best),
+            Body::Image { position, batch } => self.on_image(seat, position, batch),
+            Body::Behind { best } => self.on_behind(seat, best),
+            Body::Submit { term, transfers } => self.on_forwarded_transfers(link, term, transfers),
+            Body::Request { term, ticket, request } => {
+                self.on_forwarded_request(link, term, ticket, request);
+            }
+            Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
+            Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
+            Body::Member(message) => self.on_fetch_message(link, message),
+        }
+    }
+
+    fn on_member_effect(&mut self, effect: head::Effect) {
+        match effect {
+            head::Effect::Append(record) => self.on_member_record(record),
+            head::Effect::Answers(answers) => self.on_member_answers(answers),
+            head::Effect::Reply { ticket, reply } => self.on_member_reply(ticket, reply),
+            head::Effect::Send { links, message } if self.mates.seat_on(links[0]).is_some() => {
+                self.out.send(links[0], Body::Member(message));
+            }
+            effect @ head::Effect::Saved(saved) => {
+                self.out.pass_on(effect);
+                self.calls.on_saved(saved, &mut self.out);
+            }
+            effect => self.out.pass_on(effect),
+        }
+    }
+
+    fn on_member_record(&mut self, record: Record) {
+        let is_rebase = matches!(record, Record::Rebase(_));
+        let has_won = self.consensus.as_ref().is_some_and(Consensus::is_leader);
+        let admitted = match record {
+            Record::Closing if self.stage.is_leading() && !mutant("close-uncommitted") => {
+                self.log.propose_close();
+                Admitted::New
+            }
+            record if has_won && !is_rebase => self.log.share(record, &mut self.out),
+            record => self.log.add(record, &mut self.out),
+        };
+        match admitted {
+            Admitted::GoesBackTo(_) if is_rebase => self.start_again(),
+            _ if is_rebase => self.close_streams(),
+            _ => {}
+        }
+        let leader = self.consensus.as_ref().filter(|_| self.stage.is_leading());
+        self.log.back_member_record(leader, &self.out);
+        if admitted == Admitted::Known && self.out.durable() == self.out.appended() {
+            // No write will end, and so wake this node to say that the record is durable.
+            self.out.wake_by(0);
+        }
+    }
+
+    fn tell_durable(&mut self) {
+        if let Some((write, consensus)) =
+            self.log.take_written(&self.out).zip(self.consensus.as_mut())
+        {
+            consensus.on_written(write);
+        }
+        let committed = self.consensus.as_ref().and_then(Consensus::committed);
+        if let Some(records) = self.log.take_member_durable(committed, &self.out) {
+            self.member.handle(self.now, head::Event::Durable { records });
+        }
+    }
+
+    /// One write holds all that this poll has logged, and the followers get it while it is synced.
+    fn write_and_send(&mut self) {
+        self.log.set_roster(self.mates.settle(self.consensus.is_some()));
+        let stance = self.stance();
+        let Some(consensus) = &mut self.consensus else {
+            return self.log.finish_write(None, &mut self.out);
+        };
+        consensus.set_stance(stance);
+        self.log.propose(consensus, &mut self.out);
+        let progress = consensus.poll(self.now.mono_us);
+        self.out.wake_by(consensus.wake_at_us());
+        let standing = self.standing();
+        self.log.finish_write(progress.write.map(|write| (write, standing)), &mut self.out);
+        for (seat, message, waits_for_disk) in progress.messages {
+            match self.mates.link(seat) {
+                Some(link) if waits_for_disk => self.out.send_after_sync(link, Body::Raft(message)),
+                Some(link) => self.out.send(link, Body::Raft(message)),
+                None => {}
+            }
+        }
+        progress.overrun.into_iter().for_each(|seat| self.turn_away(seat));
+        self.note_deposed();
+    }
+}

@@ -1,0 +1,173 @@
+//! What a node tells the two others, its watchtower and its operator about itself.
+
+use headwater_head::{
+    self as head, Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
+};
+
+use super::Replica;
+use crate::Effect;
+use crate::consensus::Seat;
+use crate::handover::UNLINKED_US;
+use crate::health::Health;
+use crate::interface::Body;
+
+const STATUS_US: u64 = 500_000;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    /// The leader's last status: its condition, the links that it went on, and when the next is due.
+    told: Option<(Condition, [Option<head::LinkId>; 2])>,
+    tell_at_us: u64,
+    /// By bit, the peers that this follower has shaken hands with since the leader lost them.
+    reached: u16,
+    probe_at_us: u64,
+    at_tower: Option<u64>,
+}
+
+impl Reports {
+    pub fn on_reached(&mut self, peer: usize) {
+        self.reached |= 1 << peer;
+    }
+}
+
+impl Replica {
+    pub fn role(&self) -> NodeRole {
+        match &self.consensus {
+            _ if self.mates.is_retired() => NodeRole::Retired,
+            _ if self.stage.is_leading() => NodeRole::Leader,
+            Some(it) if it.is_joined() && it.leader().is_some() => NodeRole::Follower,
+            None if !self.has_log_failed => NodeRole::Starting,
+            _ => NodeRole::Joining,
+        }
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let is_leading = self.stage.is_leading();
+        Health {
+            role: self.role(),
+            term: self.standing().term,
+            trouble: self.trouble(),
+            peers: if is_leading { self.handover.long_unlinked() } else { self.reports.reached },
+            certified: self.member.certified().unwrap_or(0),
+        }
+    }
+
+    pub(super) fn report(&mut self) {
+        self.probe_peers();
+        self.tell_status();
+        let (standing, health) = (self.standing(), self.health());
+        self.mates.report(standing, health, !self.has_log_failed, &mut self.out);
+        let best = self.log.content().facts().best.as_ref().filter(|_| self.stage.is_leading());
+        if let Some(best) = best.filter(|best| Some(best.number()) > self.reports.at_tower) {
+            self.reports.at_tower = Some(best.number());
+            self.out.pass_on(head::Effect::ToTower(best.clone()));
+        }
+    }
+
+    fn tell_status(&mut self) {
+        if !self.stage.is_leading() {
+            self.reports.told = None;
+            return;
+        }
+        let news = Some((self.member.condition(), Seat::BOTH.map(|seat| self.mates.link(seat))));
+        if self.reports.told != news || self.out.is_due(self.reports.tell_at_us) {
+            (self.reports.told, self.reports.tell_at_us) = (news, self.now.mono_us + STATUS_US);
+            for seat in Seat::BOTH {
+                self.mates.send(seat, Body::Status(Box::new(self.member.status())), &mut self.out);
+            }
+        }
+    }
+
+    /// Finds out whether this node has a path to the peers that its leader has lost.
+    fn probe_peers(&mut self) {
+        let leader = self.mates.leader().and_then(|(_, seat)| self.mates.health(seat));
+        let lost = leader.map_or(0, |health| health.peers);
+        self.reports.reached &= lost;
+        if lost != 0 && self.out.is_due(self.reports.probe_at_us) {
+            (self.reports.reached, self.reports.probe_at_us) = (0, self.now.mono_us + UNLINKED_US);
+            let incarnation = self.member.probing_incarnation();
+            for peer in (0..u16::BITS as usize).filter(|peer| lost & (1 << peer) != 0) {
+                self.out.push(Effect::Probe { peer, incarnation });
+            }
+        }
+    }
+
+    /// How the head is doing is the leader's to say. The rest is this node's own.
+    pub(super) fn status(&self) -> Status {
+        let own = self.member.status();
+        let group = Some(self.group_status());
+        if self.stage.is_leading() {
+            return Status { group, ..own };
+        }
+        let own = Status { group, open_transfers: self.calls.open_transfers(), ..own };
+        let leader = self.mates.leader().map(|(_, seat)| seat);
+        let said = self.leader_status.as_ref().filter(|(seat, _)| Some(*seat) == leader);
+        let Some((_, said)) = said else {
+            let obstacle = Some(self.why_leaderless()).filter(|_| !self.member.is_settled());
+            return Status { obstacle, waiting_for: Vec::new(), unreachable: Vec::new(), ..own };
+        };
+        let is_current =
+            self.role() == NodeRole::Follower && self.trouble() != Some(NodeTrouble::CatchingUp);
+        let is_own = own.condition != Condition::Recovering || !is_current;
+        let closes_in_blocks = said.ledger.as_ref().and_then(|ledger| ledger.closes_in_blocks);
+        Status {
+            condition: match said.condition {
+                Condition::Settled if !is_own => Condition::Closing,
+                _ if is_own => own.condition,
+                condition => condition,
+            },
+            obstacle: said.obstacle.clone(),
+            waiting_for: said.waiting_for.clone(),
+            unreachable: said.unreachable.clone(),
+            stall_ms: said.stall_ms,
+            signed: said.signed.max(own.signed),
+            ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),
+            ..own
+        }
+    }
+
+    fn why_leaderless(&self) -> String {
+        match self.role() {
+            NodeRole::Retired => "this node is retired from its group",
+            NodeRole::Starting => {
+                "it must hear from both other nodes of its group, which must list the same three; \
+                 if one is gone for good, run `headwater group retire`"
+            }
+            _ => "its group has no leader",
+        }
+        .to_owned()
+    }
+
+    fn group_status(&self) -> GroupStatus {
+        let own = self.health();
+        let health_of = |name: &str| {
+            let seat = Seat::BOTH.into_iter().find(|&seat| self.mates.name(seat) == Some(name));
+            seat.map_or(Some(own), |seat| self.mates.health(seat))
+        };
+        let seated = self.mates.roster().seated().iter().filter(|_| !self.mates.is_retired());
+        let healths: Vec<_> = seated.map(|name| (name, health_of(name))).collect();
+        let best = healths.iter().filter_map(|(_, health)| Some(health.as_ref()?.certified)).max();
+        let node = |(name, health): &(&String, Option<Health>)| GroupNode {
+            name: (*name).clone(),
+            role: health.map_or(NodeRole::Unreachable, |health| health.role),
+            lag_rounds: health.zip(best).map(|(health, best)| match health.role {
+                // Reports are too old to measure one that gets each entry as it is made.
+                NodeRole::Leader | NodeRole::Follower if health.trouble.is_none() => 0,
+                _ => best - health.certified,
+            }),
+            trouble: health.and_then(|health| health.trouble),
+        };
+        let nodes: Vec<_> = healths.iter().map(node).collect();
+        let is_sound = |node: &&GroupNode| {
+            matches!(node.role, NodeRole::Leader | NodeRole::Follower) && node.trouble.is_none()
+        };
+        GroupStatus {
+            node: self.mates.me().to_owned(),
+            role: own.role,
+            term: own.term,
+            has_slack: nodes.iter().filter(is_sound).count() == crate::GROUP_SIZE,
+            nodes,
+            retired: self.mates.roster().retired().iter().cloned().collect(),
+        }
+    }
+}

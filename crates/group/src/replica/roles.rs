@@ -1,0 +1,177 @@
+//! From starting to following to leading, and back.
+
+use headwater_head::NodeTrouble;
+use headwater_mutants::mutant;
+use headwater_store::Record;
+
+use super::Replica;
+use crate::consensus::{Consensus, Seat, Stance, Will};
+use crate::gate::Gate;
+use crate::start::terms_of_entry;
+use crate::{Effect, Notice};
+
+/// What the member is doing. A node that has won a term follows until it is ready to lead.
+pub(super) enum Stage {
+    Following,
+    Leading {
+        term: u64,
+        gate: Gate,
+        /// A term that a peer remembers, and the confirmation that shows it to be no rival's.
+        outranked: Option<(u64, u64)>,
+    },
+}
+
+impl Stage {
+    pub fn term(&self) -> Option<u64> {
+        match self {
+            Self::Following => None,
+            Self::Leading { term, .. } => Some(*term),
+        }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.term().is_some()
+    }
+}
+
+impl Replica {
+    /// Whether stopping now would cost the group an election.
+    pub fn is_needed(&self) -> bool {
+        let has_followers = Seat::BOTH.into_iter().any(|seat| self.mates.link(seat).is_some());
+        has_followers && self.consensus.is_some() && self.mates.leader().is_none()
+    }
+
+    pub(super) fn start_if_heard(&mut self) {
+        let is_leader = self.consensus.as_ref().is_some_and(Consensus::is_leader);
+        if self.mates.is_retired() || (self.has_log_failed && !is_leader) {
+            self.consensus = None;
+            return;
+        }
+        let (own, others) = (self.standing(), self.mates.standings());
+        let Some((term, floor)) = terms_of_entry(own, &others) else { return };
+        match &mut self.consensus {
+            Some(consensus) => consensus.set_floor(floor),
+            None => {
+                self.out.notify(Notice::Started { term });
+                self.consensus = Some(Consensus::new(term, own.position, floor, self.now.mono_us));
+            }
+        }
+    }
+
+    /// Its log may now lack what it has acknowledged, as after a restart on an old disk.
+    pub(super) fn start_again(&mut self) {
+        self.out.notify(Notice::LogLost);
+        self.consensus = None;
+        self.log.disown();
+        self.mates.start_again(&mut self.out);
+        self.note_deposed();
+    }
+
+    pub(super) fn note_lost_links(&mut self) {
+        for seat in self.mates.take_lost() {
+            self.leader_status.take_if(|(from, _)| *from == seat);
+            self.copying.on_link_lost();
+            self.out.wake_by(0);
+            if let Some(consensus) = &mut self.consensus {
+                consensus.on_link_lost(seat, self.now.mono_us);
+            }
+        }
+    }
+
+    pub(super) fn note_deposed(&mut self) {
+        let Some(term) = self.stage.term() else { return };
+        if self.consensus.as_ref().is_some_and(|it| it.is_leader() && it.term() == term) {
+            return;
+        }
+        self.out.notify(Notice::Deposed { term });
+        self.stage = Stage::Following;
+        self.log.on_deposed();
+        self.callers.forget_all();
+        self.member.follow(self.now, self.log.content().facts().closing);
+        self.out.push(Effect::FallSilent);
+        self.out.wake_by(0);
+    }
+
+    /// Once an entry of its own term is committed, so is all that its log holds.
+    pub(super) fn promote_if_ready(&mut self) {
+        let established = self.consensus.as_ref().filter(|it| it.committed().is_some());
+        let Some(term) = established.map(Consensus::term).filter(|_| !self.stage.is_leading())
+        else {
+            return;
+        };
+        if self.log.proposes_close() {
+            self.log.share(Record::Closing, &mut self.out);
+        }
+        let content = self.log.content();
+        let Some(reached) = self.member.certified() else { return };
+        let rounds = content.rounds(reached + 1..=u64::MAX);
+        let Some(rounds) =
+            rounds.filter(|_| reached >= content.certified() || self.member.is_over())
+        else {
+            return;
+        };
+        self.member.take_facts(self.now, content.facts());
+        if !mutant("lead-without-the-logged-rounds") {
+            self.member.take_logged(self.now, rounds);
+        }
+        let incarnation = self.member.lead(self.now, term, content.facts());
+        self.out.notify(Notice::Leads { term });
+        self.out.push(Effect::Speak(incarnation));
+        self.stage = Stage::Leading { term, gate: Gate::default(), outranked: None };
+        self.callers.forget_all();
+        self.handover.reset();
+    }
+
+    pub(super) fn hand_over_if_better(&mut self) {
+        let (trouble, now_us) = (self.trouble(), self.now.mono_us);
+        let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
+        if let Stage::Leading { outranked, .. } = &mut self.stage {
+            if let Some(term) = self.member.take_outranking_term() {
+                *outranked = Some((term, consensus.confirm()));
+            }
+            if let Some((term, _)) = outranked.take_if(|(_, it)| *it <= consensus.confirmed()) {
+                self.out.notify(Notice::Outranked { term });
+                return consensus.step_down(term, now_us);
+            }
+            let certified = self.log.content().certified();
+            self.handover.watch_links(self.member.unlinked_peers(), certified, &mut self.out);
+        }
+        self.handover.watch_disk(consensus, &mut self.out);
+        if consensus.is_handing_over() {
+            return;
+        }
+        match self.handover.choose(trouble, consensus, &self.mates, &mut self.out) {
+            Some((seat, why)) => self.hand_over(seat, &why),
+            // The two others may be able to elect one of themselves.
+            None if self.has_log_failed => consensus.step_down(0, now_us),
+            None => {}
+        }
+    }
+
+    pub(super) fn hand_over(&mut self, seat: Seat, why: &str) {
+        let to = self.mates.name(seat).unwrap_or_default().to_owned();
+        self.out.notify(Notice::HandsOver { to, why: why.to_owned() });
+        self.consensus.iter_mut().for_each(|it| it.hand_over(seat, self.now.mono_us));
+    }
+
+    pub(super) fn trouble(&self) -> Option<NodeTrouble> {
+        let is_slow = self.handover.is_disk_slow(self.now.mono_us);
+        let is_behind = self.member.certified().is_some_and(|reached| {
+            !self.member.is_over() && self.log.content().rounds(reached + 1..=reached).is_none()
+        });
+        (self.is_stopping.then_some(NodeTrouble::Stopping))
+            .or(self.member.trouble())
+            .or(is_slow.then_some(NodeTrouble::SlowDisk))
+            .or(is_behind.then_some(NodeTrouble::CatchingUp))
+    }
+
+    pub(super) fn stance(&self) -> Stance {
+        let will = match self.trouble() {
+            None => Will::Eager,
+            _ if self.is_stopping || self.has_log_failed => Will::Never,
+            Some(_) => Will::Reluctant,
+        };
+        let gives_way = |seat| self.mates.name(seat).is_some_and(|name| name < self.mates.me());
+        Stance { will, gives_way_to: Seat::BOTH.map(gives_way) }
+    }
+}

@@ -1,0 +1,188 @@
+//! A member as one node of a group. `headwater-group` decides which role it has, and when.
+//!
+//! A follower is a member that never hears from a peer, and so never votes. It runs the certified
+//! rounds of its node's log, fetches from another node what that lacks, and guards.
+
+use std::sync::Arc;
+
+use headwater_api::{Condition, NodeTrouble, Status};
+use headwater_format::{Certificate, Round};
+use headwater_state::recall_checks;
+use headwater_store::Summary;
+
+use super::Member;
+use crate::config::{Config, Incarnation, LinkId, Now};
+use crate::intake::Intake;
+use crate::lanes::Lanes;
+use crate::links::Links;
+use crate::message::{Fetch, FetchedRound};
+use crate::notice::CloseReason;
+use crate::phase::Role;
+use crate::reads::Reads;
+use crate::sync::Verified;
+use crate::term::Term;
+
+impl Member {
+    /// As [`Self::new`]. A group's watchtower is off the path of its votes.
+    pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
+        let summary = Summary { pending: Vec::new(), ..summary };
+        let mut member = Self::new(Config { has_tower: false, ..config }, summary, now);
+        member.life.set_role(Role::Follower);
+        member
+    }
+
+    /// Recovers as after any start, but on a state that has run the whole log. Returns who it is
+    /// to its peers. Calls that it has not answered are dropped.
+    pub fn lead(&mut self, now: Now, term: u64, facts: &Summary) -> Incarnation {
+        self.out.set_now(now);
+        self.votes.save_as_logged(&mut self.out);
+        self.change_role(now, Role::Leader { term, outranked_by: None });
+        self.proposes_end = facts.ending;
+        self.countdown.restart();
+        self.reads.trust_group();
+        self.intake.restore(facts.pending.clone(), &mut self.lanes, now.mono_us);
+        self.incarnation_in(term)
+    }
+
+    /// Drops its links, and the calls that it has not answered. A decision to close stands only if
+    /// its group has it.
+    pub fn follow(&mut self, now: Now, is_close_committed: bool) {
+        self.change_role(now, Role::Follower);
+        if self.life.is_closing() && !self.life.is_settled() && !is_close_committed {
+            self.life.take_back_close(self.executor.is_loaded());
+            self.duties.take_back_close();
+        }
+    }
+
+    fn change_role(&mut self, now: Now, role: Role) {
+        self.out.set_now(now);
+        self.out.outdate_jobs();
+        self.out.poll_again();
+        self.disconnect_all("this node no longer leads its group");
+        self.life.set_role(role);
+        if self.life.is_caught_up() && !self.life.is_settled() {
+            self.life.begin_catching_up();
+        }
+        self.identity.peers().for_each(|peer| self.votes.on_new_link(peer));
+        self.links = Links::new(self.identity.clone());
+        self.lanes = Lanes::new(self.identity.clone());
+        self.intake = Intake::new(self.identity.clone());
+        self.reads = Reads::new(self.identity.clone());
+    }
+
+    /// Runs rounds that are already in this node's log. Their signatures were checked by a leader.
+    pub fn take_logged(&mut self, now: Now, rounds: Vec<(Arc<Round>, Option<Arc<Certificate>>)>) {
+        self.out.set_now(now);
+        let with_transfers = |(round, certificate): (Arc<Round>, _)| {
+            let (header, inputs) = (round.header.clone(), round.inputs.clone());
+            (FetchedRound { header, inputs, certificate }, recall_checks(&round.inputs))
+        };
+        let rounds = rounds.into_iter().map(with_transfers).collect();
+        self.replay(Verified { rounds, turn: u64::MAX });
+    }
+
+    /// Takes in what else its node's log says.
+    pub fn take_facts(&mut self, now: Now, facts: &Summary) {
+        let certificates = self.votes.certificates();
+        let first = facts.first.iter().filter(|_| certificates.first().is_none());
+        let best = facts.best.iter().filter(|best| best.number() > certificates.best_number());
+        for certificate in first.chain(best).cloned().collect::<Vec<_>>() {
+            self.learn(now, certificate);
+        }
+        self.votes.copy_from_leader(facts);
+        self.proposes_end = facts.ending;
+        if facts.closing {
+            self.close(CloseReason::Group);
+        }
+    }
+
+    /// Takes in a certificate that another node of the group has.
+    pub fn learn(&mut self, now: Now, certificate: Arc<Certificate>) {
+        self.out.set_now(now);
+        self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
+    }
+
+    /// The log has dropped its rounds above `last`, which this member may have run as the leader.
+    pub fn on_rewound(&mut self, now: Now, last: u64) {
+        if self.executor.executed() > last {
+            self.load_again(now);
+        }
+    }
+
+    pub fn load_again(&mut self, now: Now) {
+        self.out.set_now(now);
+        if !self.life.is_settled() {
+            self.reload(self.ledger.last_snapshot());
+        }
+    }
+
+    /// The link to the node from which a follower fetches what its log lacks.
+    pub fn set_source(&mut self, now: Now, link: Option<LinkId>) {
+        self.links.set_source(link, now.mono_us);
+    }
+
+    pub fn serve_mate(&mut self, now: Now, link: LinkId, asked: Fetch) {
+        self.out.set_now(now);
+        // One that asks for too much at once gets no reply, and asks again.
+        let _ = self.serving.on_fetch(self.identity.me, link, asked, &mut self.out);
+    }
+
+    pub fn postpone(&mut self, blocks: u64) {
+        self.countdown.postpone(blocks, &self.ledger);
+    }
+
+    /// The newest certified round that the state has run. None while it is being loaded.
+    pub fn certified(&self) -> Option<u64> {
+        self.executor.is_loaded().then(|| self.votes.certificates().certified())
+    }
+
+    pub fn best(&self) -> Option<&Certificate> {
+        self.votes.certificates().best().map(Arc::as_ref)
+    }
+
+    /// Whether the state has run every round that the head will ever count.
+    pub fn is_over(&self) -> bool {
+        self.certified().is_some_and(|certified| certified >= self.ledger.last_snapshot())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.life.is_settled()
+    }
+
+    pub fn trouble(&self) -> Option<NodeTrouble> {
+        let troubles = [
+            (self.life.halted().is_some(), NodeTrouble::Halted),
+            (self.report().is_out_of_room(), NodeTrouble::FullDisk),
+            (!self.executor.is_loaded(), NodeTrouble::CatchingUp),
+            (!self.ledger.is_leased(&self.out), NodeTrouble::NoLedger),
+        ];
+        troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.report().condition()
+    }
+
+    pub fn status(&self) -> Status {
+        self.report().status()
+    }
+
+    /// By bit.
+    pub fn unlinked_peers(&self) -> u16 {
+        self.links.unreachable().fold(0, |all, peer| all | 1 << peer)
+    }
+
+    /// A term of this member's, at or above its own, for which a peer has refused it.
+    pub fn take_outranking_term(&mut self) -> Option<u64> {
+        self.life.take_outranking_term()
+    }
+
+    pub fn probing_incarnation(&self) -> Incarnation {
+        self.incarnation_in(0)
+    }
+
+    fn incarnation_in(&self, term: u64) -> Incarnation {
+        let term = Some(Term::new(self.identity.head, term, &self.identity.key));
+        Incarnation { term, ..self.identity.incarnation }
+    }
+}

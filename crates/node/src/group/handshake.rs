@@ -1,0 +1,99 @@
+//! Turns a TCP connection into a link with another node of this group.
+//!
+//! It starts as a link to a peer does. Each side then signs the session and both names with the
+//! member's head key, which only the group's nodes have.
+
+use anyhow::{Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Claim, Domain, Hash, HeadId, SecretKey, Signature, hash_of};
+use tokio::net::TcpStream;
+
+use super::check_node_name;
+use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
+
+pub struct MateIdentity {
+    head: HeadId,
+    name: String,
+    key: SecretKey,
+    securer: Securer,
+}
+
+/// `from` and `to` differ, so a hello cannot be reflected.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    from: String,
+    to: String,
+    signature: Signature,
+}
+
+impl MateIdentity {
+    pub fn new(head: HeadId, name: String, key: SecretKey) -> Result<Self> {
+        Ok(Self { head, name, key, securer: Securer::new()? })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub async fn dial(&self, socket: TcpStream, node: &str) -> Result<Stream> {
+        in_time(async {
+            let mut secured = self.securer.dial(socket).await?;
+            secured.send(&self.hello(node, &secured.binding)).await?;
+            let reply: Result<Hello, String> = secured.receive().await?;
+            let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
+            let from = self.check(hello, &secured.binding)?;
+            ensure!(from == node, "node {from} answered, not node {node}");
+            Ok(secured.stream)
+        })
+        .await
+    }
+
+    /// Returns the caller's name too.
+    pub async fn accept(&self, socket: TcpStream) -> Result<(Stream, String)> {
+        in_time(async {
+            let mut secured: Secured = self.securer.accept(socket).await?;
+            let checked = self.check(secured.receive().await?, &secured.binding);
+            let reply = checked.as_ref().map(|from| self.hello(from, &secured.binding));
+            secured.send(&reply.map_err(ToString::to_string)).await?;
+            Ok((secured.stream, checked?))
+        })
+        .await
+    }
+
+    fn hello(&self, to: &str, binding: &Binding) -> Hello {
+        let signature = self.key.sign(Domain::Link, &self.digest(&self.name, to, binding));
+        Hello { from: self.name.clone(), to: to.to_owned(), signature }
+    }
+
+    fn check(&self, Hello { from, to, signature }: Hello, binding: &Binding) -> Result<String> {
+        let (hash, key) = (self.digest(&from, &to, binding), self.key.public());
+        let is_proven = Claim { domain: Domain::Link, hash, key, signature }.is_true();
+        ensure!(is_proven, "it has another head key or manifest, so it is not of this group");
+        let me = &self.name;
+        ensure!(to == *me && from != *me, "node {me} is at this address: check [group.nodes]");
+        check_node_name(&from).map(|()| from)
+    }
+
+    fn digest(&self, from: &str, to: &str, binding: &Binding) -> Hash {
+        hash_of("group link", &(LINK_VERSION, binding, self.head, from, to))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(name: &str, key: u8) -> MateIdentity {
+        MateIdentity::new(HeadId::default(), name.into(), SecretKey::from_seed([key; 32])).unwrap()
+    }
+
+    #[test]
+    fn a_hello_counts_only_with_the_members_key_in_its_own_session_and_for_its_own_node() {
+        let (a, b) = (node("a", 1), node("b", 1));
+        assert_eq!(b.check(a.hello("b", &[1; 32]), &[1; 32]).unwrap(), "a");
+        assert!(b.check(node("a", 2).hello("b", &[1; 32]), &[1; 32]).is_err());
+        assert!(b.check(a.hello("b", &[1; 32]), &[2; 32]).is_err());
+        assert!(b.check(a.hello("c", &[1; 32]), &[1; 32]).is_err());
+        assert!(a.check(a.hello("b", &[1; 32]), &[1; 32]).is_err());
+    }
+}

@@ -1,0 +1,106 @@
+//! How every link starts: both sides send `headwater-link` and their version in the clear, and then
+//! set up TLS. Who is at the other end is yet to be proven.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::ConnectionCommon;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::frame::{frame, read_frame};
+
+pub const MAGIC: &[u8; 14] = b"headwater-link";
+/// Covers the handshakes, and every message to a peer or inside a group.
+pub const LINK_VERSION: u16 = 1;
+const MAX_HELLO_BYTES: usize = 1024;
+const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// Rustls by itself would read 4 KiB with each system call.
+const READ_BUFFER_BYTES: usize = 64 * 1024;
+
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+/// A secret that only the two ends of a TLS session share (RFC 9266).
+pub type Binding = [u8; 32];
+
+#[derive(Clone)]
+pub struct Securer {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+pub struct Secured {
+    pub stream: Stream,
+    pub binding: Binding,
+}
+
+impl Securer {
+    pub fn new() -> Result<Self> {
+        let (connector, acceptor) = super::tls::endpoints()?;
+        Ok(Self { connector, acceptor })
+    }
+
+    pub async fn dial(&self, socket: TcpStream) -> Result<Secured> {
+        let socket = exchange_versions(socket).await?;
+        // With an address for a name, TLS sends no name.
+        let tls = self.connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?;
+        Ok(Secured { binding: binding(tls.get_ref().1)?, stream: tls.into() })
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> Result<Secured> {
+        let tls = self.acceptor.accept(exchange_versions(socket).await?).await?;
+        Ok(Secured { binding: binding(tls.get_ref().1)?, stream: tls.into() })
+    }
+}
+
+impl Secured {
+    pub async fn send(&mut self, hello: &impl BorshSerialize) -> Result<()> {
+        self.stream.write_all(&frame(hello)).await?;
+        Ok(self.stream.flush().await?)
+    }
+
+    pub async fn receive<T: BorshDeserialize>(&mut self) -> Result<T> {
+        read_frame(&mut self.stream, MAX_HELLO_BYTES).await
+    }
+}
+
+pub async fn connect(address: &str) -> Result<TcpStream> {
+    // Resolving has its own time limits, and would go on in the background past ours.
+    let mut last_error = None;
+    for target in tokio::net::lookup_host(address).await? {
+        match timeout(CONNECT_LIMIT, TcpStream::connect(target)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => last_error = Some(error),
+            Err(elapsed) => last_error = Some(elapsed.into()),
+        }
+    }
+    Err(last_error.context("the name has no address")?.into())
+}
+
+pub async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(HANDSHAKE_LIMIT, handshake).await.context("the handshake took too long")?
+}
+
+async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await?;
+    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    let mut magic = [0; MAGIC.len()];
+    socket.read_exact(&mut magic).await?;
+    ensure!(magic == *MAGIC, "it does not speak Headwater's peer protocol");
+    let version = socket.read_u16_le().await?;
+    ensure!(
+        version == LINK_VERSION,
+        "it speaks version {version} of the peer protocol, and this node version {LINK_VERSION}: \
+         upgrade the older of the two"
+    );
+    Ok(socket)
+}
+
+fn binding<Side>(connection: &ConnectionCommon<Side>) -> Result<Binding> {
+    Ok(connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)?)
+}

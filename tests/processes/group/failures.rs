@@ -1,0 +1,95 @@
+//! One machine of the group fails, in each way that it can.
+
+use headwater_format::EntryId;
+
+use super::*;
+
+#[tokio::test]
+async fn it_keeps_saving_when_its_leader_is_killed_or_frozen() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |entrance| {
+        for is_frozen in [false, true, false] {
+            let leader = leader_with_slack(net).await;
+            let (process, rest) = (machine(net, leader), others(leader));
+            entrance.set(rest[0]);
+            wait_for_progress(net, rest[0]).await;
+            if is_frozen {
+                process.pause()
+            } else {
+                process.kill()
+            }
+            wait_for_progress(net, leader_among(net, &rest).await).await;
+            wait_for_machine(net, rest[0], |status| !group_of(status).has_slack).await;
+            if is_frozen { process.resume() } else { process.start().unwrap() }
+        }
+        leader_with_slack(net).await;
+        MACHINES.into()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_machine_with_an_empty_disk_catches_up_from_a_checkpoint_and_can_lead() {
+    let mut spec = group_spec();
+    spec.terms.checkpoint_transfers = 50;
+    let net = &Net::funded(spec).await;
+    pay_through(net, async |_| {
+        for lost in MACHINES {
+            leader_with_slack(net).await;
+            machine(net, lost).kill();
+            std::fs::remove_dir_all(net.machine_folder(GROUP, lost).join("data")).unwrap();
+            wait_for_progress(net, others(lost)[0]).await;
+            machine(net, lost).start().unwrap();
+        }
+        leader_with_slack(net).await;
+        MACHINES.into()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn all_three_machines_lose_power_at_once() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |_| {
+        for _ in 0..2 {
+            leader_with_slack(net).await;
+            MACHINES.iter().for_each(|&at| machine(net, at).kill());
+            MACHINES.iter().for_each(|&at| machine(net, at).start().unwrap());
+        }
+        leader_with_slack(net).await;
+        MACHINES.into()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_leader_with_a_slow_disk_hands_over() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |_| {
+        let leader = leader_with_slack(net).await;
+        net.set_machine_sync_delay(GROUP, leader, Duration::from_millis(500)).unwrap();
+        wait_for_log(machine(net, leader), "because its disk is slow").await;
+        wait_for_progress(net, leader_among(net, &others(leader)).await).await;
+        others(leader).into()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_follower_that_is_left_alone_contests_and_settles() {
+    let net = Net::funded(group_spec()).await;
+    let stale = net.client(member(1)).unwrap().latest_snapshot().await.unwrap();
+    let saved = net.send(1, 0, 500).await;
+    let [last, gone] = others(leader_among(&net, &MACHINES).await);
+    wait_for_machine(&net, last, |status| status.saved >= saved).await;
+    others(last).into_iter().for_each(|at| machine(&net, at).kill());
+    [1, 2].into_iter().for_each(|number| net.member(member(number)).kill());
+    assert!(machine(&net, gone).pid().is_none());
+
+    let payout = EntryId::of_member_payout(stale.header.head, 0);
+    net.close_with(member(1), stale).await.unwrap();
+    let find = || async { net.ledger_client().entry(payout).await?.context("unpaid") };
+    let paid = wait_for(Some(machine(&net, last)), find).await.unwrap();
+    assert_eq!(paid.entry.amount, DEPOSIT + 500);
+    wait_for_machine(&net, last, |status| status.condition == Condition::Settled).await;
+}

@@ -1,0 +1,131 @@
+//! What an operator does to a group while the head trades.
+
+use std::path::Path;
+
+use headwater_devnet::{MACHINE_NAMES, Plan, Signal};
+
+use super::*;
+
+fn edit_config(folder: &Path, edit: impl FnOnce(&mut toml::Table)) {
+    let file = folder.join("node.toml");
+    let mut config = std::fs::read_to_string(&file).unwrap().parse().unwrap();
+    edit(&mut config);
+    std::fs::write(file, config.to_string()).unwrap();
+}
+
+fn order(net: &Net, at: usize, action: &str) -> Result<serde_json::Value, String> {
+    let url = net.plan().machines(GROUP).nth(at).unwrap().api_url();
+    try_run(&net.folder(GROUP), &format!("group {action} --url {url} --token-file token"))
+}
+
+#[tokio::test]
+async fn all_three_machines_restart_in_turn_and_each_leader_hands_over_first() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |_| {
+        let leader = leader_with_slack(net).await;
+        order(net, others(leader)[0], "hand-over").unwrap();
+        wait_for_log(machine(net, leader), "because its operator asked").await;
+        for _ in MACHINES {
+            let leader = leader_with_slack(net).await;
+            machine(net, leader).stop().await.unwrap();
+            machine(net, leader).start().unwrap();
+        }
+        leader_with_slack(net).await;
+        let logs = MACHINES.map(|at| std::fs::read_to_string(machine(net, at).log()).unwrap());
+        assert!(logs.concat().contains("because it is stopping"));
+        MACHINES.into()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_machine_is_retired_and_replaced_and_never_taken_back() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |entrance| {
+        let gone = leader_with_slack(net).await;
+        let ([first, second], name) = (others(gone), MACHINE_NAMES[gone]);
+        let retire = format!("retire {name}");
+        assert!(order(net, first, &retire).unwrap_err().contains("stop it first"));
+        assert!(order(net, first, "retire z").unwrap_err().contains("no node of that name"));
+        entrance.set(second);
+        machine(net, gone).kill();
+
+        // With one gone, another that restarts cannot know what it has missed.
+        wait_for_progress(net, first).await;
+        machine(net, first).kill();
+        machine(net, first).start().unwrap();
+        let is_waiting = |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("retire"));
+        wait_for_machine(net, first, is_waiting).await;
+        order(net, second, &retire).unwrap();
+        wait_for_progress(net, first).await;
+
+        // The same files, ports and old disk, under a new name.
+        for at in MACHINES {
+            edit_config(&net.machine_folder(GROUP, at), |config| {
+                let nodes = config["group"]["nodes"].as_table_mut().unwrap();
+                let address = nodes.remove(name).unwrap();
+                nodes.insert("new".into(), address);
+                if at == gone {
+                    config["group"]["name"] = "new".into();
+                }
+            });
+            machine(net, at).signal(Signal::HUP);
+        }
+        machine(net, gone).start().unwrap();
+        leader_with_slack(net).await;
+        let status = wait_for_machine(net, gone, |_| true).await;
+        assert_eq!(group_of(&status).retired, [name]);
+        machine(net, first).kill();
+        wait_for_progress(net, gone).await;
+        vec![second, gone]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_lone_member_becomes_a_group() {
+    let net = &Net::lay_out(Plan::new(group_spec()).unwrap());
+    let as_group = std::fs::read(net.folder(GROUP).join("node.toml")).unwrap();
+    edit_config(&net.folder(GROUP), |config| _ = config.remove("group"));
+    net.start_ledger().await.unwrap();
+    net.start_members().unwrap();
+    net.wait_until_saving(GROUP).await.unwrap();
+    net.deposit(&[0, 1, 2].map(|number| (member(number), DEPOSIT))).await.unwrap();
+    assert!(order(net, 0, "hand-over").unwrap_err().contains("lone node"));
+    net.send(0, 1, 5).await;
+    net.send(1, 0, 5).await;
+
+    machine(net, 0).stop().await.unwrap();
+    std::fs::write(net.folder(GROUP).join("node.toml"), as_group).unwrap();
+    machine(net, 0).start().unwrap();
+    pay_through(net, async |_| {
+        leader_with_slack(net).await;
+        machine(net, 0).kill();
+        wait_for_progress(net, 1).await;
+        vec![1, 2]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_group_that_was_rebuilt_from_nothing_outranks_what_peers_remember() {
+    let net = &Net::funded(group_spec()).await;
+    for _ in 0..3 {
+        let leader = leader_among(net, &MACHINES).await;
+        wait_for_machine(net, leader, |status| group_of(status).has_slack).await;
+        machine(net, leader).stop().await.unwrap();
+        machine(net, leader).start().unwrap();
+        net.wait_until_machine_saves(GROUP, leader).await.unwrap();
+    }
+    net.send(1, 0, 7).await;
+    let term = group_of(&wait_for_machine(net, 0, |_| true).await).term;
+    MACHINES.iter().for_each(|&at| machine(net, at).kill());
+    for at in MACHINES {
+        std::fs::remove_dir_all(net.machine_folder(GROUP, at).join("data")).unwrap();
+        machine(net, at).start().unwrap();
+    }
+    net.send(1, 0, 7).await;
+    let status = wait_for_machine(net, 0, |it| it.condition == Condition::Saving).await;
+    assert!(group_of(&status).term > term);
+    assert_eq!(net.balance(GROUP).await.unwrap(), DEPOSIT + 14);
+}
