@@ -162,9 +162,12 @@ async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance
     spend(&net, own, vec![Output::new(1000, desk)]).await;
     let archived = run(&at, &format!("archive save old {node}"))["last"].as_u64().unwrap();
     let client = net.client(member(0)).unwrap();
-    let bulky = Output { reference: vec![7; 36], ..Output::new(1, net.address(member(1))) };
+    let pot = Address { account: Some(SecretKey::generate().public()), ..own };
+    let bulky = Output { reference: vec![7; 36], ..Output::new(1, pot) };
     while client.status().await.unwrap().member.history_from <= archived + 1 {
-        spend(&net, own, vec![bulky.clone(); 190]).await;
+        spend(&net, own, vec![bulky.clone(); 128]).await;
+        // A state that grew as fast as the log would put off every checkpoint.
+        spend(&net, pot, vec![Output::new(128, net.address(member(1)))]).await;
     }
     let from = spend(&net, desk, vec![Output::new(100, own)]).await;
     let to = spend(&net, desk, vec![Output::new(20, own)]).await;

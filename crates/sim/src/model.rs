@@ -1,125 +1,74 @@
-//! What a head should hold, worked out plainly and apart from the real execution.
+//! Every round that was executed, checked against the reference model, and which are certified and saved.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::rc::Rc;
 
-use headwater_format::limits::MAX_UNPAID;
 use headwater_format::{
-    Address, Certificate, DepositId, Entry, EntryId, EventKind, Hash, Header, Invalid, Manifest,
-    PublicKey, Round, Transfer, TransferId, Venue, check_shape, decode, merkle,
+    Certificate, EntryId, EventKind, Hash, Header, Manifest, Round, Transfer, TransferId, decode,
+    merkle,
 };
 
 use crate::Verdict;
 
 /// The whole state after one round.
-#[derive(Clone)]
 pub struct Snapshot {
     pub header: Header,
-    pub entries: BTreeMap<EntryId, Entry>,
-    /// All ever made, by number.
-    pub withdrawals: Vec<Entry>,
-    /// All ever credited, by number.
-    pub credited: Vec<DepositId>,
-    deposited: u128,
+    model: headwater_model::Model,
     /// By this round alone.
     pub applied: Vec<(TransferId, Vec<EntryId>)>,
     /// What this round's lanes held, applied or not.
     pub offered: Vec<TransferId>,
 }
 
+impl Deref for Snapshot {
+    type Target = headwater_model::Model;
+
+    fn deref(&self) -> &Self::Target {
+        &self.model
+    }
+}
+
+fn is_forged(transfer: &Transfer) -> bool {
+    !transfer.claims(transfer.id()).all(|claim| claim.is_true())
+}
+
 impl Snapshot {
-    pub fn at(&self, address: Address) -> impl Iterator<Item = (EntryId, u64)> + '_ {
-        let matching = self.entries.iter().filter(move |(_, entry)| entry.address == address);
-        matching.map(|(id, entry)| (*id, entry.amount))
-    }
-
-    pub fn owner_totals(&self) -> BTreeMap<PublicKey, u64> {
-        let mut totals = BTreeMap::new();
-        for entry in self.entries.values() {
-            *totals.entry(entry.address.owner).or_default() += entry.amount;
-        }
-        totals
-    }
-
-    pub fn owner_total(&self, owner: PublicKey) -> u64 {
-        self.owner_totals().get(&owner).copied().unwrap_or(0)
-    }
-
+    /// By every rule but those of room.
     pub fn allows(&self, transfer: &Transfer) -> bool {
-        let (body, height) = (&transfer.body, self.header.ledger_height);
-        let spent: Option<Vec<&Entry>> =
-            body.inputs.iter().map(|id| self.entries.get(id)).collect();
-        let Some(spent) = spent else { return false };
-        let signed_for = |entry: &&Entry| {
-            let keys = [Some(entry.address.owner), entry.address.account];
-            transfer.witnesses.iter().any(|witness| keys.contains(&Some(witness.key)))
-        };
-        let taken: u128 = spent.iter().map(|entry| u128::from(entry.amount)).sum();
-        let given: u128 = body.outputs.iter().map(|output| u128::from(output.amount)).sum();
-        check_shape(transfer, Venue::Head).is_ok()
-            && taken == given
-            && spent.iter().all(signed_for)
-            && (body.valid_from.unwrap_or(0)..=body.valid_until.unwrap_or(u64::MAX))
-                .contains(&height)
-            && transfer.claims(transfer.id()).all(|claim| claim.is_true())
+        self.check(transfer, || is_forged(transfer)).is_ok()
     }
 
-    fn apply(&mut self, transfer: &Transfer) {
-        let id = transfer.id();
-        self.entries.retain(|entry, _| !transfer.body.inputs.contains(entry));
-        for (index, output) in transfer.body.outputs.iter().enumerate() {
-            if output.to_main_ledger {
-                self.withdrawals.push(output.entry());
-            } else {
-                self.entries.insert(EntryId::of_output(id, index), output.entry());
-            }
+    fn after(&self, round: &Round) -> Verdict<Self> {
+        let (header, number) = (round.header.clone(), round.header.number);
+        let mut credited = self.credited.clone();
+        for event in &round.inputs.events {
+            let EventKind::Absorbed { number, id, .. } = &event.kind else { continue };
+            require!(P6, !credited.contains(id), "deposit {id:?} was credited twice");
+            let next = credited.len() as u64;
+            require!(
+                P6,
+                *number == next,
+                "deposit number {number} was credited in place of {next}"
+            );
+            credited.push(*id);
         }
-        self.applied.push((id, transfer.body.inputs.clone()));
-    }
-
-    fn credit(&mut self, number: u64, id: DepositId, entries: &[Entry]) -> Verdict {
-        require!(P6, !self.credited.contains(&id), "deposit {id:?} was credited twice");
-        let next = self.credited.len() as u64;
-        require!(P6, number == next, "deposit number {number} was credited in place of {next}");
-        self.credited.push(id);
-        for (index, entry) in entries.iter().enumerate() {
-            self.entries.insert(EntryId::of_deposit(id, index), *entry);
-            self.deposited += u128::from(entry.amount);
+        let mut model = self.model.clone();
+        let due = model.run(&round.inputs, |_, transfer| is_forged(transfer));
+        let (mut applied, mut offered) = (Vec::new(), Vec::new());
+        for (position, bytes) in (0..).zip(round.inputs.transfers()) {
+            let (due, found) = (due.skip_reason(position), round.results.skip_reason(position));
+            require!(P2, found.is_some() || due.is_none(), "round {number} applied a {due:?}");
+            require!(P4, found == due, "round {number} skipped as {found:?}, and not {due:?}");
+            let Ok(transfer) = decode::<Transfer>(bytes) else { continue };
+            offered.push(transfer.id());
+            applied.extend(found.is_none().then(|| (transfer.id(), transfer.body.inputs)));
         }
-        Ok(())
-    }
-
-    /// Whether a bound of the head could be why a valid transfer was skipped.
-    fn is_at_limit(&self, transfer: &Transfer, reason: Invalid, manifest: &Manifest) -> bool {
-        let outputs = &transfer.body.outputs;
-        let unpaid = self.withdrawals.len() as u64 - self.header.withdrawals.first_unpaid;
-        let leaving = outputs.iter().filter(|output| output.to_main_ledger).count() as u64;
-        match reason {
-            Invalid::UnpaidListFull => unpaid + leaving > MAX_UNPAID as u64,
-            Invalid::TooManyEntries => {
-                (self.entries.len() + outputs.len()) as u64 > manifest.terms.max_entries
-            }
-            _ => false,
-        }
-    }
-
-    fn check_header(&self, manifest: &Manifest) -> Verdict {
-        let (header, mut totals) = (&self.header, self.owner_totals());
-        let funds = manifest.members.iter().map(|card| card.keys.funds);
-        let members: Vec<u64> = funds.map(|key| totals.remove(&key).unwrap_or(0)).collect();
-        let withdrawn: u128 = self.withdrawals.iter().map(|entry| u128::from(entry.amount)).sum();
-        let ids = self.applied.iter().map(|(id, _)| Hash(id.0)).collect();
-        let root = merkle::root(header.transfer_leaves(ids));
-        let agrees = header.member_totals == members
-            && header.other_owners.total == totals.values().sum::<u64>()
-            && header.other_owners.count == totals.len() as u64
-            && header.withdrawals.count == self.withdrawals.len() as u64
-            && header.withdrawals.total == withdrawn
-            && header.deposits.count == self.credited.len() as u64
-            && header.deposits.total == self.deposited
-            && header.transfers_root == root;
-        require!(P2, agrees, "header {} is not what its inputs give", header.number);
-        Ok(())
+        let ids = applied.iter().map(|(id, _)| Hash(id.0)).collect();
+        let agrees = model.totals.are_those_of(&header)
+            && header.transfers_root == merkle::root(header.transfer_leaves(ids));
+        require!(P2, agrees, "header {number} is not what its inputs give");
+        Ok(Self { header, model, applied, offered })
     }
 }
 
@@ -147,10 +96,7 @@ impl Model {
     pub fn new(manifest: &Manifest) -> Self {
         let first = Rc::new(Snapshot {
             header: Header::first(manifest),
-            entries: BTreeMap::new(),
-            withdrawals: Vec::new(),
-            credited: Vec::new(),
-            deposited: 0,
+            model: headwater_model::Model::new(manifest),
             applied: Vec::new(),
             offered: Vec::new(),
         });
@@ -196,37 +142,21 @@ impl Model {
         let Some(parent) = self.executed.get(&round.header.previous) else {
             broken!(P1, "round {number} follows a state that no honest member ever had");
         };
-        let mut next = Snapshot::clone(parent);
-        (next.header, next.applied, next.offered) = (round.header.clone(), Vec::new(), Vec::new());
+        let next = parent.after(round)?;
         for event in &round.inputs.events {
-            if let EventKind::Absorbed { number, id, entries } = &event.kind {
-                next.credit(*number, *id, entries)?;
+            if let EventKind::Absorbed { id, entries, .. } = &event.kind {
                 let made = entries.iter().enumerate();
-                self.amounts
-                    .extend(made.map(|(at, made)| (EntryId::of_deposit(*id, at), made.amount)));
+                self.amounts.extend(made.map(|(at, it)| (EntryId::of_deposit(*id, at), it.amount)));
             }
         }
         for (position, bytes) in (0..).zip(round.inputs.transfers()) {
-            let transfer = decode::<Transfer>(bytes).ok();
-            next.offered.extend(transfer.as_ref().map(Transfer::id));
-            let valid = transfer.filter(|transfer| next.allows(transfer));
-            match (valid, round.results.skip_reason(position)) {
-                (Some(transfer), None) => {
-                    let (id, made) = (transfer.id(), transfer.body.outputs.iter().enumerate());
-                    self.amounts
-                        .extend(made.map(|(at, made)| (EntryId::of_output(id, at), made.amount)));
-                    next.apply(&transfer);
-                }
-                (None, None) => broken!(P2, "round {number} applied an invalid transfer"),
-                (Some(transfer), Some(why))
-                    if !next.is_at_limit(&transfer, why, &self.manifest) =>
-                {
-                    broken!(P4, "round {number} skipped a valid transfer as {why:?}")
-                }
-                (_, Some(_)) => {}
+            if let (None, Ok(transfer)) =
+                (round.results.skip_reason(position), decode::<Transfer>(bytes))
+            {
+                let (id, made) = (transfer.id(), transfer.body.outputs.iter().enumerate());
+                self.amounts.extend(made.map(|(at, it)| (EntryId::of_output(id, at), it.amount)));
             }
         }
-        next.check_header(&self.manifest)?;
         self.executed.insert(hash, Rc::new(next));
         Ok(())
     }

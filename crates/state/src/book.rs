@@ -1,18 +1,23 @@
 //! The unspent entries, grouped by address and then by owner.
 
-mod image;
+mod frozen;
+pub mod item;
+mod load;
 mod prefetch;
 mod reads;
+mod version_1;
 
 use std::hash::BuildHasher;
 
 use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
+use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Address, Entry, EntryId, Header, Manifest, PublicKey};
 
-pub use self::image::BookShape;
+use self::frozen::Frozen;
+pub use self::item::Contents;
 use crate::owner_tree::OwnerTree;
-use crate::records::{AccountRecord, EntryRecord, Link, List, NO_SLOT, OwnerRecord};
+use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OwnerRecord};
 use crate::table::Table;
 
 /// Sums wrap. A transfer's outputs are added before its inputs are taken, which keeps the payer's
@@ -29,6 +34,9 @@ pub struct Book {
     tree: OwnerTree,
     /// Slots of the other owners whose totals this round has changed, each with a change.
     touched: Vec<(u32, u64)>,
+    /// How many entries have each [`Charge`].
+    charges: [u64; MAX_MEMBERS + 1],
+    frozen: Option<Frozen>,
     hasher: KeyHasher,
 }
 
@@ -62,14 +70,16 @@ fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
 impl Book {
     pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
         let mut book = Self {
-            entries: Table::new(),
-            accounts: Table::new(),
-            owners: Table::new(),
+            entries: Table::after(0),
+            accounts: Table::after(0),
+            owners: Table::after(0),
             all_owners: List::EMPTY,
             members: manifest.members.len() as u32,
             others_total: 0,
             tree: OwnerTree::default(),
             touched: Vec::new(),
+            charges: [0; _],
+            frozen: None,
             hasher: KeyHasher::new(hash_seed),
         };
         for card in &manifest.members {
@@ -82,6 +92,14 @@ impl Book {
         self.entries.len().into()
     }
 
+    pub fn charged_to(&self, lane: usize) -> u64 {
+        self.charges[Charge::to(lane).0 as usize]
+    }
+
+    pub fn charge_of(&self, slot: u32) -> Charge {
+        self.entries.slots[slot].charge
+    }
+
     /// An unspent entry, and its slot for [`Self::spend`].
     pub fn find(&self, id: &EntryId) -> Option<(u32, Entry)> {
         let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0)?;
@@ -90,11 +108,11 @@ impl Book {
         Some((slot, Entry { amount: entry.amount, address }))
     }
 
-    pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address) {
+    pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address, charge: Charge) {
         let slot = self.find_account(address).unwrap_or_else(|| self.add_account(address));
         let account = &mut self.accounts.slots[slot];
-        let link = Link::default();
-        let record = EntryRecord { id: id.0, amount, link, account: slot, unused: 0 };
+        let record = EntryRecord::new(id.0, amount, slot, charge);
+        self.charges[charge.0 as usize] += 1;
         self.entries.insert(&mut account.entries, self.hasher.key(&id.0), record);
         account.balance = account.balance.wrapping_add(amount);
         let owner = account.owner;
@@ -106,7 +124,15 @@ impl Book {
         let account = &mut self.accounts.slots[entry.account];
         self.entries.remove(&mut account.entries, self.hasher.key(&entry.id), slot);
         account.balance = account.balance.wrapping_sub(entry.amount);
+        self.charges[entry.charge.0 as usize] -= 1;
         let owner_slot = account.owner;
+        if let Some(frozen) = &mut self.frozen {
+            let (place, item) = account.item(&self.owners.slots[owner_slot]);
+            frozen.keep(entry.item(place));
+            if account.entries.len == 0 {
+                frozen.keep((place, item));
+            }
+        }
         if account.entries.len == 0 {
             let owner = &mut self.owners.slots[owner_slot];
             let hash = self.hasher.address(&address_of(account, owner));
@@ -127,12 +153,20 @@ impl Book {
             is_same
         });
         self.tree.begin_round(header.number, &touched, &self.owners.slots);
+        // Slots differ between members, once one has loaded a version 2 image.
+        if !header.is_v1() {
+            touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence);
+        }
         for (slot, _) in touched {
             let OwnerRecord { key, accounts, leaf, .. } = self.owners.slots[slot];
             match (accounts.len, leaf) {
                 (0, _) => {
                     if leaf != NO_SLOT {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
+                        if let Some(frozen) = &mut self.frozen {
+                            frozen.keep(self.owners.slots[slot].item());
+                            frozen.keep(self.owners.slots[moved].item());
+                        }
                         self.owners.slots[moved].leaf = leaf;
                     }
                     self.owners.remove(&mut self.all_owners, self.hasher.key(&key), slot);
@@ -166,21 +200,13 @@ impl Book {
     fn add_account(&mut self, address: &Address) -> u32 {
         let owner = self.find_owner(&address.owner);
         let owner = owner.unwrap_or_else(|| self.add_owner(&address.owner));
-        let record = AccountRecord {
-            key: address.account.unwrap_or_default().0,
-            balance: 0,
-            link: Link::default(),
-            entries: List::EMPTY,
-            owner,
-            has_key: address.account.is_some().into(),
-        };
+        let record = AccountRecord::new(address.account.map(|key| key.0), owner);
         let hash = self.hasher.address(address);
         self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record)
     }
 
     fn add_owner(&mut self, key: &PublicKey) -> u32 {
-        let (link, accounts) = (Link::default(), List::EMPTY);
-        let record = OwnerRecord { key: key.0, total: 0, link, accounts, leaf: NO_SLOT };
+        let record = OwnerRecord::new(key.0);
         self.owners.insert(&mut self.all_owners, self.hasher.key(&key.0), record)
     }
 

@@ -1,7 +1,8 @@
 //! The part of validation that needs no state, so that it can run on any thread ahead of a round.
 
 use headwater_format::{
-    EntryId, Flaw, Invalid, RoundInputs, Transfer, TransferId, Venue, check_shape, false_claims,
+    EntryId, Flaw, Invalid, Output, RoundInputs, Transfer, TransferId, Venue, check_shape,
+    false_claims,
 };
 use headwater_mutants::mutant;
 
@@ -26,6 +27,14 @@ pub(crate) struct Sound {
     pub transfer: Transfer,
     /// One for each output, withdrawals too.
     pub output_ids: Vec<EntryId>,
+}
+
+impl Sound {
+    /// The outputs that become entries.
+    pub fn staying(&self) -> impl Iterator<Item = (&EntryId, &Output)> {
+        let outputs = self.output_ids.iter().zip(&self.transfer.body.outputs);
+        outputs.filter(|(_, output)| !output.to_main_ledger)
+    }
 }
 
 impl Checked {

@@ -1,12 +1,13 @@
 //! Money on its way between the main ledger and the head.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED, MAX_UNPAID};
+use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED};
 use headwater_format::{
     DepositId, Entry, EntryId, EventKind, Header, RoundInputs, approved_hash, unpaid_hash,
 };
 
 use crate::book::Book;
+use crate::records::Charge;
 
 /// The two lists that a header names by their hashes.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -39,7 +40,8 @@ impl Funding {
                 EventKind::Absorbed { number, id, entries } if *number == header.deposits.count => {
                     // The ledger already holds this money, so no limit of the head may refuse it.
                     for (index, entry) in entries.iter().enumerate() {
-                        book.add(&EntryId::of_deposit(*id, index), entry.amount, &entry.address);
+                        let id = EntryId::of_deposit(*id, index);
+                        book.add(&id, entry.amount, &entry.address, Charge::NONE);
                         header.deposits.total += u128::from(entry.amount);
                     }
                     header.deposits.count += 1;
@@ -57,10 +59,6 @@ impl Funding {
             }
         }
         self.approve(&proposed, header.ledger_height);
-    }
-
-    pub fn has_room_for(&self, withdrawals: usize) -> bool {
-        self.unpaid.len() + withdrawals <= MAX_UNPAID
     }
 
     pub fn withdraw(&mut self, entry: Entry, header: &mut Header) {

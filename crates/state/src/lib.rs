@@ -7,9 +7,12 @@ mod checked;
 mod funding;
 mod image;
 mod index;
+mod own_lane;
 mod owner_tree;
 mod records;
+mod room;
 mod round;
+mod schedule;
 mod slab;
 mod table;
 
@@ -19,14 +22,18 @@ use crate::book::Book;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
 use crate::funding::Funding;
 use crate::image::Frozen;
+pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
-use crate::round::Schedule;
+pub use crate::room::Room;
+use crate::room::WithdrawalLanes;
+use crate::schedule::Schedule;
 
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
     header: Header,
     book: Book,
     funding: Funding,
+    withdrawal_lanes: WithdrawalLanes,
     schedule: Schedule,
     max_entries: u64,
     checkpoint_transfers: u64,
@@ -41,6 +48,7 @@ impl State {
             header: Header::first(manifest),
             book: Book::new(manifest, hash_seed),
             funding: Funding::default(),
+            withdrawal_lanes: WithdrawalLanes::default(),
             schedule: Schedule::default(),
             max_entries: manifest.terms.max_entries,
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
@@ -123,10 +131,5 @@ impl State {
 
     pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
         self.book.page_of(owner)
-    }
-
-    /// The round whose checkpoint is due by rule and not yet in a header.
-    pub fn pending_checkpoint(&self) -> Option<u64> {
-        self.schedule.pending
     }
 }

@@ -1,10 +1,8 @@
-//! The fixed-size records of the state. Their bytes are the checkpoint image.
+//! The fixed-size records of the state. Version 1 images have their bytes, so a change of
+//! layout must leave a copy of them in `book/version_1.rs`.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytemuck::{Pod, Zeroable};
-
-#[cfg(target_endian = "big")]
-compile_error!("checkpoint images are little-endian records as they lie in memory");
 
 pub const NO_SLOT: u32 = u32::MAX;
 
@@ -19,7 +17,7 @@ pub struct Link {
 }
 
 /// A parent's records, oldest first.
-#[derive(Clone, Copy, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Pod, Zeroable, BorshDeserialize)]
 #[repr(C)]
 pub struct List {
     pub first: u32,
@@ -38,6 +36,19 @@ pub trait Record: Pod {
     fn parent(&self) -> u32;
 }
 
+/// The lane whose room an entry takes: 1 and its member's number, or 0 for none.
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Charge(pub u32);
+
+impl Charge {
+    pub const NONE: Self = Self(0);
+
+    pub fn to(lane: usize) -> Self {
+        Self(lane as u32 + 1)
+    }
+}
+
 /// One cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -46,7 +57,7 @@ pub struct EntryRecord {
     pub amount: u64,
     pub link: Link,
     pub account: u32,
-    pub unused: u32,
+    pub charge: Charge,
 }
 
 /// An address that has entries.
@@ -72,6 +83,25 @@ pub struct OwnerRecord {
     pub accounts: List,
     /// Its place among the other owners. `NO_SLOT` for a member, and until its first round ends.
     pub leaf: u32,
+}
+
+impl EntryRecord {
+    pub fn new(id: [u8; 32], amount: u64, account: u32, charge: Charge) -> Self {
+        Self { id, amount, link: Link::default(), account, charge }
+    }
+}
+
+impl AccountRecord {
+    pub fn new(key: Option<[u8; 32]>, owner: u32) -> Self {
+        let (has_key, key) = (key.is_some().into(), key.unwrap_or_default());
+        Self { key, balance: 0, link: Link::default(), entries: List::EMPTY, owner, has_key }
+    }
+}
+
+impl OwnerRecord {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self { key, total: 0, link: Link::default(), accounts: List::EMPTY, leaf: NO_SLOT }
+    }
 }
 
 macro_rules! record {

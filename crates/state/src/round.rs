@@ -1,32 +1,16 @@
 //! The rules of one round.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Chunk, Entry, Hash, HeadEvent, Invalid, Part, Round, RoundInputs, RoundResults, check_spend,
-    next_ledger_height, record_hash,
+    lane_order, next_ledger_height, record_hash,
 };
 
-use crate::State;
 use crate::checked::{Checked, Sound, recall_checks};
+use crate::records::Charge;
+use crate::{Room, State};
 
 /// Transfers whose memory is requested together, before any of them runs.
 const PREFETCH_TRANSFERS: usize = 64;
-/// Replay time and log space both follow a transfer's size. This much counts as one transfer.
-const TYPICAL_TRANSFER_BYTES: u64 = 320;
-/// A round's seals, header and certificate, counted in transfers.
-const ROUND_WORK: u64 = 20;
-/// Agreeing on a checkpoint takes empty rounds. If those alone could make the next one due, an idle
-/// head might never come to rest, so it takes this many.
-const EMPTY_ROUNDS_BETWEEN_CHECKPOINTS: u64 = 4 * MAX_OPEN_ROUNDS;
-
-/// When checkpoints fall due.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub struct Schedule {
-    pub pending: Option<u64>,
-    /// Counted in transfers, since the last one fell due.
-    work: u64,
-}
 
 impl State {
     /// Runs the next round, whatever its members put in it.
@@ -49,11 +33,16 @@ impl State {
         let inputs = RoundInputs { number, parts, events, forged: forged.collect() };
 
         let header = &mut self.header;
+        let was_version_1 = header.is_v1();
         header.begin_round(&inputs);
+        if was_version_1 && !header.is_v1() {
+            self.schedule.leave_version_1();
+        }
         header.ledger_height = height;
         header.last |= inputs.parts.iter().all(|part| part.seal.proposals.end);
         self.funding.open_round(&inputs, header, &mut self.book);
-        let results = self.run_lanes(checked, &inputs.events);
+        self.withdrawal_lanes.forget_old(header);
+        let results = self.run_lanes(checked, &inputs);
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
         self.advance_checkpoints(&inputs);
@@ -67,7 +56,7 @@ impl State {
         self.execute(inputs.parts, inputs.events, &checked.iter().collect::<Vec<_>>())
     }
 
-    fn run_lanes(&mut self, checked: &[&Checked], events: &[HeadEvent]) -> RoundResults {
+    fn run_lanes(&mut self, checked: &[&Checked], inputs: &RoundInputs) -> RoundResults {
         let mut results = RoundResults {
             ids: checked.iter().map(|one| one.id).collect(),
             skipped: Vec::new(),
@@ -75,13 +64,17 @@ impl State {
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
         let mut witnesses = Vec::with_capacity(checked.len());
-        for (position, one) in (0..).zip(checked) {
+        let lanes = lane_order(inputs.number, inputs.parts.len()).flat_map(|lane| {
+            std::iter::repeat_n(lane, inputs.parts[lane].chunks.iter().map(Chunk::count).sum())
+        });
+        for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
             if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
                 let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
                 self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
             }
             spent.clear();
-            match one.sound().and_then(|sound| self.apply(sound, &mut spent).map(|()| sound)) {
+            match one.sound().and_then(|sound| self.apply(lane, sound, &mut spent).map(|()| sound))
+            {
                 Ok(sound) => {
                     witnesses.push(&sound.transfer.witnesses[..]);
                     applied.push(Hash(one.id.0));
@@ -90,63 +83,41 @@ impl State {
                 Err(reason) => results.skipped.push((position, reason)),
             }
         }
-        self.header
-            .set_applied(applied, || record_hash(events, &results.debits, witnesses.into_iter()));
+        self.header.set_applied(applied, || {
+            record_hash(&inputs.events, &results.debits, witnesses.into_iter())
+        });
         results
     }
 
     /// Applies all of a transfer or nothing. Leaves its inputs, with their slots, in `spent`.
-    fn apply(&mut self, sound: &Sound, spent: &mut Vec<(u32, Entry)>) -> Result<(), Invalid> {
+    fn apply(
+        &mut self,
+        lane: usize,
+        sound: &Sound,
+        spent: &mut Vec<(u32, Entry)>,
+    ) -> Result<(), Invalid> {
         check_spend(&sound.transfer, self.header.ledger_height, |id| {
             self.book.find(id).inspect(|found| spent.push(*found)).map(|(_, entry)| entry)
         })?;
-        let outputs = &sound.transfer.body.outputs;
-        let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
-        if !self.funding.has_room_for(withdrawals) {
-            return Err(Invalid::UnpaidListFull);
+        let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
+        match is_shared {
+            true => self.check_room(lane, Room::default(), needed)?,
+            false => self.check_unshared_room(needed)?,
         }
-        let added = (outputs.len() - withdrawals).saturating_sub(spent.len()) as u64;
-        if added > 0 && self.book.entry_count() + added > self.max_entries {
-            return Err(Invalid::TooManyEntries);
+        let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
+        for (index, (id, output)) in sound.staying().enumerate() {
+            // Taking over an input's charge keeps one lane from freeing another's room for nothing.
+            let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
+            self.book.add(id, output.amount, &output.address, charge);
         }
-        for (output, id) in outputs.iter().zip(&sound.output_ids) {
-            if output.to_main_ledger {
-                self.funding.withdraw(output.entry(), &mut self.header);
-            } else {
-                self.book.add(id, output.amount, &output.address);
+        for output in sound.transfer.body.outputs.iter().filter(|output| output.to_main_ledger) {
+            if is_shared {
+                self.withdrawal_lanes.add(lane, &self.header);
             }
+            self.funding.withdraw(output.entry(), &mut self.header);
         }
         spent.iter().for_each(|&(slot, _)| self.book.spend(slot));
         Ok(())
-    }
-
-    fn advance_checkpoints(&mut self, inputs: &RoundInputs) {
-        let chunks = inputs.parts.iter().flat_map(|part| &part.chunks);
-        let work: u64 = chunks
-            .map(|chunk| {
-                (chunk.byte_len() as u64 / TYPICAL_TRANSFER_BYTES).max(chunk.count() as u64)
-            })
-            .sum();
-        self.schedule.work = self.schedule.work.saturating_add(work + ROUND_WORK);
-        if let Some(pending) = self.schedule.pending {
-            let mut proposals = inputs.parts.iter().map(|part| part.seal.proposals.checkpoint);
-            if let Some(Some(first)) = proposals.next()
-                && first.number == pending
-                && proposals.all(|other| other == Some(first))
-            {
-                (self.header.checkpoint, self.schedule.pending) = (first, None);
-            }
-            return;
-        }
-        let rounds = inputs.number.saturating_sub(self.header.checkpoint.number);
-        let is_empty = work == 0 && inputs.events.is_empty();
-        if self.schedule.work >= self.checkpoint_transfers.max(self.entry_count() / 4)
-            && (!is_empty || rounds >= EMPTY_ROUNDS_BETWEEN_CHECKPOINTS)
-            && !self.header.last
-        {
-            self.schedule = Schedule { pending: Some(inputs.number), work: 0 };
-            self.freeze();
-        }
     }
 }
 

@@ -1,11 +1,8 @@
 //! Records that can be found by key, and listed by parent in the order they were made.
 
-use std::collections::BTreeMap;
-use std::io;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::image::{Pieces, damaged};
 use crate::index::Index;
 use crate::records::{Link, List, NO_SLOT, Record};
 use crate::slab::Slab;
@@ -19,19 +16,12 @@ const RESTORE_LOOKAHEAD: usize = 16;
 pub struct Table<T> {
     pub slots: Slab<T>,
     pub index: Index,
-    shape: Shape,
-    /// Slots by parent and sequence number, for a sample of the records.
-    signposts: BTreeMap<(u32, u64), u32>,
-}
-
-/// What an image holds of a table besides its slots.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Shape {
-    slots: u32,
     live: u32,
     /// The slot freed last. Free slots are chained through `Link::next`.
     free: u32,
     last_sequence: u64,
+    /// Slots by parent and sequence number, for a sample of the records.
+    signposts: BTreeMap<(u32, u64), u32>,
 }
 
 /// Chosen by the seeded hash, so that nobody can spend just the entries that have one.
@@ -40,17 +30,23 @@ fn has_signpost(hash: u64) -> bool {
 }
 
 impl<T: Record> Table<T> {
-    pub fn new() -> Self {
-        Self {
-            slots: Slab::default(),
-            index: Index::with_capacity(0),
-            shape: Shape { slots: 0, live: 0, free: NO_SLOT, last_sequence: 0 },
-            signposts: BTreeMap::new(),
-        }
+    /// An empty table, whose sequence numbers go on from `last_sequence`.
+    pub fn after(last_sequence: u64) -> Self {
+        Self::of_slots(Slab::default(), 0, NO_SLOT, last_sequence)
+    }
+
+    /// Finds nothing until [`Self::build_index`].
+    pub fn of_slots(slots: Slab<T>, live: u32, free: u32, last_sequence: u64) -> Self {
+        let (index, signposts) = (Index::with_capacity(0), BTreeMap::new());
+        Self { slots, index, live, free, last_sequence, signposts }
     }
 
     pub fn len(&self) -> u32 {
-        self.shape.live
+        self.live
+    }
+
+    pub fn last_sequence(&self) -> u64 {
+        self.last_sequence
     }
 
     pub fn find(&self, hash: u64, is_match: impl Fn(&T) -> bool) -> Option<u32> {
@@ -63,14 +59,20 @@ impl<T: Record> Table<T> {
     }
 
     /// Adds a record at the end of its parent's list.
-    pub fn insert(&mut self, list: &mut List, hash: u64, mut record: T) -> u32 {
-        self.shape.last_sequence += 1;
-        let sequence = self.shape.last_sequence;
+    pub fn insert(&mut self, list: &mut List, hash: u64, record: T) -> u32 {
+        self.last_sequence += 1;
+        let slot = self.append(list, self.last_sequence, record);
+        self.index_slot(hash, slot);
+        slot
+    }
+
+    /// The same for a record from an image, which is not found until [`Self::build_index`].
+    pub fn append(&mut self, list: &mut List, sequence: u64, mut record: T) -> u32 {
         *record.link_mut() = Link { sequence, previous: list.last, next: NO_SLOT };
-        let slot = match self.shape.free {
+        let slot = match self.free {
             NO_SLOT => self.slots.push(record),
             slot => {
-                self.shape.free = std::mem::replace(&mut self.slots[slot], record).link().next;
+                self.free = std::mem::replace(&mut self.slots[slot], record).link().next;
                 slot
             }
         };
@@ -79,14 +81,13 @@ impl<T: Record> Table<T> {
             last => self.slots[last].link_mut().next = slot,
         }
         (list.last, list.len) = (slot, list.len + 1);
-        self.shape.live += 1;
-        self.index_slot(hash, slot);
+        self.live += 1;
         slot
     }
 
     pub fn remove(&mut self, list: &mut List, hash: u64, slot: u32) {
         let mut vacant = T::zeroed();
-        vacant.link_mut().next = std::mem::replace(&mut self.shape.free, slot);
+        vacant.link_mut().next = std::mem::replace(&mut self.free, slot);
         let record = std::mem::replace(&mut self.slots[slot], vacant);
         let Link { sequence, previous, next } = *record.link();
         match previous {
@@ -98,11 +99,24 @@ impl<T: Record> Table<T> {
             _ => self.slots[next].link_mut().previous = previous,
         }
         list.len -= 1;
-        self.shape.live -= 1;
+        self.live -= 1;
         self.index.remove(hash, slot);
         if has_signpost(hash) {
             self.signposts.remove(&(record.parent(), sequence));
         }
+    }
+
+    /// Those of a list's records whose sequence numbers are in `range`, in order.
+    pub fn between(&self, list: List, range: RangeInclusive<u64>) -> impl Iterator<Item = &T> {
+        let (first, last) = range.into_inner();
+        let record = |slot| (slot != NO_SLOT).then(|| &self.slots[slot]);
+        let signpost = record(list.first).filter(|it| it.link().sequence < first).and_then(|it| {
+            self.signposts.range((it.parent(), 0)..=(it.parent(), first)).next_back()
+        });
+        let start = signpost.map_or(list.first, |(_, &slot)| slot);
+        std::iter::successors(record(start), move |it| record(it.link().next))
+            .skip_while(move |it| it.link().sequence < first)
+            .take_while(move |it| it.link().sequence <= last)
     }
 
     /// Up to `limit` of a list's records whose sequence numbers are above `after`, and the cursor
@@ -114,16 +128,8 @@ impl<T: Record> Table<T> {
         limit: usize,
         show: impl Fn(&T) -> U,
     ) -> (Vec<U>, Option<u64>) {
-        let record = |slot| (slot != NO_SLOT).then(|| &self.slots[slot]);
-        let Some(parent) = record(list.first).map(T::parent) else { return (Vec::new(), None) };
-        let mut cursor = after.unwrap_or(0);
-        let signpost = self.signposts.range((parent, 0)..=(parent, cursor)).next_back();
-        let start = signpost.map_or(list.first, |(_, &slot)| slot);
-        let mut shown = Vec::new();
-        for record in std::iter::successors(record(start), |last| record(last.link().next)) {
-            if record.link().sequence <= cursor {
-                continue;
-            }
+        let (mut shown, mut cursor) = (Vec::new(), after.unwrap_or(0));
+        for record in self.between(list, cursor.saturating_add(1)..=u64::MAX) {
             if shown.len() == limit.max(1) {
                 return (shown, Some(cursor));
             }
@@ -133,48 +139,25 @@ impl<T: Record> Table<T> {
         (shown, None)
     }
 
-    pub fn freeze(&mut self) -> Shape {
-        self.slots.freeze();
-        Shape { slots: self.slots.len(), ..self.shape }
-    }
-
-    /// Reads a table's pieces. `hash` gives a live record's hash, or None if the record is damaged.
-    pub fn restore(
-        shape: Shape,
-        pieces: &mut Pieces,
-        hash: impl Fn(&T) -> Option<u64>,
-    ) -> io::Result<Self> {
-        let mut table = Self { shape, ..Self::new() };
-        while table.slots.len() < shape.slots {
-            let piece = pieces.next().ok_or_else(|| damaged("it is cut short"))??;
-            let chunk = table.slots.push_chunk(&piece, shape.slots);
-            chunk.ok_or_else(|| damaged("a piece has the wrong size"))?;
-        }
-        table.index = Index::with_capacity(shape.live.min(shape.slots) as usize);
-        let (mut waiting, mut live) = (std::collections::VecDeque::new(), 0);
-        for slot in 0..shape.slots {
-            let record = &table.slots[slot];
-            if !shape.contains([record.link().previous, record.link().next]) {
-                return Err(damaged("a link leads nowhere"));
-            }
+    /// Calls `hash` once for each record.
+    pub fn build_index(&mut self, mut hash: impl FnMut(&T) -> u64) {
+        self.index = Index::with_capacity(self.live as usize);
+        let mut waiting = VecDeque::new();
+        for slot in 0..self.slots.len() {
+            let record = &self.slots[slot];
             if record.link().sequence == 0 {
                 continue;
             }
-            let hash = hash(record).ok_or_else(|| damaged("a record has no parent"))?;
-            table.index.prefetch(hash);
+            let hash = hash(record);
+            self.index.prefetch(hash);
             waiting.push_back((hash, slot));
-            live += 1;
-            if live > RESTORE_LOOKAHEAD
+            if waiting.len() > RESTORE_LOOKAHEAD
                 && let Some((hash, slot)) = waiting.pop_front()
             {
-                table.index_slot(hash, slot);
+                self.index_slot(hash, slot);
             }
         }
-        waiting.into_iter().for_each(|(hash, slot)| table.index_slot(hash, slot));
-        if live != shape.live as usize || !shape.contains([shape.free; 2]) {
-            return Err(damaged("its counts are wrong"));
-        }
-        Ok(table)
+        waiting.into_iter().for_each(|(hash, slot)| self.index_slot(hash, slot));
     }
 
     fn index_slot(&mut self, hash: u64, slot: u32) {
@@ -183,12 +166,5 @@ impl<T: Record> Table<T> {
             let record = &self.slots[slot];
             self.signposts.insert((record.parent(), record.link().sequence), slot);
         }
-    }
-}
-
-impl Shape {
-    /// Whether each of a link's or a list's ends is a slot of this table, or none.
-    pub fn contains(&self, ends: [u32; 2]) -> bool {
-        ends.iter().all(|&slot| slot == NO_SLOT || slot < self.slots)
     }
 }

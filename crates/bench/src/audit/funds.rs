@@ -8,7 +8,6 @@ use headwater_format::{Address, Entry, Phase, PublicKey};
 use super::model::Model;
 use super::{Breaches, Case, Findings};
 use crate::history::{Fate, PaidFor, Payout};
-use crate::plan::Custody;
 
 /// The payouts that no check has accounted for yet.
 struct Unexplained(HashMap<PaidFor, Payout>);
@@ -111,7 +110,7 @@ fn members(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Bre
     }
     for (member, card) in case.head.manifest.members.iter().enumerate() {
         let got = paid.take(PaidFor::Member { member });
-        let (amount, due) = (got.map_or(0, |entry| entry.amount), model.member_totals[member]);
+        let (amount, due) = (got.map_or(0, |entry| entry.amount), model.totals.members()[member]);
         if got.is_some_and(|entry| entry.address != Address::owner_only(card.keys.funds)) {
             breaches.add(9, format_args!("member {member}'s funds key cannot spend its payout"));
         } else if u128::from(amount) != due {
@@ -126,15 +125,9 @@ fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Brea
     let last = head.settled_number().unwrap_or(head.snapshots.len() as u64) as usize;
     let Some(snapshot) = head.snapshots[..last].last() else { return };
     let all = &snapshot.certificate.header.other_owners;
-    let keys = (0..head.plan.keys.len()).filter(|&key| head.plan.keys[key] == Custody::Own);
-    let due: BTreeMap<PublicKey, u128> = keys
-        .map(|key| (head.addresses[key].owner, model.balances[key]))
-        .filter(|(_, amount)| *amount > 0)
-        .collect();
-    if due.len() as u64 != all.count {
-        let (count, due) = (all.count, due.len());
-        breaches.add(6, format_args!("the last snapshot has {count} other owners, not {due}"));
-    }
+    let others = model.totals.others().iter();
+    let due: BTreeMap<PublicKey, u128> =
+        others.map(|(&key, &total)| (head.addresses[key as usize].owner, total)).collect();
     let mut shown = Vec::new();
     for page in &head.pages {
         if !page.belongs_to(all) {

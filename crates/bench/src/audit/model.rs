@@ -1,24 +1,22 @@
-//! The driver's own books. It applies each snapshot's transfers as planned, and compares totals.
+//! Gives the reference model each snapshot's transfers as planned, and compares totals.
 
 use foldhash::HashMap;
-use headwater_format::{Header, TransferId};
+use headwater_format::TransferId;
+use headwater_model::{Owner, Totals};
 
 use super::{Breaches, Case};
 use crate::history::{Fate, Read};
-use crate::plan::{Coin, Kind};
+use crate::plan::{Coin, Kind, Plan};
 
 pub(super) struct Model {
     /// By step: the snapshot that applied or credited it, or 0.
     pub applied_in: Vec<u64>,
     /// By key.
     pub balances: Vec<u128>,
-    pub member_totals: Vec<u128>,
-    other_total: u128,
+    pub totals: Totals<u32>,
     /// The steps of the withdrawals, by number.
     pub withdrawals: Vec<usize>,
-    withdrawn: u128,
     credited_count: u64,
-    credited: u128,
     unspent: Vec<bool>,
 }
 
@@ -29,12 +27,9 @@ impl Model {
         let mut model = Self {
             applied_in: vec![0; plan.steps.len()],
             balances: vec![0; plan.keys.len()],
-            member_totals: vec![0; head.manifest.members.len()],
-            other_total: 0,
+            totals: Totals::new(head.manifest.members.len()),
             withdrawals: Vec::new(),
-            withdrawn: 0,
             credited_count: 0,
-            credited: 0,
             unspent: vec![false; plan.coins.len()],
         };
         // Keyed by half of each id, which at 40 million transfers saves a gigabyte.
@@ -62,7 +57,7 @@ impl Model {
                     _ => breaches.add(4, format_args!("snapshot {number} has {id}, never sent")),
                 }
             }
-            if !model.matches(header) {
+            if !model.totals.are_those_of(header) {
                 breaches.add(6, format_args!("snapshot {number}'s totals are not the model's"));
             }
             while let Some(read) = reads.next_if(|read| read.snapshot <= number) {
@@ -93,7 +88,7 @@ impl Model {
                 return;
             };
             self.credited_count += 1;
-            self.credited += u128::from(case.head.plan.sole_coin(step).amount);
+            self.totals.count_deposit(case.head.plan.sole_coin(step).amount.into());
             self.applied_in[step] = snapshot;
             self.make_outputs(case, step);
         }
@@ -118,38 +113,29 @@ impl Model {
         self.applied_in[step] = snapshot;
         for &coin in plan.inputs(step) {
             self.unspent[coin as usize] = false;
-            self.change(case, plan.coins[coin as usize], u128::wrapping_sub);
+            let coin = plan.coins[coin as usize];
+            self.balances[coin.key as usize] -= u128::from(coin.amount);
+            self.totals.take(owner_of(plan, coin), coin.amount);
         }
         if kind == Kind::Withdrawal {
             self.withdrawals.push(step);
-            self.withdrawn += u128::from(plan.sole_coin(step).amount);
+            self.totals.count_withdrawal(plan.sole_coin(step).amount);
         } else {
             self.make_outputs(case, step);
         }
     }
 
     fn make_outputs(&mut self, case: Case, step: usize) {
-        for coin in case.head.plan.outputs(step) {
+        let plan = &case.head.plan;
+        for coin in plan.outputs(step) {
             self.unspent[coin] = true;
-            self.change(case, case.head.plan.coins[coin], u128::wrapping_add);
+            let coin = plan.coins[coin];
+            self.balances[coin.key as usize] += u128::from(coin.amount);
+            self.totals.add(owner_of(plan, coin), coin.amount);
         }
     }
+}
 
-    fn change(&mut self, case: Case, coin: Coin, by: impl Fn(u128, u128) -> u128) {
-        let total = match case.head.plan.keys[coin.key as usize].member() {
-            Some(member) => &mut self.member_totals[member],
-            None => &mut self.other_total,
-        };
-        for sum in [total, &mut self.balances[coin.key as usize]] {
-            *sum = by(*sum, coin.amount.into());
-        }
-    }
-
-    fn matches(&self, header: &Header) -> bool {
-        header.member_totals.iter().map(|&total| u128::from(total)).eq(self.member_totals.clone())
-            && u128::from(header.other_owners.total) == self.other_total
-            && header.deposits.total == self.credited
-            && header.withdrawals.total == self.withdrawn
-            && header.withdrawals.count == self.withdrawals.len() as u64
-    }
+fn owner_of(plan: &Plan, coin: Coin) -> Owner<u32> {
+    plan.keys[coin.key as usize].member().map_or(Owner::Other(coin.key), Owner::Member)
 }

@@ -169,10 +169,12 @@ fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
         let index = world.nodes[1].archive()?.checkpoint_index(checkpoint(world)).ok()?;
         index.map(|index| index.len())
     };
-    while pieces(&world) < Some(4) {
+    while world.heads[0].model.last_saved().entries.len() < 2_500 {
         let split = world.spend(vec![Output::new(1, world.address(1)); 299]);
         assert!(matches!(world.answer_to(0, &split)?, Answer::Saved { .. }));
-        world.run_us(50_000)?;
+    }
+    while pieces(&world) < Some(3) {
+        world.trade(2)?;
     }
     world.inject(Fault::Lie { head: 0, lie: Lie::InStateTransfer, victims: u16::MAX })?;
     for _ in 0..100 {

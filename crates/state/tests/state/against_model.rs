@@ -4,22 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::*;
+use headwater_model::Model;
 use headwater_state::State;
 use proptest::prelude::*;
 
 use crate::fixture::*;
-use crate::model::Model;
 use crate::traffic::Traffic;
 
 pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     let header = state.header();
     assert!(header.conserves_value());
-    assert_eq!(header.deposits.total, model.deposited);
+    assert!(model.totals.are_those_of(header));
+    for lane in 0..MEMBERS {
+        let used = state.room_used_by(lane);
+        assert_eq!(used.entries as usize, model.entries_charged_to(lane));
+        assert_eq!(used.withdrawals as usize, model.unpaid_of(lane));
+    }
     assert_eq!(state.entry_count(), model.entries.len() as u64);
     assert_eq!(state.unpaid(), model.withdrawals[model.paid..]);
     assert_eq!(header.withdrawals.unpaid, unpaid_hash(&state.unpaid()));
     assert_eq!(header.withdrawals.first_unpaid, model.paid as u64);
-    assert_eq!(header.withdrawals.count, model.withdrawals.len() as u64);
     assert_eq!(header.deposits.approved, approved_hash(&state.approved()));
 
     let mut accounts = BTreeMap::<_, Vec<_>>::new();
@@ -29,7 +33,7 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
         assert_eq!(all_pages(|after| state.entries(&address, after, 3)), entries);
         accounts.entry(address.owner).or_default().push(Entry { amount, address });
     }
-    let mut others = model.by_owner();
+    let mut others = model.owner_totals();
     for (owner, total) in &others {
         assert_eq!(state.owner_total(owner), *total);
         let mut listed = all_pages(|after| state.accounts(owner, after, 2));
@@ -81,6 +85,7 @@ proptest! {
         let manifest = manifest(max_entries, 50);
         let mut state = State::new(&manifest, seed);
         let mut traffic = Traffic::new(&manifest, seed, owners, size);
+        traffic.last_of_version_1 = seed % 3 * 20;
         for round in 0..60 {
             traffic.merging = round % 30 >= 15;
             step(&mut state, &mut traffic, &manifest);

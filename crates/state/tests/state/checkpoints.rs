@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use crate::against_model::assert_same_money;
 use crate::fixture::*;
 use crate::traffic::Traffic;
+use crate::version_1::old_image;
 
 /// One member reads each image at once. Another, with another hash seed, reads it a few pieces at a
 /// time between rounds. A third restarts from each image.
@@ -26,7 +27,9 @@ fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
         assert_eq!(restarted.replay(inputs), result);
         if prompt.frozen().is_some() {
             assert_eq!(slow.frozen(), Some(result.header.number));
+            let pieces = prompt.frozen_pieces();
             (expected, read_so_far) = (image(&mut prompt), Vec::new());
+            assert_eq!(expected.len(), pieces);
             assert!(image(&mut restarted) == expected);
             restarted = restore(&manifest, rng.random(), &expected).unwrap();
             assert_eq!((restarted.header(), restarted.frozen()), (&result.header, None));
@@ -59,6 +62,20 @@ fn images_of_many_pieces_agree() {
     assert!(three_members_agree(7, 5_000, 500) >= 10);
 }
 
+#[test]
+fn an_image_shrinks_with_the_state() {
+    let mut state = State::new(&manifest(10_000, 1), 0);
+    let address = Address::owner_only(made_up_key(0));
+    let ids = credit(&mut state, vec![Entry { amount: 1, address }; 5_000]);
+    let merge = |ids: &[EntryId]| {
+        let body = Body::new(ids.to_vec(), vec![Output::new(100, address)]);
+        unsigned(body, [address.owner])
+    };
+    replay_lane(&mut state, &ids.chunks(100).map(merge).collect::<Vec<_>>());
+    assert!(image(&mut state).concat().len() < 3_000);
+    assert_eq!((state.entry_count(), state.pending_checkpoint()), (50, Some(2)));
+}
+
 fn some_image(manifest: &Manifest) -> Vec<Vec<u8>> {
     let mut state = State::new(manifest, 0);
     let address = |n| Address { owner: made_up_key(n % 3), account: Some(made_up_key(n % 4)) };
@@ -72,7 +89,7 @@ fn the_image_format_is_pinned() {
     let digest = hash_of("image", &some_image(&manifest(100, 1)));
     assert_eq!(
         digest.to_string(),
-        "766230a6269f6895de5b87732eaa54cf9a275aa49d427e189c315dd25dc68111"
+        "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94"
     );
 }
 
@@ -86,29 +103,34 @@ fn a_wrong_image_is_refused_with_the_reason() {
         restore(&manifest, 0, &pieces).err().unwrap().to_string()
     };
     assert!(error(|pieces| pieces.clear()).contains("empty"));
-    assert!(error(|pieces| pieces[0][0] = 2).contains("another version"));
+    assert!(error(|pieces| pieces[0][0] = 3).contains("another version"));
     assert!(error(|pieces| pieces[0].push(0)).contains("malformed"));
-    assert!(error(|pieces| pieces.truncate(3)).contains("cut short"));
+    assert!(error(|pieces| pieces.truncate(1)).contains("cut short"));
     assert!(error(|pieces| pieces.push(vec![0])).contains("too many"));
-    assert!(error(|pieces| pieces.swap(1, 2)).contains("wrong size"));
-    assert!(error(|pieces| pieces[3][32] ^= 1).contains("totals"));
+    assert!(error(|pieces| pieces[1].push(0)).contains("an item is malformed"));
+    assert!(error(|pieces| *pieces[1].last_mut().unwrap() ^= 1).contains("totals"));
     let other_head = Manifest { nonce: Hash([1; 32]), ..manifest.clone() };
     assert!(restore(&other_head, 0, &good).err().unwrap().to_string().contains("another head"));
-    let failing = good.iter().cloned().map(Ok).take(2).chain([Err(std::io::Error::other("EIO"))]);
+    let failing = good.iter().cloned().map(Ok).take(1).chain([Err(std::io::Error::other("EIO"))]);
     assert_eq!(State::restore(&manifest, 0, failing).err().unwrap().to_string(), "EIO");
 }
 
 #[test]
 fn no_damaged_byte_makes_a_restore_panic_or_change_the_payouts() {
     let manifest = manifest(100, 1);
-    let good = some_image(&manifest);
+    survives_damage(&manifest, some_image(&manifest));
+    let (manifest, pieces) = old_image();
+    survives_damage(&manifest, pieces);
+}
+
+fn survives_damage(manifest: &Manifest, good: Vec<Vec<u8>>) {
     let payouts = |state: State| (state.header().member_totals.clone(), state.page(0));
-    let expected = payouts(restore(&manifest, 0, &good).unwrap());
+    let expected = payouts(restore(manifest, 0, &good).unwrap());
     for (piece, bytes) in good.iter().enumerate() {
         for (byte, mask) in (0..bytes.len()).flat_map(|byte| [(byte, 1), (byte, 0xff)]) {
             let mut pieces = good.clone();
             pieces[piece][byte] ^= mask;
-            if let Ok(state) = restore(&manifest, 0, &pieces) {
+            if let Ok(state) = restore(manifest, 0, &pieces) {
                 assert_eq!(payouts(state), expected);
             }
         }
@@ -152,7 +174,7 @@ fn a_larger_state_waits_for_more_work() {
     let mut state = State::new(&manifest(10_000, 1), 0);
     let entry = Entry { amount: 1, address: Address::owner_only(made_up_key(0)) };
     credit(&mut state, vec![entry; 4_000]);
-    replay_lane(&mut state, &vec![vec![0]; 939]);
+    replay_lane(&mut state, &vec![vec![0]; 1_939]);
     assert_eq!(state.pending_checkpoint(), None);
     replay_lane(&mut state, &[vec![0]]);
     assert_eq!(state.pending_checkpoint(), Some(3));

@@ -3,7 +3,9 @@
 mod against_model;
 mod checkpoints;
 mod fixture;
-mod model;
+mod own_lane;
 mod paging;
+mod room;
 mod rules;
 mod traffic;
+mod version_1;

@@ -78,7 +78,7 @@ fn a_withdrawal_waits_for_room_on_the_unpaid_list() {
     assert_eq!(replay_lane(&mut state, &lane).results.skipped, [(1, Invalid::UnpaidListFull)]);
     let mut inputs = empty_round(state.header(), 2);
     inputs.events.push(HeadEvent { height: 2, kind: EventKind::WithdrawalsPaid { count: 1 } });
-    fill_lane(&mut inputs, 0, &[late]);
+    fill_lane(&mut inputs, 1, &[late]);
     let withdrawals = execute(&mut state, inputs).header.withdrawals;
     assert_eq!((withdrawals.first_unpaid, withdrawals.count, withdrawals.total), (1, 65, 128));
     assert_eq!((state.entry_count(), state.unpaid().len()), (0, MAX_UNPAID));

@@ -1,13 +1,13 @@
 //! Random rounds, with every kind of bad transfer among the good ones.
 
 use headwater_format::*;
+use headwater_model::Model;
 use headwater_state::State;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
-use crate::model::Model;
 
 pub struct Traffic {
     pub model: Model,
@@ -15,6 +15,8 @@ pub struct Traffic {
     pub size: usize,
     /// While set, transfers gather entries at one member, so that other owners leave the tree.
     pub merging: bool,
+    /// The rounds up to this one are of version 1.
+    pub last_of_version_1: u64,
     owners: Vec<PublicKey>,
     rng: StdRng,
 }
@@ -23,9 +25,10 @@ impl Traffic {
     pub fn new(manifest: &Manifest, seed: u64, other_owners: u64, size: usize) -> Self {
         let members = manifest.members.iter().map(|card| card.keys.funds);
         Self {
-            model: Model::new(manifest.terms.max_entries),
+            model: Model::new(manifest),
             size,
             merging: false,
+            last_of_version_1: 0,
             owners: members.chain((0..other_owners).map(made_up_key)).collect(),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -33,9 +36,19 @@ impl Traffic {
 
     /// The next round for `state`, and what the model made of it.
     pub fn next_round(&mut self, state: &State) -> (RoundInputs, RoundResults) {
+        let inputs = self.draw_round(state);
+        let results = self.model.run(&inputs, |position, _| inputs.forged.contains(&position));
+        (inputs, results)
+    }
+
+    /// The model does not run it.
+    pub fn draw_round(&mut self, state: &State) -> RoundInputs {
         let header = state.header();
         let height = header.ledger_height + self.rng.random_range(0..2);
         let mut inputs = empty_round(header, height);
+        if inputs.number <= self.last_of_version_1 {
+            inputs.parts[0].seal.salt = None;
+        }
         if height > header.ledger_height {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());
             let kind = EventKind::WithdrawalsPaid { count: count as u64 };
@@ -48,7 +61,7 @@ impl Traffic {
                 inputs.events.push(absorbed(height, header.deposits.count, entries.collect()));
             }
         }
-        let mut coins: Vec<_> = self.model.entries.iter().map(|(id, e)| (*id, e.1)).collect();
+        let mut coins: Vec<_> = self.model.entries.iter().map(|(id, e)| (*id, *e)).collect();
         let agrees_on_checkpoint = self.rng.random_bool(0.3);
         for member in 0..MEMBERS {
             let count = self.rng.random_range(0..=self.size);
@@ -66,8 +79,7 @@ impl Traffic {
             .filter(|(_, bytes)| self.rng.random_bool(0.02) && is_well_formed(bytes))
             .map(|(position, _)| position)
             .collect();
-        let results = self.model.run(&inputs);
-        (inputs, results)
+        inputs
     }
 
     fn address(&mut self) -> Address {

@@ -1,0 +1,144 @@
+//! The items of a checkpoint image, and their bytes.
+//!
+//! An image lists each owner, followed by its accounts, each followed by its entries, all oldest
+//! first. Nothing in it depends on where a record lies in memory.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::MAX_MEMBERS;
+use integer_encoding::VarInt;
+
+use crate::records::{AccountRecord, Charge, EntryRecord, OwnerRecord};
+
+/// In every piece but the last.
+pub const PIECE_ITEMS: u64 = 2048;
+
+const OWNER: u8 = 0;
+const PLAIN_ACCOUNT: u8 = 1;
+const KEYED_ACCOUNT: u8 = 2;
+/// An entry's tag is this and its charge.
+const ENTRY: u8 = 3;
+const LAST_ENTRY: u8 = ENTRY + MAX_MEMBERS as u8;
+
+/// An item's sequence number, after those of its parents, and then zeros. Images are in this order.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Place {
+    pub owner: u64,
+    pub account: u64,
+    pub entry: u64,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Contents {
+    pub items: u64,
+    /// The last sequence number that each of the three tables had given out.
+    pub newest: Place,
+}
+
+#[derive(Clone, Copy)]
+pub enum Item {
+    Owner { key: [u8; 32], leaf: u32 },
+    Account { key: Option<[u8; 32]> },
+    Entry { id: [u8; 32], amount: u64, charge: Charge },
+}
+
+impl Contents {
+    pub fn pieces(&self) -> usize {
+        self.items.div_ceil(PIECE_ITEMS) as usize
+    }
+}
+
+impl Place {
+    /// Whether the item had been made when the tables had reached `newest`.
+    pub fn is_as_old_as(self, newest: Self) -> bool {
+        self.owner <= newest.owner && self.account <= newest.account && self.entry <= newest.entry
+    }
+}
+
+impl OwnerRecord {
+    pub(super) fn item(&self) -> (Place, Item) {
+        let place = Place { owner: self.link.sequence, ..Place::default() };
+        (place, Item::Owner { key: self.key, leaf: self.leaf })
+    }
+}
+
+impl AccountRecord {
+    pub(super) fn item(&self, owner: &OwnerRecord) -> (Place, Item) {
+        let place = Place { owner: owner.link.sequence, account: self.link.sequence, entry: 0 };
+        (place, Item::Account { key: (self.has_key != 0).then_some(self.key) })
+    }
+}
+
+impl EntryRecord {
+    pub(super) fn item(&self, account: Place) -> (Place, Item) {
+        let item = Item::Entry { id: self.id, amount: self.amount, charge: self.charge };
+        (Place { entry: self.link.sequence, ..account }, item)
+    }
+}
+
+impl Item {
+    /// `last` is the place of the item before it in the image.
+    pub fn write(self, place: Place, last: Place, bytes: &mut Vec<u8>) {
+        let (tag, step, key, number) = match self {
+            Self::Owner { key, leaf } => {
+                (OWNER, place.owner - last.owner, Some(key), Some(leaf.wrapping_add(1).into()))
+            }
+            Self::Account { key } => {
+                let tag = if key.is_some() { KEYED_ACCOUNT } else { PLAIN_ACCOUNT };
+                (tag, place.account - last.account, key, None)
+            }
+            Self::Entry { id, amount, charge } => {
+                (ENTRY + charge.0 as u8, place.entry - last.entry, Some(id), Some(amount))
+            }
+        };
+        bytes.push(tag);
+        write_number(step, bytes);
+        key.inspect(|key| bytes.extend_from_slice(key));
+        number.inspect(|&number| write_number(number, bytes));
+    }
+
+    /// Moves `place` on from that of the item before. None unless an item starts here.
+    pub fn read(bytes: &mut &[u8], place: &mut Place) -> Option<Self> {
+        let tag = *bytes.split_off_first()?;
+        let step = read_number(bytes).filter(|&step| step > 0)?;
+        Some(match tag {
+            OWNER => {
+                *place = Place { owner: place.owner.checked_add(step)?, account: 0, entry: 0 };
+                let (key, leaf) = (read_key(bytes)?, u32::try_from(read_number(bytes)?).ok()?);
+                Self::Owner { key, leaf: leaf.wrapping_sub(1) }
+            }
+            PLAIN_ACCOUNT | KEYED_ACCOUNT if place.owner > 0 => {
+                (place.account, place.entry) = (place.account.checked_add(step)?, 0);
+                let key = if tag == KEYED_ACCOUNT { Some(read_key(bytes)?) } else { None };
+                Self::Account { key }
+            }
+            ENTRY..=LAST_ENTRY if place.account > 0 => {
+                place.entry = place.entry.checked_add(step)?;
+                let charge = Charge((tag - ENTRY).into());
+                Self::Entry { id: read_key(bytes)?, amount: read_number(bytes)?, charge }
+            }
+            _ => return None,
+        })
+    }
+}
+
+fn write_number(number: u64, bytes: &mut Vec<u8>) {
+    let (mut buffer, start) = ([0; 10], bytes.len());
+    let length = number.encode_var(&mut buffer);
+    // A copy of fixed length needs no call.
+    bytes.extend_from_slice(&buffer);
+    bytes.truncate(start + length);
+}
+
+fn read_number(bytes: &mut &[u8]) -> Option<u64> {
+    let (number, length) = u64::decode_var(bytes)?;
+    *bytes = &bytes[length..];
+    Some(number)
+}
+
+fn read_key(bytes: &mut &[u8]) -> Option<[u8; 32]> {
+    let (key, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*key)
+}

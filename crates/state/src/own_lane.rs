@@ -1,0 +1,75 @@
+//! Judges a client's transfer before a member streams it, by the rules that will execute it.
+
+use foldhash::HashMap;
+use headwater_format::{Entry, EntryId, Invalid, TransferId, check_spend};
+
+use crate::{Checked, Room, State};
+
+/// What the transfers in a member's own lane will do, until they are executed.
+pub struct OwnLane {
+    member: usize,
+    spent: HashMap<EntryId, TransferId>,
+    made: HashMap<EntryId, Entry>,
+    room: Room,
+}
+
+/// Why a transfer would be skipped if it joined the lane now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Objection {
+    /// This transfer in the lane spends one of its inputs. For a resend, that is its own id.
+    Rival(TransferId),
+    /// There is room for it, but not after the transfers that are in the lane.
+    Crowded(Invalid),
+    Invalid(Invalid),
+}
+
+impl OwnLane {
+    pub fn new(member: usize) -> Self {
+        let (spent, made, room) = Default::default();
+        Self { member, spent, made, room }
+    }
+
+    /// Whether the transfer would be applied after those in the lane, if no other lane had any.
+    ///
+    /// `final_height` is the member's own. An idle head's height lags behind it, so the transfer
+    /// passes if it is valid at any height in between.
+    pub fn judge(&self, state: &State, one: &Checked, final_height: u64) -> Result<(), Objection> {
+        let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
+        if let Some(&rival) = transfer.body.inputs.iter().find_map(|id| self.spent.get(id)) {
+            return Err(Objection::Rival(rival));
+        }
+        let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
+        let find = |id: &EntryId| state.entry(id).or_else(|| self.made.get(id).copied());
+        check_spend(transfer, soonest.max(state.header.ledger_height), find)
+            .map_err(Objection::Invalid)?;
+        let needed = Room::needed_by(transfer);
+        state.check_room(self.member, self.room, needed).map_err(|reason| {
+            match state.has_room(self.member, needed) {
+                true => Objection::Crowded(reason),
+                false => Objection::Invalid(reason),
+            }
+        })
+    }
+
+    /// Call for each transfer that enters the lane, whether it was judged or not.
+    pub fn add(&mut self, one: &Checked) {
+        let Ok(sound) = one.sound() else { return };
+        for input in &sound.transfer.body.inputs {
+            self.spent.entry(*input).or_insert(one.id);
+        }
+        self.made.extend(sound.staying().map(|(id, output)| (*id, output.entry())));
+        self.room += Room::needed_by(&sound.transfer);
+    }
+
+    /// Call once for each [`Self::add`], when the state has executed it or it leaves the lane.
+    pub fn remove(&mut self, one: &Checked) {
+        let Ok(sound) = one.sound() else { return };
+        for input in &sound.transfer.body.inputs {
+            if let Some(other) = self.spent.remove(input).filter(|by| *by != one.id) {
+                self.spent.insert(*input, other);
+            }
+        }
+        sound.output_ids.iter().for_each(|id| _ = self.made.remove(id));
+        self.room -= Room::needed_by(&sound.transfer);
+    }
+}

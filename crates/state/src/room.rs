@@ -1,0 +1,167 @@
+//! How the lanes share the room for entries and for unpaid withdrawals.
+//!
+//! Each lane has a small slice that no other can take. The rest goes to whoever needs it, on terms
+//! that refuse the lane that uses most first.
+
+use std::collections::VecDeque;
+use std::ops::{AddAssign, SubAssign};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::{FINALITY_BLOCKS, MAX_UNPAID};
+use headwater_format::{Header, Invalid, Transfer};
+
+use crate::State;
+
+/// The lanes' slices together are one part in this many of `max_entries`.
+const ENTRY_SLICES_ARE_ONE_IN: u64 = 16;
+/// Beyond its slice, a lane may have this many entries for each that is still free.
+const ENTRIES_PER_FREE_ENTRY: u64 = 16;
+/// The lanes' slices together are one part in this many of the unpaid list.
+const UNPAID_SLICES_ARE_ONE_IN: u64 = 4;
+/// About two turns of the unpaid list.
+const RECENT_BLOCKS: u64 = 3 * FINALITY_BLOCKS;
+
+/// An amount of both kinds of room.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Room {
+    pub entries: u64,
+    pub withdrawals: u64,
+}
+
+impl Room {
+    pub(crate) fn needed_by(transfer: &Transfer) -> Self {
+        let (inputs, outputs) = (&transfer.body.inputs, &transfer.body.outputs);
+        let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
+        let entries = (outputs.len() - withdrawals).saturating_sub(inputs.len());
+        Self { entries: entries as u64, withdrawals: withdrawals as u64 }
+    }
+}
+
+impl AddAssign for Room {
+    fn add_assign(&mut self, other: Self) {
+        self.entries += other.entries;
+        self.withdrawals += other.withdrawals;
+    }
+}
+
+impl SubAssign for Room {
+    fn sub_assign(&mut self, other: Self) {
+        self.entries -= other.entries;
+        self.withdrawals -= other.withdrawals;
+    }
+}
+
+/// The withdrawals of version 2 rounds that are unpaid or recent, oldest first.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct WithdrawalLanes(VecDeque<Withdrawal>);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Withdrawal {
+    number: u64,
+    height: u64,
+    lane: u8,
+}
+
+impl Withdrawal {
+    fn is_unpaid(&self, header: &Header) -> bool {
+        self.number >= header.withdrawals.first_unpaid
+    }
+
+    fn is_recent(&self, header: &Header) -> bool {
+        header.ledger_height.saturating_sub(self.height) < RECENT_BLOCKS
+    }
+}
+
+impl WithdrawalLanes {
+    /// Call before the header counts the withdrawal.
+    pub fn add(&mut self, lane: usize, header: &Header) {
+        let (number, height) = (header.withdrawals.count, header.ledger_height);
+        self.0.push_back(Withdrawal { number, height, lane: lane as u8 });
+    }
+
+    pub fn forget_old(&mut self, header: &Header) {
+        while self.0.pop_front_if(|it| !it.is_unpaid(header) && !it.is_recent(header)).is_some() {}
+    }
+
+    fn count(&self, lane: usize, is_counted: impl Fn(&Withdrawal) -> bool) -> u64 {
+        self.0.iter().filter(|it| usize::from(it.lane) == lane && is_counted(it)).count() as u64
+    }
+}
+
+impl State {
+    /// The unspent entries and the unpaid withdrawals that are charged to this member's lane.
+    pub fn room_used_by(&self, lane: usize) -> Room {
+        let withdrawals = self.withdrawal_lanes.count(lane, |it| it.is_unpaid(&self.header));
+        Room { entries: self.book.charged_to(lane), withdrawals }
+    }
+
+    /// Whether a transfer in this member's lane could take so much room now.
+    pub fn has_room(&self, lane: usize, needed: Room) -> bool {
+        self.check_room(lane, Room::default(), needed).is_ok()
+    }
+
+    /// `ahead` is what the lane's earlier transfers will have taken by then.
+    pub(crate) fn check_room(&self, lane: usize, ahead: Room, needed: Room) -> Result<(), Invalid> {
+        let Room { entries, withdrawals } = needed;
+        if withdrawals > 0 && !self.can_withdraw(lane, ahead.withdrawals, withdrawals) {
+            return Err(Invalid::UnpaidListFull);
+        }
+        if entries > 0 && !self.can_add_entries(lane, ahead.entries + entries) {
+            return Err(Invalid::TooManyEntries);
+        }
+        Ok(())
+    }
+
+    /// Version 1 rounds give the room to whoever comes first.
+    pub(crate) fn check_unshared_room(&self, needed: Room) -> Result<(), Invalid> {
+        if needed.withdrawals > self.free_unpaid_places() {
+            return Err(Invalid::UnpaidListFull);
+        }
+        if needed.entries > self.max_entries.saturating_sub(self.entry_count()) {
+            return Err(Invalid::TooManyEntries);
+        }
+        Ok(())
+    }
+
+    fn lanes(&self) -> usize {
+        self.header.member_totals.len()
+    }
+
+    fn other_lanes(&self, lane: usize) -> impl Iterator<Item = usize> {
+        (0..self.lanes()).filter(move |&other| other != lane)
+    }
+
+    fn free_unpaid_places(&self) -> u64 {
+        MAX_UNPAID.saturating_sub(self.funding.unpaid().len()) as u64
+    }
+
+    fn can_add_entries(&self, lane: usize, added: u64) -> bool {
+        let slice = self.max_entries / (ENTRY_SLICES_ARE_ONE_IN * self.lanes() as u64);
+        let beyond_slice = (self.book.charged_to(lane) + added).saturating_sub(slice);
+        // Even past `max_entries`: deposits and version 1 rounds can fill a head, and no lane
+        // answers for those.
+        if beyond_slice == 0 {
+            return true;
+        }
+        let unused = |other| slice.saturating_sub(self.book.charged_to(other));
+        let taken = self.entry_count() + added + self.other_lanes(lane).map(unused).sum::<u64>();
+        beyond_slice <= ENTRIES_PER_FREE_ENTRY * self.max_entries.saturating_sub(taken)
+    }
+
+    fn can_withdraw(&self, lane: usize, ahead: u64, count: u64) -> bool {
+        let (lanes, header) = (&self.withdrawal_lanes, &self.header);
+        let share = (MAX_UNPAID / self.lanes()) as u64;
+        let slice = share / UNPAID_SLICES_ARE_ONE_IN;
+        let unpaid = |lane| lanes.count(lane, |it| it.is_unpaid(header));
+        let wanted = unpaid(lane) + ahead + count;
+        // Without this, a transfer with very many withdrawals could never be applied.
+        let is_quiet = lanes.0.is_empty() && ahead == 0;
+        let kept_for = |other| match wanted {
+            _ if is_quiet || wanted <= slice => 0,
+            _ if wanted <= share => slice,
+            _ => share.min(slice + lanes.count(other, |it| it.is_recent(header))),
+        };
+        let unused = |other| kept_for(other).saturating_sub(unpaid(other));
+        ahead + count + self.other_lanes(lane).map(unused).sum::<u64>() <= self.free_unpaid_places()
+    }
+}
