@@ -2,11 +2,13 @@
 //!
 //! `cargo run --release -p headwater-ledger --example mass_exit -- floods` (or `payouts`)
 
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
-    Certificate, Operation, OwnerTotal, Page, Phase, PublicKey, Terms, TransferId, hash_of,
+    Certificate, Operation, OwnerTotal, Page, Phase, PublicKey, Terms, TransferId,
+    UNBROKEN_RUN_BLOCKS, hash_of,
 };
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
-use headwater_ledger::{Config, Flood, Ledger, PayoutReason};
+use headwater_ledger::{Config, Erased, Flood, Ledger, PayoutReason, Rollback, Rules};
 
 const WINDOW: u64 = 60;
 const DISPUTE_FEE: u64 = 10_000;
@@ -22,6 +24,18 @@ struct Exiting {
     fresh: Certificate,
     pages: Vec<Page>,
 }
+
+/// For `blocks`, outsiders bid `fee` for all the room of one block in every `one_in`.
+#[derive(Clone, Copy)]
+struct Trouble {
+    fee: u64,
+    blocks: u64,
+    one_in: u64,
+    /// As deep and as often as the promises allow.
+    has_rollbacks: bool,
+}
+
+const NO_TROUBLE: Trouble = Trouble { fee: 0, blocks: 0, one_in: 1, has_rollbacks: false };
 
 #[derive(Default)]
 struct Outcome {
@@ -96,8 +110,8 @@ fn act(ledger: &mut Ledger, head: &Exiting) -> bool {
 
 /// Every other head is closed with a stale snapshot. Those closes fill block 1, and the flood
 /// begins with block 2, before anyone can contest.
-fn exit_all(flood: Flood, leaves: impl Fn(u64) -> u64) -> Outcome {
-    let mut ledger = testkit::ledger(Config::default());
+fn exit_all(rules: Rules, trouble: Trouble, leaves: impl Fn(u64) -> u64) -> Outcome {
+    let mut ledger = Ledger::under(rules, LEDGER_ID, Config::default()).expect("valid settings");
     let heads = open_heads(&mut ledger, leaves);
     let start = ledger.tip().height;
     for (index, head) in heads.iter().enumerate() {
@@ -109,9 +123,14 @@ fn exit_all(flood: Flood, leaves: impl Fn(u64) -> u64) -> Outcome {
         offer(&mut ledger, &head.keys, fee, head.keys.close(0, Some(certificate.clone())));
     }
     ledger.mine();
-    ledger.set_flood(flood);
     while heads.iter().filter(|head| act(&mut ledger, head)).count() > 0 {
+        let mined = ledger.tip().height - start - 1;
+        let is_flooded = mined < trouble.blocks && mined.is_multiple_of(trouble.one_in);
+        ledger.set_flood(Flood { fee: trouble.fee, blocks: is_flooded.into() });
         ledger.mine();
+        if is_flooded && trouble.has_rollbacks && (mined + 1).is_multiple_of(UNBROKEN_RUN_BLOCKS) {
+            ledger.roll_back(&Rollback::new(FINALITY_BLOCKS, Erased::Drop)).expect("not final");
+        }
     }
     assert!(ledger.supply().adds_up());
 
@@ -134,20 +153,27 @@ fn exit_all(flood: Flood, leaves: impl Fn(u64) -> u64) -> Outcome {
 }
 
 fn floods() {
-    println!("flood fee  flood blocks  stale wins  members paid by  flood's cost in dispute fees");
-    let half = WINDOW / 2;
-    for (fee, blocks) in [
-        (0, 0),
-        (DISPUTE_FEE - 1, 2 * WINDOW),
-        (DISPUTE_FEE, half),
-        (DISPUTE_FEE, WINDOW - 1),
-        (DISPUTE_FEE, WINDOW),
-        (2 * DISPUTE_FEE, 2 * WINDOW),
+    println!("flood fee  blocks  one in  rollbacks  rules  stale wins  members paid by  cost in D");
+    let flood = |fee, blocks| Trouble { fee, blocks, one_in: 1, has_rollbacks: false };
+    for trouble in [
+        NO_TROUBLE,
+        flood(DISPUTE_FEE - 1, 2 * WINDOW),
+        flood(DISPUTE_FEE, WINDOW / 2),
+        flood(2 * DISPUTE_FEE, 2 * WINDOW),
+        Trouble { has_rollbacks: true, ..flood(2 * DISPUTE_FEE, 2 * WINDOW) },
+        Trouble { one_in: UNBROKEN_RUN_BLOCKS + 1, ..flood(DISPUTE_FEE, 4 * WINDOW) },
+        Trouble { one_in: UNBROKEN_RUN_BLOCKS, ..flood(DISPUTE_FEE, 4 * WINDOW) },
     ] {
-        let Outcome { stale_wins, members_paid_block, flood_transactions, .. } =
-            exit_all(Flood { fee, blocks }, |_| 0);
-        let cost = flood_transactions * fee / DISPUTE_FEE;
-        println!("{fee:9}  {blocks:12}  {stale_wins:10}  {members_paid_block:15}  {cost:28}");
+        for rules in [Rules::V1, Rules::V2] {
+            let Outcome { stale_wins, members_paid_block, flood_transactions, .. } =
+                exit_all(rules, trouble, |_| 0);
+            let Trouble { fee, blocks, one_in, has_rollbacks } = trouble;
+            let cost = flood_transactions * fee / DISPUTE_FEE;
+            println!(
+                "{fee:9}  {blocks:6}  {one_in:6}  {has_rollbacks:>9}  {rules:?}     \
+                 {stale_wins:10}  {members_paid_block:15}  {cost:9}"
+            );
+        }
     }
 }
 
@@ -164,7 +190,7 @@ fn payouts() {
     ];
     for (name, leaves) in cases {
         let Outcome { payouts, transactions, members_paid_block, others_paid_block, .. } =
-            exit_all(Flood::default(), leaves);
+            exit_all(Rules::V2, NO_TROUBLE, leaves);
         println!(
             "{name:20} {payouts:10}  {transactions:12}  {members_paid_block:15}  {others_paid_block:14}"
         );
