@@ -2,7 +2,9 @@
 
 import json
 import os
+import socket
 import threading
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import parse_qs, urlsplit
 
@@ -26,9 +28,9 @@ def error(status, code, **fields):
     return status, {"error": {"code": code, "message": "", **fields}}
 
 
-@pytest.fixture
-def scripted():
-    """Yields a client, the replies that it will get in order, and the requests that it made."""
+@contextmanager
+def scripted_node():
+    """Yields its URL, the replies that it will give in order, and the requests that it got."""
     replies, requests = [], []
 
     class Member(BaseHTTPRequestHandler):
@@ -45,9 +47,14 @@ def scripted():
 
     with HTTPServer(("127.0.0.1", 0), Member) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        with Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
-            yield client, replies, requests
+        yield f"http://127.0.0.1:{server.server_port}", replies, requests
         server.shutdown()
+
+
+@pytest.fixture
+def scripted():
+    with scripted_node() as (url, replies, requests), Client(url, "token") as client:
+        yield client, replies, requests
 
 
 def test_the_same_bytes_are_sent_until_the_answer_is_final(scripted):
@@ -100,3 +107,27 @@ def test_a_token_never_goes_unencrypted_to_another_host() -> None:
             Client(f"http://{host}:7400", "token")
     for url in ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://node.example"]:
         Client(url, "token").close()
+
+
+def test_transfers_and_feeds_are_carried_past_frozen_and_failing_nodes() -> None:
+    # A busy machine may make a live node look slow, so each has replies to spare.
+    page = (200, {"payments": [], "next": "5-0", "caught_up": True})
+    with (
+        socket.create_server(("127.0.0.1", 0)) as frozen,
+        scripted_node() as (first, first_replies, _),
+        scripted_node() as (second, second_replies, second_requests),
+        Client([f"http://127.0.0.1:{frozen.getsockname()[1]}", first, second], "token") as client,
+    ):
+        first_replies[:] = [page] * 20
+        second_replies[:] = [(502, "from a proxy")] * 20
+        feed = client.follow(ADDRESS, "now")
+        assert next(feed).next == "5-0"
+
+        first_replies[:] = [error(503, "stopping")] * 20
+        second_replies[:] = [(200, {**page[1], "next": "6-0"})] * 20
+        assert next(feed).next == "6-0"
+        assert second_requests[-1][0]["from"] == ["5-0"]
+
+        first_replies[:] = [answer("saved", snapshot=7)] * 20
+        second_replies[:] = [answer("refused", code="catching_up", can_retry=True)] * 20
+        assert client.deliver(TRANSFER) == Saved(TRANSFER.id, 7)

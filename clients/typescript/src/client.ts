@@ -7,6 +7,7 @@ import type { z } from "zod";
 import { tidyAddress } from "./address.js";
 import { ApiError, HeadwaterError, Invalid, Unreachable } from "./errors.js";
 import { fromJson } from "./json.js";
+import { Nodes, type Sending } from "./nodes.js";
 import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
@@ -14,6 +15,9 @@ import type { Transfer } from "./transfer.js";
 
 const PAGE_ITEMS = 1000;
 const LONG_POLL_MS = 10_000;
+// With several nodes, short waits show soon that one has frozen.
+const FIRST_SHORT_WAIT_MS = 150;
+const SHORT_POLL_MS = 1000;
 
 /**
  * `saved` and `rejected` are final. `undecided` is not a failure: the transfer may be saved
@@ -28,27 +32,20 @@ export interface ClientOptions {
   timeoutMs?: number;
 }
 
-interface Call {
+interface Call extends Sending {
   query?: Record<string, string | number | null>;
-  waitMs?: number;
-  body?: Uint8Array<ArrayBuffer>;
-  signal?: AbortSignal;
 }
 
 export class Client {
-  readonly #url: string;
-  readonly #token: string;
-  readonly #timeoutMs: number;
+  readonly #nodes: Nodes;
 
-  constructor(url: string, token: string, { timeoutMs = 30_000 }: ClientOptions = {}) {
-    checkUrl(url);
-    // fetch would quote a bad header, and so the secret, in its error.
-    if (!/^[!-~]+$/.test(token.trim())) {
-      throw new TypeError("a token is one word: the contents of its file");
-    }
-    this.#url = url.replace(/\/$/, "");
-    this.#token = token.trim();
-    this.#timeoutMs = timeoutMs;
+  /** `url` may be several, in a list or with commas between them: nodes that all know the token. */
+  constructor(
+    url: string | readonly string[],
+    token: string,
+    { timeoutMs = 30_000 }: ClientOptions = {},
+  ) {
+    this.#nodes = new Nodes(url, token, timeoutMs);
   }
 
   status(): Promise<replies.Status> {
@@ -107,14 +104,17 @@ export class Client {
    */
   async deliver(transfer: Transfer, { timeoutMs = 60_000 } = {}): Promise<Delivery> {
     const deadline = performance.now() + timeoutMs;
-    for (let failures = 0; ; failures++) {
-      const waitMs = Math.max(0, Math.min(LONG_POLL_MS, Math.floor(deadline - performance.now())));
+    let waitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
+    for (let failures = 0; ; failures++, waitMs *= 2) {
+      const began = performance.now();
+      waitMs = Math.max(0, Math.min(waitMs, LONG_POLL_MS, Math.floor(deadline - began)));
       const last = await this.submit(transfer, waitMs).catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;
       else canRetry = last.outcome !== "refused" || last.can_retry;
-      const pause = pauseMs(failures);
+      if (!(last instanceof HeadwaterError) && last.outcome === "refused") this.#nodes.moveOn();
+      const pause = Math.max(0, began + pauseMs(failures) - performance.now());
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
@@ -144,6 +144,7 @@ export class Client {
   ): AsyncGenerator<replies.Payments, void> {
     // The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
     let [failures, waitMs] = [0, 0];
+    const pollMs = this.#nodes.areSeveral ? SHORT_POLL_MS : LONG_POLL_MS;
     for (;;) {
       const page = await this.payments(address, cursor, { waitMs, signal }).catch(ownError);
       if (signal?.aborted) return;
@@ -151,7 +152,7 @@ export class Client {
         if (!page.isTransient) throw page;
         await sleep(pauseMs(failures++));
       } else {
-        [cursor, failures, waitMs] = [page.next, 0, LONG_POLL_MS];
+        [cursor, failures, waitMs] = [page.next, 0, pollMs];
         yield page;
       }
     }
@@ -162,11 +163,12 @@ export class Client {
     path: (string | number)[],
     call: Call = {},
   ): Promise<z.output<S>> {
-    const url = new URL(`${this.#url}/v1/${path.map(encodeURIComponent).join("/")}`);
+    const query = new URLSearchParams();
     for (const [name, value] of Object.entries({ ...call.query, wait_ms: call.waitMs ?? null })) {
-      if (value !== null) url.searchParams.set(name, String(value));
+      if (value !== null) query.set(name, String(value));
     }
-    const { ok, status, text } = await this.#fetch(url, call);
+    const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
+    const { ok, status, text } = await this.#nodes.request(target, call);
     try {
       if (ok) return fromJson(reply, text);
       throw new ApiError(status, fromJson(replies.ErrorBody, text).error);
@@ -176,44 +178,6 @@ export class Client {
         cause,
       });
     }
-  }
-
-  async #fetch(url: URL, { body, waitMs = 0, signal }: Call) {
-    // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
-    const request = new AbortController();
-    const abort = () => {
-      request.abort();
-    };
-    const timer = setTimeout(abort, signal?.aborted ? 0 : this.#timeoutMs + waitMs);
-    signal?.addEventListener("abort", abort);
-    try {
-      const response = await fetch(url, {
-        method: body ? "POST" : "GET",
-        headers: {
-          authorization: `Bearer ${this.#token}`,
-          ...(body && { "content-type": "application/octet-stream" }),
-        },
-        body,
-        redirect: "error",
-        signal: request.signal,
-      });
-      return { ok: response.ok, status: response.status, text: await response.text() };
-    } catch (cause) {
-      throw new Unreachable(`no reply from ${this.#url}`, { cause });
-    } finally {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", abort);
-    }
-  }
-}
-
-function checkUrl(url: string): void {
-  if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
-    throw new TypeError(`${url} is not a member's URL: start it with http:// or https://`);
-  }
-  const { protocol, hostname } = new URL(url);
-  if (protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname)) {
-    throw new TypeError(`${url} would send the token unencrypted: use https`);
   }
 }
 

@@ -36,8 +36,8 @@ async function scripted(context, replies, options) {
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
-  const client = new Client(`http://127.0.0.1:${server.address().port}`, "token", options);
-  return { client, requests };
+  const url = `http://127.0.0.1:${server.address().port}`;
+  return { client: new Client(url, "token", options), requests, url };
 }
 
 test("the same bytes are sent until the answer is final", async (context) => {
@@ -110,4 +110,27 @@ test("a token never goes unencrypted to another host", () => {
   for (const url of ["http://localhost", "http://127.0.0.2", "http://[::1]", "https://a.example"]) {
     assert.doesNotThrow(() => new Client(url, "token"));
   }
+});
+
+test("transfers and feeds are carried past frozen and failing nodes", async (context) => {
+  const [first, second] = [[], []];
+  // A busy machine may make a live node look slow, so each has replies to spare.
+  const always = (replies, one) => replies.splice(0, Infinity, ...Array(20).fill(one));
+  const page = (next) => reply(200, { payments: [], next, caught_up: true });
+  const nodes = await Promise.all([[], first, second].map((list) => scripted(context, list)));
+  const client = new Client(nodes.map((node) => node.url).join(), "token");
+
+  always(first, page("5-0"));
+  always(second, reply(502, "from a proxy"));
+  const feed = client.follow(address, "now");
+  assert.equal((await feed.next()).value.next, "5-0");
+
+  always(first, error(503, "stopping"));
+  always(second, page("6-0"));
+  assert.equal((await feed.next()).value.next, "6-0");
+  assert.equal(nodes[2].requests.at(-1).from, "5-0");
+
+  always(first, answer("saved", { snapshot: 7 }));
+  always(second, answer("refused", { code: "catching_up", can_retry: true }));
+  assert.equal((await client.deliver(transfer)).snapshot, 7);
 });

@@ -9,33 +9,33 @@ use headwater_format::{
     Address, Answer, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt, TransferId,
     decode,
 };
-use reqwest::{Method, RequestBuilder, Response, header};
+use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 
 use crate::Error;
+use crate::nodes::{Nodes, REPLY_TIMEOUT};
 
-/// On top of any wait that the request asks for.
-pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Cheap to clone; clones share connections.
+/// Cheap to clone; clones share connections, and which node they use.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
-    url: Arc<str>,
+    pub(crate) nodes: Arc<Nodes>,
     token: Arc<str>,
 }
 
 impl Client {
+    /// `urls` has one URL, or several with commas between them: nodes that all know `token`. A call
+    /// that one of them fails or leaves unanswered goes to the next.
+    ///
     /// For an `https` URL, `ca_file` is trusted instead of the system's authorities.
-    pub fn new(url: &str, token: &str, ca_file: Option<&Path>) -> Result<Self, Error> {
-        let http = headwater_http::client_builder(url, ca_file)
-            .and_then(|builder| Ok(builder.build()?))
-            .map_err(|error| Error::Setup(format!("{error:#}")))?;
-        Ok(Self { http, url: url.trim_end_matches('/').into(), token: token.trim().into() })
+    pub fn new(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self, Error> {
+        let nodes =
+            Nodes::new(urls, ca_file).map_err(|error| Error::Setup(format!("{error:#}")))?;
+        Ok(Self { nodes: Arc::new(nodes), token: token.trim().into() })
     }
 
+    /// The node that the next call tries first.
     pub fn url(&self) -> &str {
-        &self.url
+        self.nodes.current_url()
     }
 
     pub async fn status(&self) -> Result<NodeStatus, Error> {
@@ -172,7 +172,7 @@ impl Client {
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+        self.nodes.request(method, path).bearer_auth(&self.token)
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
@@ -184,36 +184,13 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        self.parse(self.send(request).await?).await
+        let body = self.nodes.fetch(request).await?;
+        serde_json::from_slice(&body).map_err(|error| Error::BadReply(error.to_string()))
     }
 
     async fn binary<T: BorshDeserialize>(&self, request: RequestBuilder) -> Result<T, Error> {
-        let response = self.send(request.header(header::ACCEPT, BINARY)).await?;
-        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
+        let body = self.nodes.fetch(request.header(header::ACCEPT, BINARY)).await?;
         decode(&body).map_err(|error| Error::BadReply(error.to_string()))
-    }
-
-    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let response = request.send().await.map_err(|error| self.unreachable(error))?;
-        if response.status().as_u16() < 300 {
-            return Ok(response);
-        }
-        Err(self.parse::<ErrorBody>(response).await?.error.into())
-    }
-
-    async fn parse<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
-        let status = response.status();
-        let body = response.bytes().await.map_err(|error| self.unreachable(error))?;
-        serde_json::from_slice(&body).map_err(|error| Error::BadReply(format!("{status}: {error}")))
-    }
-
-    pub(crate) fn unreachable(&self, error: impl Into<anyhow::Error>) -> Error {
-        let cause = error.into().root_cause().to_string();
-        // Waiting cannot mend this one.
-        if cause.contains("invalid peer certificate") {
-            return Error::Setup(format!("{}: {cause}; give the node's CA file", self.url));
-        }
-        Error::Unreachable { url: self.url.to_string(), cause }
     }
 }
 

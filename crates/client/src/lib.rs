@@ -3,6 +3,7 @@
 mod client;
 mod error;
 mod journal;
+mod nodes;
 mod stream;
 pub mod wallet;
 

@@ -9,7 +9,7 @@ use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message, handshake::client::generate_key};
 
-use crate::{Client, Error, client::REPLY_TIMEOUT};
+use crate::{Client, Error};
 
 type Socket = WebSocketStream<Upgraded>;
 
@@ -26,10 +26,7 @@ impl Client {
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
             .header(header::SEC_WEBSOCKET_KEY, generate_key());
-        let response = tokio::time::timeout(REPLY_TIMEOUT, self.send(request))
-            .await
-            .map_err(|elapsed| self.unreachable(elapsed))??;
-        let upgraded = response.upgrade().await.map_err(|error| self.unreachable(error))?;
+        let upgraded = self.nodes.upgrade(request).await?;
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
         let socket = Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await;
         let (sink, stream) = socket.split();

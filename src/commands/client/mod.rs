@@ -14,7 +14,7 @@ pub use payer::{PayerArgs, Payment, amount};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct NodeArgs {
-    /// The member's client API.
+    /// The member's client API. For several nodes, put commas between their URLs.
     #[arg(long, env = "HEADWATER_URL", default_value = "http://127.0.0.1:7400")]
     url: String,
     /// A file with one of the node's API tokens.

@@ -1,21 +1,19 @@
 """One member's HTTP API."""
 
-import ipaddress
 import os
 import random
-import ssl
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Self, TypeVar
 from urllib.parse import quote
 
-import httpx
 from pydantic import ValidationError
 
 from .address import Address
 from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
+from .nodes import Nodes
 from .proofs import Manifest
 from .receipt import Receipt
 from .replies import (
@@ -33,6 +31,9 @@ from .transfer import Transfer
 
 _PAGE_ITEMS = 1000
 _LONG_POLL_MS = 10_000
+# With several nodes, short waits show soon that one has frozen.
+_FIRST_SHORT_WAIT_MS = 150
+_SHORT_POLL_MS = 1000
 _Reply = TypeVar("_Reply", bound=Model)
 
 
@@ -68,29 +69,20 @@ class Undecided(_Delivery):
 
 
 class Client:
-    """Safe to share between threads. `timeout_s` is on top of any wait that a call asks for."""
+    """Safe to share between threads. `timeout_s` is on top of any wait that a call asks for.
+
+    `url` may be several, in a list or with commas between them: nodes that all know the token.
+    """
 
     def __init__(
         self,
-        url: str,
+        url: str | Sequence[str],
         token: str,
         *,
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 30,
     ) -> None:
-        _check_url(url)
-        token = token.strip()
-        # The HTTP library would quote a bad header, and so the secret, in its error.
-        if not (token and token.isascii() and token.isprintable()):
-            raise ValueError("a token is one word: the contents of its file")
-        self._timeout_s = timeout_s
-        self._http = httpx.Client(
-            base_url=url,
-            headers={"Authorization": f"Bearer {token}"},
-            verify=ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)),
-            # A proxy named in the environment must not see the token.
-            trust_env=False,
-        )
+        self._nodes = Nodes(url, token, ca_file, timeout_s)
 
     def __enter__(self) -> Self:
         return self
@@ -99,7 +91,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._http.close()
+        self._nodes.close()
 
     def status(self) -> Status:
         return self._call(Status, "/v1/status")
@@ -146,8 +138,10 @@ class Client:
         No fault of the network or the member raises. It is safe to repeat, at any member.
         """
         deadline, pauses, transfer_id = time.monotonic() + timeout_s, _pauses_s(), transfer.id
+        wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
-            wait_ms = max(0, min(_LONG_POLL_MS, int((deadline - time.monotonic()) * 1000)))
+            began = time.monotonic()
+            wait_ms = max(0, min(wait_ms, _LONG_POLL_MS, int((deadline - began) * 1000)))
             last: Answer | HeadwaterError
             try:
                 last = self.submit(transfer, wait_ms)
@@ -160,10 +154,13 @@ class Client:
                     if last.outcome == "rejected" and last.code is not None:
                         return Rejected(transfer_id, last.code, last.message, last.spent_by)
                 can_retry = last.can_retry is not False
-            pause_s = next(pauses)
+                if last.outcome == "refused":
+                    self._nodes.move_on()
+            pause_s = max(0.0, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
             time.sleep(pause_s)
+            wait_ms *= 2
 
     def payments(
         self, address: str, cursor: str | None, *, limit: int = _PAGE_ITEMS, wait_ms: int = 0
@@ -179,6 +176,7 @@ class Client:
         """
         # The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
         pauses, wait_ms = _pauses_s(), 0
+        poll_ms = _SHORT_POLL_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             try:
                 page = self.payments(address, cursor, wait_ms=wait_ms)
@@ -187,7 +185,7 @@ class Client:
                     raise
                 time.sleep(next(pauses))
             else:
-                cursor, pauses, wait_ms = page.next, _pauses_s(), _LONG_POLL_MS
+                cursor, pauses, wait_ms = page.next, _pauses_s(), poll_ms
                 yield page
 
     def _call(
@@ -200,17 +198,8 @@ class Client:
         body: bytes | None = None,
     ) -> _Reply:
         query = {**(query or {}), "wait_ms": wait_ms}
-        try:
-            response = self._http.request(
-                "GET" if body is None else "POST",
-                path,
-                params={name: value for name, value in query.items() if value is not None},
-                content=body,
-                headers=None if body is None else {"Content-Type": "application/octet-stream"},
-                timeout=self._timeout_s + (wait_ms or 0) / 1000,
-            )
-        except httpx.HTTPError as error:
-            raise Unreachable(f"no reply from {self._http.base_url}: {error!r}") from error
+        given = {name: value for name, value in query.items() if value is not None}
+        response = self._nodes.request(path, given, body, (wait_ms or 0) / 1000)
         try:
             if response.is_success:
                 return reply.model_validate_json(response.content)
@@ -219,21 +208,6 @@ class Client:
             message = f"the reply (HTTP {response.status_code}) is not a member's: check the URL"
             raise Unreachable(message) from error
         raise ApiError(response.status_code, **problem.model_dump())
-
-
-def _check_url(text: str) -> None:
-    url = httpx.URL(text)
-    if url.scheme not in ("http", "https"):
-        raise ValueError(f"{text!r} is not a member's URL: start it with http:// or https://")
-    if url.scheme == "http" and not _is_loopback(url.host):
-        raise ValueError(f"{text} would send the token unencrypted: use https")
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _segment(text: str) -> str:

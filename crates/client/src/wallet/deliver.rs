@@ -11,6 +11,8 @@ use crate::{Client, Error};
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long one submission waits for its outcome.
 const SUBMIT_WAIT: Duration = Duration::from_secs(10);
+/// With several nodes it starts at this and doubles, so that a frozen one is soon left.
+const FIRST_SHORT_WAIT: Duration = Duration::from_millis(150);
 /// Lets an answer that the server gives at the deadline arrive.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -19,8 +21,10 @@ impl Client {
     /// `deadline` passes. It rides out stalls and restarts. Returns the last answer that it got.
     pub async fn deliver(&self, transfer: &[u8], deadline: Instant) -> Result<Answer, Error> {
         let (mut answer, mut backoff) = (Answer::Unknown, Backoff::new(LONGEST_PAUSE));
+        let mut wait = if self.nodes.are_several() { FIRST_SHORT_WAIT } else { SUBMIT_WAIT };
         loop {
-            let wait = deadline.saturating_duration_since(Instant::now()).min(SUBMIT_WAIT);
+            let began = Instant::now();
+            wait = wait.min(SUBMIT_WAIT).min(deadline.saturating_duration_since(began));
             match timeout_at(deadline + GRACE, self.submit(transfer, wait)).await {
                 Ok(Ok(Answer::Unknown)) | Err(_) => {}
                 Ok(Ok(newer)) => answer = newer,
@@ -29,11 +33,15 @@ impl Client {
             }
             let is_hopeless = answer == Answer::Forgotten
                 || matches!(answer, Answer::Refused(why) if !why.can_retry());
-            let pause = backoff.next_wait();
-            if answer.is_final() || is_hopeless || Instant::now() + pause >= deadline {
+            let resend_at = Instant::now().max(began + backoff.next_wait());
+            if answer.is_final() || is_hopeless || resend_at >= deadline {
                 return Ok(answer);
             }
-            sleep_until(Instant::now() + pause).await;
+            if matches!(answer, Answer::Refused(_)) {
+                self.nodes.move_on();
+            }
+            sleep_until(resend_at).await;
+            wait *= 2;
         }
     }
 }
