@@ -446,7 +446,12 @@ components:
     Hex: { type: string, pattern: "^([0-9a-fA-F]{2})*$" }
     Bytes32: { description: "A hash, an id or a public key.", type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Signature: { type: string, pattern: "^[0-9a-fA-F]{128}$" }
-    Address: { description: "Bech32m, with a checksum.", type: string, pattern: "^hw1[02-9ac-hj-np-z]+$" }
+    Address:
+      description: >-
+        Bech32m, with a checksum. In a request it may name this head; one that names another is a
+        `bad_request`. Replies have plain addresses.
+      type: string
+      pattern: "^hw1[02-9ac-hj-np-z]+$"
     Transfer:
       type: object
       required: [body, witnesses]

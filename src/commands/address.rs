@@ -1,21 +1,54 @@
-use anyhow::ensure;
-use headwater_format::{Address, PublicKey};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use headwater_files::read_manifest;
+use headwater_format::{Address, HeadId, PublicKey};
 use serde_json::json;
 
+use super::client::NodeArgs;
 use crate::output::Output;
 
 /// Print the address of an owner's public key, with or without an account key.
+///
+/// It names the head of --manifest, or else of the member, and cannot be paid in another.
 #[derive(clap::Args)]
 pub struct Args {
     /// The public key that is paid when the head ends.
     owner: PublicKey,
     /// A public key that can spend from this address too.
     account: Option<PublicKey>,
+    /// Name this head, and ask no member.
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Name no head: for the main ledger.
+    #[arg(long, conflicts_with = "manifest")]
+    plain: bool,
+    #[command(flatten)]
+    node: NodeArgs,
 }
 
-pub fn run(Args { owner, account }: Args, out: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let Args { owner, account, .. } = args;
     let address = Address { owner, account };
     ensure!(!address.has_small_order_key(), "anyone could sign for that key: use one from keygen");
-    out.result(&json!({ "address": address, "owner": owner, "account": account }), address);
+    let named = head(&args, out)?.map(|head| address.named(head));
+    let report =
+        json!({ "address": address, "head_address": named, "owner": owner, "account": account });
+    out.result(&report, named.unwrap_or(address.into()));
     Ok(())
+}
+
+fn head(args: &Args, out: Output) -> Result<Option<HeadId>> {
+    if args.plain {
+        return Ok(None);
+    }
+    if let Some(file) = &args.manifest {
+        return Ok(Some(read_manifest(file)?.head_id()));
+    }
+    if !args.node.is_given() {
+        out.progress("this address names no head: give --manifest before you hand it to a payer");
+        return Ok(None);
+    }
+    let asking = async { Ok(Some(args.node.client()?.manifest().await?.head_id())) };
+    super::block_on(asking).context("cannot learn the head: give --manifest, or --plain")
 }

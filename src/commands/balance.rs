@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PageQuery};
 use headwater_files::read_key;
-use headwater_format::{Address, PublicKey};
+use headwater_format::{Address, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use serde_json::json;
 
@@ -16,7 +16,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct Args {
     /// [default: the address of --key]
-    address: Option<Address>,
+    address: Option<HeadAddress>,
     /// Instead, show this public key's total, and each of its accounts.
     #[arg(long, value_name = "PUBLIC_KEY", conflicts_with_all = ["address", "on_ledger"])]
     owner: Option<PublicKey>,
@@ -40,14 +40,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Some(address) => address,
         None => {
             let key = args.key.context("say whose: give an address, --owner or --key")?;
-            Address::owner_only(read_key(&key)?.public())
+            Address::owner_only(read_key(&key)?.public()).into()
         }
     };
     if args.on_ledger {
-        return super::block_on(on_ledger(args.ledger.client()?, address, out));
+        return super::block_on(on_ledger(args.ledger.client()?, address.plain(), out));
     }
     let client = args.node.client()?;
-    let balance = super::block_on(async { Ok(client.balance(&address).await?) })?;
+    let balance = super::block_on(async {
+        let head = client.manifest().await?.head_id();
+        Ok(client.balance(&address.in_head(head)?).await?)
+    })?;
     let (amount, entries, snapshot) = (balance.amount, balance.entries, balance.snapshot);
     out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
     Ok(())
@@ -64,9 +67,9 @@ async fn of_owner(client: Client, owner: PublicKey, out: Output) -> Result<()> {
             break;
         }
     }
-    let mut text = String::new();
+    let (head, mut text) = (client.manifest().await?.head_id(), String::new());
     for account in &accounts {
-        writeln!(text, "{:>20}  {}", account.amount, account.address)?;
+        writeln!(text, "{:>20}  {}", account.amount, account.address.named(head))?;
     }
     write!(text, "{:>20}  in all, at snapshot {}", total.amount, total.snapshot)?;
     let mut report = json!(total);

@@ -3,8 +3,8 @@ use headwater_client::api::{DepositStage, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, Body, Deposit, DepositId, Entry, HeadView, Manifest, Operation, SecretKey, Transfer,
-    Venue, Witness, check_shape,
+    Address, Body, Deposit, DepositId, Entry, HeadAddress, HeadView, Manifest, Operation,
+    SecretKey, Transfer, Venue, Witness, check_shape,
 };
 use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Offered, Stamp, Views};
 use serde_json::json;
@@ -26,7 +26,7 @@ pub struct Args {
     amount: Option<u64>,
     /// The address in the head to credit [default: the one that pays].
     #[arg(long, value_name = "ADDRESS")]
-    to: Option<Address>,
+    to: Option<HeadAddress>,
     /// The main ledger's fee [default: what the last block needed].
     #[arg(long)]
     fee: Option<u64>,
@@ -69,7 +69,9 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
     let manifest = client.manifest().await?;
     let views = Views::new(&ledger, &manifest, signer.0.public());
     let mut purse = Purse::new(views, signer, args.fee);
-    let entry = Entry { amount, address: args.to.unwrap_or(purse.address) };
+    let to = args.to.unwrap_or(purse.address.into());
+    let entry =
+        Entry { amount, address: to.in_head(manifest.head_id()).context("nothing was deposited")? };
     let view = purse.views.look().await?;
     let what = format!("deposit {amount} to {}", entry.address);
     let journal = args.payer.journal(manifest.head_id(), &what)?;
@@ -100,7 +102,10 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
     let report =
         json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": entry.address });
     if stage == DepositStage::Credited {
-        out.result(&report, format_args!("{amount} is spendable at {}", entry.address));
+        out.result(
+            &report,
+            format_args!("{amount} is spendable at {}", entry.address.named(manifest.head_id())),
+        );
         return journal.finish();
     }
     out.result(&report, describe(stage));

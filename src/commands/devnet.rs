@@ -83,6 +83,7 @@ fn describe(devnet: &Devnet) -> Value {
             "manifest_file": file("manifest.json"),
             "config_file": file("node.toml"),
             "address": Address::owner_only(member.funds_key.public()),
+            "head_address": devnet.head_address(member.id),
             "balance": DEPOSIT.to_string(),
         })
     });
@@ -101,7 +102,7 @@ fn instructions(devnet: &Devnet) -> Result<String> {
          main ledger.\n\n"
     );
     for member in plan.members().take(MEMBERS_SHOWN) {
-        let address = Address::owner_only(member.funds_key.public());
+        let address = devnet.head_address(member.id);
         writeln!(text, "{}  {}  {address}", member.id, member.api_url())?;
     }
     if plan.members().count() > MEMBERS_SHOWN {
@@ -127,7 +128,7 @@ fn instructions(devnet: &Devnet) -> Result<String> {
         ledger = plan.ledger_url(),
         token = file("token"),
         key = file("funds.key"),
-        payee = Address::owner_only(second.funds_key.public()),
+        payee = devnet.head_address(second.id),
     )?;
     Ok(text)
 }

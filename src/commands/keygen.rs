@@ -24,7 +24,10 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     let (file, address) = (args.file.display().to_string(), Address::owner_only(key));
     out.result(
         &json!({ "file": file, "public_key": key, "address": address }),
-        format_args!("file        {file}\npublic key  {key}\naddress     {address}"),
+        format_args!(
+            "file        {file}\npublic key  {key}\naddress     {address}\n\n\
+             That is for the main ledger. For one to be paid at in a head, run `headwater address`."
+        ),
     );
     Ok(())
 }

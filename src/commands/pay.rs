@@ -1,5 +1,5 @@
 use headwater_format::limits::MAX_REFERENCE_BYTES;
-use headwater_format::{self as format, Address};
+use headwater_format::{self as format, HeadAddress};
 
 use super::client::{NodeArgs, PayerArgs, amount};
 use crate::output::Output;
@@ -9,7 +9,7 @@ use crate::output::Output;
 /// If it times out or is interrupted, run the same command again: that cannot pay twice.
 #[derive(clap::Args)]
 pub struct Args {
-    to: Address,
+    to: HeadAddress,
     #[arg(value_parser = amount)]
     amount: u64,
     /// A note for the payee, of up to 36 bytes.
@@ -24,8 +24,8 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     let Args { to, amount, reference, payer, node } = args;
     let reference = reference.unwrap_or_default().into_bytes();
-    let output = format::Output { reference, ..format::Output::new(amount, to) };
-    let (payment, journal) = super::block_on(payer.pay(&node.client()?, output, out))?;
+    let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
+    let (payment, journal) = super::block_on(payer.pay(&node.client()?, to, output, out))?;
     let (saved, id) = (&payment.answer.message, payment.transfer.id());
     out.result(&payment, format_args!("paid {amount} to {to}\n{saved}\ntransfer {id}"));
     journal.finish()

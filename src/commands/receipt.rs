@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
-use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId};
+use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId, reference_text};
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -27,13 +27,14 @@ enum Action {
         #[command(flatten)]
         node: NodeArgs,
     },
-    /// Check a receipt. It needs no node, and the main ledger only if the receipt has no holds.
+    /// Check a receipt. It needs no node, and the main ledger only if the head's
+    /// settlement alone saved the transfer.
     Verify {
         receipt: PathBuf,
         /// The head's manifest, from a source that you trust.
         #[arg(long, value_name = "FILE")]
         manifest: PathBuf,
-        /// The transfer as JSON: checks that the receipt is for it, and shows what it paid.
+        /// The transfer as JSON: checks that the receipt is for it.
         #[arg(long, value_name = "FILE")]
         transfer: Option<PathBuf>,
         #[command(flatten)]
@@ -83,13 +84,19 @@ fn verify(
     let (id, head) = (receipt.id, manifest.head_id());
     let is_other = transfer.as_ref().is_some_and(|transfer| transfer.id() != id);
     ensure!(!is_other, "the receipt is NOT for that transfer, but for {id}");
-    let outputs = transfer.map(|transfer| transfer.body.outputs);
+    let outputs = transfer.map(|it| it.body).or(receipt.transfer.clone()).map(|body| body.outputs);
     let mut text = format!(
         "valid: transfer {id} was saved in snapshot {snapshot} of head {}",
         fingerprint(head)
     );
     for output in outputs.iter().flatten() {
         write!(text, "\n{:>20}  to {}", output.amount, output.address)?;
+        if output.to_main_ledger {
+            text.push_str(" on the main ledger");
+        }
+        if let Some(reference) = reference_text(&output.reference) {
+            write!(text, ", reference {reference:?}")?;
+        }
     }
     let report =
         json!({ "valid": true, "id": id, "head": head, "snapshot": snapshot, "outputs": outputs });

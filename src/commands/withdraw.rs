@@ -3,7 +3,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress};
-use headwater_format::{self as format, Address};
+use headwater_format::{self as format, Address, HeadAddress};
 use serde::Serialize;
 use tokio::time::{sleep, timeout_at};
 
@@ -22,7 +22,7 @@ pub struct Args {
     amount: u64,
     /// The main-ledger address to pay [default: the owner of --from, with no account key].
     #[arg(long, value_name = "ADDRESS")]
-    to: Option<Address>,
+    to: Option<HeadAddress>,
     /// Return once it is saved in the head. The members see to its payment.
     #[arg(long)]
     no_wait: bool,
@@ -46,9 +46,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn withdraw(args: Args, out: Output) -> Result<()> {
     let (client, amount, from) = (args.node.client()?, args.amount, args.payer.signer()?.1);
     // An account key is hot. It should not be able to spend what has left the head.
-    let to = args.to.unwrap_or(Address::owner_only(from.owner));
-    let output = format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
-    let (payment, journal) = args.payer.pay(&client, output, out).await?;
+    let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
+    let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
+    let (payment, journal) = args.payer.pay(&client, to, output, out).await?;
     out.progress(&payment.answer.message);
     let following = async {
         let number = number_of(&client, &payment, from).await?;

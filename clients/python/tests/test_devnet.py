@@ -82,6 +82,19 @@ def test_pay_follow_and_verify(members, clients, wallet, payee):
     assert receipt.verify(manifest, transfer.id) == saved.snapshot
 
 
+def test_a_named_address_is_paid_only_in_its_head(members, clients, wallet, payee):
+    with pytest.raises(Invalid, match="is for head 0707"):
+        wallet.prepare(Output(amount=3, address=Address.of(payee.owner, head="07" * 32)))
+    named = Address.of(payee.owner, head=members[0]["head"])
+    own = Wallet(
+        clients[0], SecretKey.from_file(members[0]["key_file"]), members[0]["head_address"]
+    )
+    transfer = own.prepare(Output(amount=3, address=named))
+    assert isinstance(clients[0].deliver(transfer), Saved)
+    assert clients[1].balance(named).amount == 3
+    assert clients[1].receipt(transfer.id).transfer.outputs[0] == Output(amount=3, address=payee)
+
+
 def test_a_cancellation_beats_its_payment(clients, wallet, payee):
     payment, twin = (wallet.prepare(Output(amount=5, address=payee)) for _ in range(2))
     assert payment.id != twin.id

@@ -68,6 +68,17 @@ def test_address(case):
     assert wire.ADDRESS.build(case).hex() == case["bytes"]
 
 
+@each(ADDRESSES["valid"])
+def test_named_address(case):
+    named, head = Address(case["named"]), ADDRESSES["head_id"]
+    assert Address.of(case["owner"], case["account"], head) == named
+    assert named.in_head(head) == Address(case["text"]).in_head("07" * 32) == case["text"]
+    assert broken_rule(lambda: named.in_head("07" * 32)) == "OtherHead"
+    outputs = (Output(amount=1, address=named),)
+    body = Body(inputs=("01" * 32,), outputs=outputs, valid_from=None, valid_until=None)
+    assert broken_rule(lambda: body.sign(*KEYS.values())) == "NamesHead"
+
+
 @each(ADDRESSES["invalid"])
 def test_invalid_address(case):
     assert broken_rule(lambda: Address(case["text"])) == case["error"]

@@ -1,6 +1,6 @@
 /** Pay, follow payments and verify receipts in a Headwater head. Fields are named as in the API. */
 
-export { addressOf, parseAddress, type AddressKeys } from "./address.js";
+export { addressIn, addressOf, parseAddress, type AddressKeys } from "./address.js";
 export { Client, type ClientOptions, type Delivery } from "./client.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
 export { keep } from "./kept.js";

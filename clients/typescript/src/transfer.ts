@@ -143,7 +143,8 @@ export function checkOutputs(outputs: readonly Output[]): void {
     // Callers in plain JavaScript get no help from the types.
     ensure(typeof amount === "bigint", "Amount", "an amount is a bigint, such as 250n");
     ensure(amount > 0n, "ZeroAmount", "each amount must be above 0");
-    parseAddress(address);
+    const isPlain = parseAddress(address).head === undefined;
+    ensure(isPlain, "NamesHead", "the address names a head: check it with `addressIn`");
     const fits = reference instanceof Uint8Array && reference.length <= MAX_REFERENCE_BYTES;
     ensure(fits, "LongReference", `a reference is a Uint8Array of at most ${MAX_REFERENCE_BYTES}`);
   }

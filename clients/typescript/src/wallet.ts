@@ -2,10 +2,11 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 
-import { addressOf, parseAddress, tidyAddress } from "./address.js";
+import { addressIn, addressOf, parseAddress, tidyAddress } from "./address.js";
 import type { Client } from "./client.js";
 import { ensure, HeadwaterError, TooLittle } from "./errors.js";
 import type { SecretKey } from "./keys.js";
+import { headId } from "./proofs.js";
 import type { Unspent } from "./replies.js";
 import { checkOutputs, MAX_INPUTS, type Output, totalOf, Transfer } from "./transfer.js";
 import { VERSION } from "./wire.js";
@@ -44,7 +45,7 @@ export class Wallet {
    * This may first merge some of the address's entries, with transfers to itself.
    */
   async prepare(...payouts: Payout[]): Promise<Transfer> {
-    const outputs = payouts.map(outputOf);
+    const outputs = await this.#inThisHead(payouts.map(outputOf));
     checkOutputs(outputs);
     for (;;) {
       const coins = await this.#gather(totalOf(outputs));
@@ -99,7 +100,14 @@ export class Wallet {
     return outputOf({ amount, address: this.address });
   }
 
-  async #sign(inputs: string[], outputs: Output[]): Promise<Transfer> {
+  async #inThisHead(outputs: Output[]): Promise<Output[]> {
+    if (outputs.every(({ address }) => parseAddress(address).head === undefined)) return outputs;
+    const head = headId(await this.#client.manifest());
+    return outputs.map((output) => ({ ...output, address: addressIn(output.address, head) }));
+  }
+
+  async #sign(inputs: string[], given: Output[]): Promise<Transfer> {
+    const outputs = await this.#inThisHead(given);
     // Two like payments from the same entries would share an id: both would be told `saved`.
     const last = outputs.at(-1);
     if (last?.reference.length === 0) last.reference = randomBytes(NONCE_BYTES);

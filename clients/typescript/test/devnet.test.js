@@ -51,6 +51,19 @@ test("pay, follow and verify", async () => {
   assert.equal(hw.verifyReceipt(receipt, manifest, transfer.id), snapshot);
 });
 
+test("a named address is paid only in its head", async () => {
+  const key = hw.SecretKey.generate().public;
+  const foreign = { amount: 3n, address: hw.addressOf(key, null, "07".repeat(32)) };
+  await assert.rejects(wallet.prepare(foreign), { rule: "OtherHead" });
+  const address = hw.addressOf(key, null, members[0].head);
+  const own = new hw.Wallet(clients[0], funds, { address: members[0].head_address });
+  const transfer = await own.prepare({ amount: 3n, address });
+  await save(transfer);
+  assert.equal((await clients[1].balance(address)).amount, 3n);
+  const [paid] = (await clients[1].receipt(transfer.id)).transfer.outputs;
+  assert.deepEqual([paid.amount, paid.address], [3n, hw.addressOf(key)]);
+});
+
 test("a cancellation beats its payment", async () => {
   const payout = { amount: 5n, address: newAddress() };
   const payment = await wallet.prepare(payout);

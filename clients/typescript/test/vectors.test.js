@@ -43,6 +43,17 @@ each("addresses", addresses.valid, ({ owner, account, text }) => {
   assert.deepEqual(hw.parseAddress(text.toUpperCase()), { owner, account });
 });
 
+each("named addresses", addresses.valid, ({ owner, account, text, named }) => {
+  const elsewhere = "07".repeat(32);
+  assert.equal(hw.addressOf(owner, account, addresses.head_id), named);
+  assert.equal(hw.addressIn(named, addresses.head_id), text);
+  assert.equal(hw.addressIn(text, elsewhere), text);
+  assert.throws(() => hw.addressIn(named, elsewhere), { rule: "OtherHead" });
+  const body = parse(format.Body, transfers.valid[0].transfer.body);
+  body.outputs[0].address = named;
+  assert.throws(() => hw.Transfer.sign(body, ...keys.values()), { rule: "NamesHead" });
+});
+
 each("invalid addresses", addresses.invalid, ({ text, error }) => {
   assert.throws(() => hw.parseAddress(text), { rule: error });
 });

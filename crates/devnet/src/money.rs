@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::wallet::Wallet;
 use headwater_format::{
-    Address, Answer, Body, Certificate, Deposit, Entry, Operation, Output, Transfer, TransferId,
-    ViewQuery, encode,
+    Address, Answer, Body, Certificate, Deposit, Entry, HeadAddress, Operation, Output, Transfer,
+    TransferId, ViewQuery, encode,
 };
 use headwater_guard::pay_for;
 use tokio::time::Instant;
@@ -20,6 +20,10 @@ impl Devnet {
     /// Where the member's funds key is paid, in its head and on the main ledger.
     pub fn address(&self, id: MemberId) -> Address {
         Address::owner_only(self.plan().member(id).funds_key.public())
+    }
+
+    pub fn head_address(&self, id: MemberId) -> HeadAddress {
+        self.address(id).named(self.plan().manifests[id.head].head_id())
     }
 
     pub async fn balance(&self, id: MemberId) -> Result<u64> {

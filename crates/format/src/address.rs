@@ -1,17 +1,17 @@
 //! Who may spend an entry, and who is paid for it when a head ends.
 
-use std::{fmt, io, str::FromStr};
+use std::{fmt, io};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, DisplayFromStr, SerializeDisplay, serde_as};
 
-use crate::{PublicKey, decode, encode};
+use crate::{PublicKey, encode};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("hw");
-/// The only kind of address so far.
-const KEY_KIND: u8 = 0;
+/// The only kind of address in a transfer.
+pub(crate) const KEY_KIND: u8 = 0;
 
 /// Either key can spend. When a head ends, the owner is paid.
 #[derive(
@@ -53,7 +53,7 @@ impl BorshDeserialize for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        bech32::encode_lower_to_fmt::<Bech32m, _>(f, PREFIX, &encode(self)).map_err(|_| fmt::Error)
+        write_bech32m(f, &encode(self))
     }
 }
 
@@ -65,24 +65,23 @@ pub enum BadAddress {
     Foreign,
     #[error("the address has a key that anyone could sign for")]
     SmallOrder,
+    #[error("the address names a head, and a plain one is needed here")]
+    NamesHead,
 }
 
-impl FromStr for Address {
-    type Err = BadAddress;
+pub(crate) fn write_bech32m(f: &mut fmt::Formatter<'_>, bytes: &[u8]) -> fmt::Result {
+    bech32::encode_lower_to_fmt::<Bech32m, _>(f, PREFIX, bytes).map_err(|_| fmt::Error)
+}
 
-    fn from_str(text: &str) -> Result<Self, BadAddress> {
-        let text = text.trim();
-        if !text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("hw1")) {
-            return Err(BadAddress::Foreign);
-        }
-        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| BadAddress::Checksum)?;
-        let bytes: Vec<u8> = checked.byte_iter().collect();
-        match decode::<Self>(&bytes) {
-            Ok(address) if address.has_small_order_key() => Err(BadAddress::SmallOrder),
-            Ok(address) if checked.hrp() == PREFIX => Ok(address),
-            _ => Err(BadAddress::Foreign),
-        }
+pub(crate) fn from_bech32m(text: &str) -> Result<Vec<u8>, BadAddress> {
+    let text = text.trim();
+    if !text.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("hw1")) {
+        return Err(BadAddress::Foreign);
     }
+    let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| BadAddress::Checksum)?;
+    // Otherwise one address would have several spellings.
+    checked.validate_segwit_padding().map_err(|_| BadAddress::Checksum)?;
+    (checked.hrp() == PREFIX).then(|| checked.byte_iter().collect()).ok_or(BadAddress::Foreign)
 }
 
 /// An unspent output.

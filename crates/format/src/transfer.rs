@@ -38,6 +38,12 @@ impl Output {
     }
 }
 
+/// None unless the reference is printable text.
+pub fn reference_text(reference: &[u8]) -> Option<&str> {
+    let text = str::from_utf8(reference).ok()?;
+    (!text.is_empty() && !text.contains(char::is_control)).then_some(text)
+}
+
 /// All that a transfer's id covers.
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A member's client API: HTTP with JSON, and a WebSocket for pipelined transfers.
 
+mod addresses;
 mod app;
 mod backend;
 mod budget;

@@ -37,6 +37,10 @@ pub struct LedgerArgs {
 }
 
 impl NodeArgs {
+    pub fn is_given(&self) -> bool {
+        self.token_file.is_some()
+    }
+
     pub fn client(&self) -> Result<Client> {
         let file = self.token_file.as_ref();
         let file =

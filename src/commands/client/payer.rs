@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail};
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal, wallet::Wallet};
 use headwater_files::read_key;
-use headwater_format::{self as format, Address, Answer, HeadId, Rejection, SecretKey, Transfer};
+use headwater_format::{
+    self as format, Address, Answer, HeadAddress, HeadId, Rejection, SecretKey, Transfer,
+};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -26,7 +28,7 @@ pub struct PayerArgs {
     key: PathBuf,
     /// The address to spend from [default: the key's own]. Needed with an account key.
     #[arg(long, value_name = "ADDRESS")]
-    from: Option<Address>,
+    from: Option<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long)]
     id: Option<String>,
@@ -57,7 +59,7 @@ pub fn amount(text: &str) -> Result<u64, String> {
 impl PayerArgs {
     pub fn signer(&self) -> Result<(SecretKey, Address)> {
         let key = read_key(&self.key)?;
-        let address = self.from.unwrap_or(Address::owner_only(key.public()));
+        let address = self.from.map_or(Address::owner_only(key.public()), HeadAddress::plain);
         if !address.is_spendable_by(&key.public()) {
             bail!("{} is neither the owner key nor the account key of --from", self.key.display());
         }
@@ -65,6 +67,7 @@ impl PayerArgs {
     }
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
+        self.from.map(|from| from.in_head(head)).transpose().context("--from")?;
         let folder = match &self.journal {
             Some(folder) => folder.clone(),
             // Every link to the key must lead to the one journal.
@@ -82,16 +85,19 @@ impl PayerArgs {
         Instant::now() + self.timeout.map_or(default, |seconds| Duration::from_secs(seconds.into()))
     }
 
-    /// Returns once `output` is saved. Otherwise it prints how far it got, and fails. The caller
+    /// Returns once the `output` for `to` is saved. Otherwise it prints how far it got, and fails. The caller
     /// finishes the journal, after it has told the user.
     pub async fn pay(
         &self,
         client: &Client,
-        output: format::Output,
+        to: HeadAddress,
+        output: impl FnOnce(Address) -> format::Output,
         out: Output,
     ) -> Result<(Payment, Journal)> {
         let ((key, from), deadline) = (self.signer()?, self.deadline(HEAD_TIMEOUT));
-        let journal = self.journal(client.manifest().await?.head_id(), &describe(&output))?;
+        let head = client.manifest().await?.head_id();
+        let output = output(to.in_head(head).context("nothing was paid")?);
+        let journal = self.journal(head, &describe(&output))?;
         let wallet = Wallet::new(client.clone(), key, from)?;
         let mut earlier = journal.recall()?;
         loop {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use headwater_format::{Address, Entry};
+use headwater_format::{Entry, HeadAddress};
 use headwater_http::Token;
 use headwater_ledger_net::{Erased, Flood, Info, LedgerAdmin, LedgerClient, Rollback};
 use serde_json::json;
@@ -16,13 +16,13 @@ pub(super) enum Control {
     Info(Target),
     /// Show what an address holds on the main ledger.
     Balance {
-        address: Address,
+        address: HeadAddress,
         #[command(flatten)]
         target: Target,
     },
     /// Give an address new money, as one entry for each amount.
     Faucet {
-        address: Address,
+        address: HeadAddress,
         #[arg(required = true)]
         amounts: Vec<u64>,
         #[command(flatten)]
@@ -101,7 +101,7 @@ impl Control {
         match self {
             Self::Info(target) => show(out, &target.client()?.info().await?),
             Self::Balance { address, target } => {
-                let entries = target.client()?.all_entries(&address).await?;
+                let entries = target.client()?.all_entries(&address.plain()).await?;
                 let amount: u128 = entries.iter().map(|found| u128::from(found.entry.amount)).sum();
                 out.result(
                     &json!({ "amount": amount.to_string(), "entries": entries.len() }),
@@ -109,8 +109,10 @@ impl Control {
                 );
             }
             Self::Faucet { address, amounts, admin } => {
-                let entries: Vec<_> =
-                    amounts.iter().map(|&amount| Entry { amount, address }).collect();
+                let entries: Vec<_> = amounts
+                    .iter()
+                    .map(|&amount| Entry { amount, address: address.plain() })
+                    .collect();
                 let ids = admin.client()?.faucet(&entries).await?;
                 let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
                 out.result(&json!({ "entries": ids }), lines.join("\n"));

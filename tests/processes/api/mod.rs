@@ -1,5 +1,6 @@
 //! The client API and its commands, against real members.
 
+mod addresses;
 mod answers;
 pub mod openapi;
 mod paying;

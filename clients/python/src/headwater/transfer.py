@@ -56,6 +56,8 @@ class Body(Model):
         require(len(set(inputs)) == len(inputs), "RepeatedInput", "an input is listed twice")
         require(1 <= len(outputs) <= MAX_OUTPUTS, "OutputCount", f"give 1 to {MAX_OUTPUTS} outputs")
         for output in outputs:
+            is_plain = output.address.head is None
+            require(is_plain, "NamesHead", "the address names a head: check it with `in_head`")
             require(output.amount > 0, "ZeroAmount", "each amount must be above 0")
             fits = len(output.reference) <= MAX_REFERENCE_BYTES
             require(fits, "LongReference", f"a reference has at most {MAX_REFERENCE_BYTES} bytes")

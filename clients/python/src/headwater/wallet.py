@@ -41,6 +41,7 @@ class Wallet:
         require(bool(outputs), "OutputCount", "give at least one output")
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
+        outputs = self._in_this_head(outputs)
         while len(coins := self._gather(needs)) > MAX_INPUTS:
             self._merge(coins[:MAX_INPUTS])
         if outputs[-1].reference and sum(coin.amount for coin in coins) == needs:
@@ -52,6 +53,12 @@ class Wallet:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
         amount = sum(output.amount for output in transfer.body.outputs)
         return self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+
+    def _in_this_head(self, outputs: Sequence[Output]) -> tuple[Output, ...]:
+        if all(output.address.head is None for output in outputs):
+            return tuple(outputs)
+        head = self._client.manifest().head_id
+        return tuple(it.model_copy(update={"address": it.address.in_head(head)}) for it in outputs)
 
     def _merge(self, coins: Sequence[Unspent]) -> str:
         # A merge pays only this address, so losing track of one costs nothing.
@@ -82,7 +89,7 @@ class Wallet:
 
     def _sign(self, inputs: Sequence[str], outputs: Sequence[Output]) -> Transfer:
         # Two like payments from the same entries would share an id: both would be told `saved`.
-        *others, last = outputs
+        *others, last = self._in_this_head(outputs)
         last = last.model_copy(
             update={"reference": last.reference or secrets.token_bytes(_NONCE_BYTES)}
         )

@@ -40,12 +40,16 @@ fn key_pair(key: SecretKey) -> Value {
 #[test]
 fn addresses() {
     let valid = addresses::valid().map(|address| {
-        json!({ "owner": address.owner, "account": address.account, "bytes": bytes(&address), "text": address })
+        json!({ "owner": address.owner, "account": address.account, "bytes": bytes(&address), "text": address,
+            "named": address.named(header().head) })
     });
     let invalid = addresses::invalid()
         .into_iter()
         .map(|(name, text, why)| json!({ "name": name, "text": text, "error": error(&Err(why)) }));
-    pin("addresses", json!({ "valid": valid, "invalid": array(invalid) }));
+    pin(
+        "addresses",
+        json!({ "head_id": header().head, "valid": valid, "invalid": array(invalid) }),
+    );
 }
 
 fn transfer(name: &str, transfer: &Transfer) -> Value {

@@ -4,9 +4,10 @@ use axum::{Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, Balance, Barrier, Entries, FanoutPage, OwnerBalance, PageQuery, Unspent,
 };
-use headwater_format::{Address, PublicKey};
+use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Request};
 
+use crate::addresses::PathAddress;
 use crate::app::{Routes, Shared};
 use crate::extract::{self, Path, Query};
 use crate::problem::Result;
@@ -25,7 +26,7 @@ async fn barrier(State(app): Shared) -> Result<Json<Barrier>> {
     Ok(Json(Barrier { snapshot: app.barrier().await? }))
 }
 
-async fn balance(State(app): Shared, Path(address): Path<Address>) -> Result<Json<Balance>> {
+async fn balance(State(app): Shared, PathAddress(address): PathAddress) -> Result<Json<Balance>> {
     app.read(Request::Balance { address }, |snapshot, value| {
         let ReadValue::Balance { amount, entries } = value else { return None };
         Some(Json(Balance { snapshot, address, amount, entries }))
@@ -35,7 +36,7 @@ async fn balance(State(app): Shared, Path(address): Path<Address>) -> Result<Jso
 
 async fn entries(
     State(app): Shared,
-    Path(address): Path<Address>,
+    PathAddress(address): PathAddress,
     Query(PageQuery { after, limit }): Query<PageQuery>,
 ) -> Result<Json<Entries>> {
     let limit = extract::limit(limit)?;

@@ -10,6 +10,7 @@ use headwater_store::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
 use crate::problem::{Problem, Result};
@@ -22,7 +23,7 @@ const RESCAN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAGE_PARTS: usize = 10_000;
 
 pub fn routes() -> Routes {
-    let of_address = async |State(app): Shared, Path(address), Query(query)| {
+    let of_address = async |State(app): Shared, PathAddress(address), Query(query)| {
         feed(&app, Party::Address(address), query).await
     };
     let of_owner = async |State(app): Shared, Path(owner), Query(query)| {

@@ -8,11 +8,12 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use headwater_api::{ApiError, BINARY, ErrorCode, HexTransfer, TransferAnswer, WaitQuery, explain};
-use headwater_format::{Answer, Receipt, Refusal, Transfer, TransferId, encode};
+use headwater_format::{Answer, HeadId, Receipt, Refusal, Transfer, TransferId, encode};
 use headwater_head::{Reply, Request};
 use serde::{Deserialize, de::IgnoredAny};
 use tokio::{sync::watch, time::timeout};
 
+use crate::addresses::json_transfer;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Body, Path, Query};
 use crate::problem::{Problem, Result};
@@ -41,7 +42,7 @@ async fn submit(
     body: Body,
 ) -> Result<Json<TransferAnswer>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    let transfer = encoded_transfer(&headers, body)?;
+    let transfer = encoded_transfer(&headers, body, app.head)?;
     if grant.allow_transfers(1) == 0 {
         return Err(Problem::rate_limited("transfers_per_s"));
     }
@@ -49,7 +50,7 @@ async fn submit(
     Ok(Json(TransferAnswer::new(id, await_answer(&app, transfer, wait).await?)))
 }
 
-fn encoded_transfer(headers: &HeaderMap, body: Body) -> Result<Bytes> {
+fn encoded_transfer(headers: &HeaderMap, body: Body, head: HeadId) -> Result<Bytes> {
     #[derive(Deserialize)]
     struct Form {
         hex: Option<IgnoredAny>,
@@ -59,7 +60,7 @@ fn encoded_transfer(headers: &HeaderMap, body: Body) -> Result<Bytes> {
     } else if body.json::<Form>()?.hex.is_some() {
         Ok(body.json::<HexTransfer>()?.hex.into())
     } else {
-        Ok(encode(&body.json::<Transfer>()?).into())
+        Ok(encode(&json_transfer(&body, head)?).into())
     }
 }
 
