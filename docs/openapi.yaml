@@ -831,6 +831,19 @@ components:
         snapshot_height: { $ref: "#/components/schemas/Count" }
         ledger: { oneOf: [{ $ref: "#/components/schemas/LedgerStatus" }, { type: "null" }] }
         entries: { $ref: "#/components/schemas/Count" }
+        lanes:
+          description: How much of the head's room each member's lane takes. Empty until the state is loaded.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [member, entries, withdrawals, can_add_entry, can_withdraw]
+            properties:
+              member: { $ref: "#/components/schemas/Count" }
+              entries: { $ref: "#/components/schemas/Count" }
+              withdrawals: { $ref: "#/components/schemas/Count" }
+              can_add_entry: { type: boolean }
+              can_withdraw: { type: boolean }
         open_transfers: { $ref: "#/components/schemas/Count" }
         exit_amount: { $ref: "#/components/schemas/Amount" }
         fanout_pages: { $ref: "#/components/schemas/Count" }

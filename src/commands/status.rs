@@ -1,5 +1,5 @@
 use anyhow::Result;
-use headwater_client::api::{Condition, LedgerStatus, NodeStatus, Recent, Status};
+use headwater_client::api::{Condition, LaneRoom, LedgerStatus, NodeStatus, Recent, Status};
 use headwater_files::fingerprint;
 
 use super::client::NodeArgs;
@@ -40,10 +40,10 @@ fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
     }
-    let Status { saved, signed, history_from, entries, open_transfers, .. } = status;
+    let Status { saved, signed, history_from, open_transfers, .. } = status;
     rows.push(("snapshot", format!("{saved} saved, {signed} signed, history from {history_from}")));
     rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
-    rows.push(("entries", entries.to_string()));
+    rows.extend(room_rows(status));
     match &status.ledger {
         Some(ledger) => rows.extend(ledger_rows(status, ledger)),
         None => rows.push(("ledger", "NO ANSWER YET: check the node's `ledger` setting".into())),
@@ -78,6 +78,23 @@ fn condition(status: &Status) -> String {
 fn traffic(recent: &Recent) -> String {
     let Some((p50, p99)) = recent.p50_ms.zip(recent.p99_ms) else { return "idle".into() };
     format!("{:.1} saved/s, p50 {p50:.1} ms, p99 {p99:.1} ms", recent.saved_per_s)
+}
+
+fn room_rows(status: &Status) -> Vec<Row> {
+    let mut entries = status.entries.to_string();
+    if let Some(most) = status.lanes.iter().filter(|it| it.entries > 0).max_by_key(|it| it.entries)
+    {
+        entries += &format!("; member {} added the most, {}", most.member, most.entries);
+    }
+    let mut rows = vec![("entries", entries)];
+    for &LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw } in &status.lanes {
+        let full =
+            [(can_add_entry, entries, "entries"), (can_withdraw, withdrawals, "withdrawals")];
+        rows.extend(full.into_iter().filter(|(has_room, ..)| !has_room).map(|(_, used, what)| {
+            ("no room", format!("for more {what} through member {member}, which has {used}"))
+        }));
+    }
+    rows
 }
 
 fn ledger_rows(status: &Status, ledger: &LedgerStatus) -> Vec<Row> {

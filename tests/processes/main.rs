@@ -11,6 +11,7 @@ mod joining;
 mod links;
 mod reconcile;
 mod restarts;
+mod room;
 mod support;
 mod upgrade;
 mod wallet;

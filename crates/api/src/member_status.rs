@@ -53,6 +53,9 @@ pub struct Status {
     /// None until the main ledger has answered.
     pub ledger: Option<LedgerStatus>,
     pub entries: u64,
+    /// One for each member, once the state is loaded.
+    #[serde(default)]
+    pub lanes: Vec<LaneRoom>,
     /// This member's clients' transfers that have no outcome yet.
     pub open_transfers: usize,
     /// What this member's funds key would be paid by the best certificate.
@@ -91,4 +94,17 @@ pub struct LedgerStatus {
     pub window_blocks_left: Option<u64>,
     /// Until this member closes by itself, during a stall.
     pub closes_in_blocks: Option<u64>,
+}
+
+/// How much of the head's room the transfers sent through one member take.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct LaneRoom {
+    pub member: usize,
+    pub entries: u64,
+    /// Those that are not yet final on the main ledger.
+    pub withdrawals: u64,
+    pub can_add_entry: bool,
+    pub can_withdraw: bool,
 }

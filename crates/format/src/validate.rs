@@ -31,9 +31,9 @@ pub enum Invalid {
     NotYetValid,
     #[error("the validity interval is over")]
     Expired,
-    #[error("the head has {MAX_UNPAID} withdrawals waiting for the main ledger")]
+    #[error("this member has used its room among the withdrawals that wait for the main ledger")]
     UnpaidListFull,
-    #[error("the head holds as many entries as its manifest allows")]
+    #[error("this member has used its room for entries: spend as many as the transfer makes")]
     TooManyEntries,
 }
 

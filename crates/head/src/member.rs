@@ -330,8 +330,7 @@ impl Member {
                 }
             }
             Finished::Upkeep(upkeep) => {
-                let is_due = self.executor.pending_checkpoint().is_some();
-                self.upkeep.on_done(upkeep.as_ref().ok(), self.executor.executed(), is_due);
+                self.upkeep.on_done(upkeep.as_ref().ok());
                 match upkeep {
                     Ok(upkeep) if upkeep.is_log_cut_off => self.repair_log(),
                     Ok(_) => {}
@@ -442,12 +441,10 @@ impl Member {
         let deposits = self.duties.approvable().to_vec();
         let proposals = Proposals { deposits, checkpoint, end: self.proposes_end };
         let statement = Statement { final_height: self.ledger.final_height(), proposals };
-        let last = self.upkeep.last_round_with_room(checkpoint.is_some());
         loop {
             let round = self.lanes.next_to_seal(executed);
             let has_news = self.intake.has_ready() || self.lanes.is_news(&statement, &self.ledger);
-            if round > last || !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out)
-            {
+            if !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out) {
                 return;
             }
             self.intake.stream(&mut self.lanes, &self.links, &mut self.out);
@@ -557,7 +554,8 @@ impl Member {
         let may_write = |number, out: &Outbox| {
             !is_blocked && self.votes.certificates().is_durably_certified(number, out)
         };
-        self.executor.write_checkpoint(may_write, turns, &mut self.out);
+        let is_over_limit = self.upkeep.is_log_over_limit();
+        self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
         if self.executor.is_loaded() {
             self.upkeep.run_if_wanted(turns, &mut self.out);
         }

@@ -53,14 +53,10 @@ impl Report<'_> {
         self.oldest_work_us().and(self.countdown.blocks_left(self.stall_us(), self.ledger))
     }
 
-    pub fn is_out_of_room(&self) -> bool {
-        self.upkeep.is_out_of_room(self.executor.pending_checkpoint().is_some())
-    }
-
     pub fn refusing(&self) -> Refusing {
         if self.life.is_closing() || self.executor.header().is_some_and(|header| header.last) {
             Refusing::All(Refusal::Closing)
-        } else if self.life.halted().is_some() || self.is_out_of_room() || self.life.is_follower() {
+        } else if self.life.halted().is_some() || self.life.is_follower() {
             Refusing::All(Refusal::Stalled)
         } else if !self.life.is_caught_up() {
             Refusing::WhenFull(Refusal::CatchingUp)
@@ -112,7 +108,6 @@ impl Report<'_> {
             (!self.ledger.is_leased(self.out), "the main ledger is not answering"),
             (!self.duties.has_reserve(), "the fuel key lacks a final reserve for disputes"),
             (is_tower_behind, "the watchtower is not answering, or is not ready"),
-            (self.is_out_of_room(), "history is full, and no checkpoint allows a cut"),
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
         first.filter(|_| !self.life.is_closing())
@@ -140,6 +135,7 @@ impl Report<'_> {
             snapshot_height: header.map_or(0, |header| header.ledger_height),
             ledger: self.ledger_status(),
             entries: self.executor.entry_count(),
+            lanes: self.executor.lane_rooms(),
             open_transfers: self.intake.open_transfers(),
             exit_amount: header.map_or(0, |header| header.member_totals[self.identity.me]),
             fanout_pages: header.map_or(0, |header| header.other_owners.page_count()),

@@ -35,7 +35,6 @@ impl World {
             if !self.heads[head].may_close && self.dice.percent(40) {
                 self.require_rest(head)?;
             }
-            self.make_room(head)?;
         }
         for head in 0..self.heads.len() {
             if self.heads[head].model.certificates.is_empty() {
@@ -129,7 +128,6 @@ impl World {
 
     /// Every member must get a transfer saved, unless the head had a right to close.
     pub fn require_progress(&mut self, head: usize) -> Verdict {
-        self.make_room(head)?;
         if self.heads[head].may_close {
             return self.run_blocks(3);
         }
@@ -148,7 +146,6 @@ impl World {
                 if matches!(outcome, Some(Answer::Saved { .. })) {
                     break;
                 }
-                self.make_room(head)?;
                 let this = &mut self.heads[head];
                 if this.may_close {
                     return Ok(());
@@ -183,11 +180,8 @@ impl World {
             saved.header.withdrawals.first_unpaid == saved.header.withdrawals.count
                 && deposit.is_none_or(|deposit| saved.credited.contains(&deposit))
         };
-        if !self.run_until(FUNDING_BLOCKS, is_funded)? {
-            // The last rounds may have filled the history.
-            require!(Progress, self.make_room(head)?, "a deposit or a withdrawal is stuck");
-            return Ok(());
-        }
+        let is_funded = self.run_until(FUNDING_BLOCKS, is_funded)?;
+        require!(Progress, is_funded, "a deposit or a withdrawal is stuck");
         let writes = |world: &Self| {
             world.nodes.iter().filter(|it| it.head == head).map(|it| it.disk.writes()).sum::<u64>()
         };
@@ -200,29 +194,6 @@ impl World {
             }
         }
         broken!(Progress, "the idle head keeps writing");
-    }
-
-    /// A history too small for the rounds between two checkpoints is the operator's to enlarge.
-    /// Returns whether it was.
-    fn make_room(&mut self, head: usize) -> Verdict<bool> {
-        let is_overfull =
-            |node: &usize| self.nodes[*node].disk.used_bytes() > 2 * self.setup.store.history_bytes;
-        let overfull: Vec<_> = self.heads[head].seats.iter().copied().filter(is_overfull).collect();
-        // Restarting everyone cures many a fault, so a member must say that this is its trouble.
-        let mut is_needed = false;
-        for node in overfull {
-            is_needed |= self.nodes[node].lies
-                || (self.status(node)?.and_then(|status| status.obstacle))
-                    .is_some_and(|obstacle| obstacle.contains("history is full"));
-        }
-        if !is_needed {
-            return Ok(false);
-        }
-        self.paths.reach("history had to be enlarged");
-        self.setup.store.history_bytes = 64 << 20;
-        self.excuse_stall();
-        (0..self.nodes.len()).try_for_each(|node| self.restart(node))?;
-        Ok(true)
     }
 
     /// Requires every head's `Settle` within the window, the slack and `extra_blocks`. A block that

@@ -1,4 +1,8 @@
-//! Writes the frozen state to a checkpoint, a few pieces at a time.
+//! Writes the frozen state to a checkpoint: gently while there is time, and else as fast as the
+//! disk goes.
+
+#[cfg(test)]
+mod tests;
 
 use headwater_format::CheckpointRef;
 use headwater_state::State;
@@ -8,45 +12,59 @@ use crate::jobs::Task;
 use crate::jobs::checkpoint::Pieces;
 use crate::outbox::Outbox;
 
-/// Writing pieces more often would slow the log's syncs; less often would lengthen a restart.
-const PIECE_GAP_US: u64 = 15_000;
-/// Each piece that is written on time keeps up with this many transfers.
-const TRANSFERS_PER_GAP: usize = 400;
-/// Traffic that outruns those gets a piece for this many, as every change to a frozen state is kept.
-const TRANSFERS_PER_PIECE: usize = 200;
+/// Writing more often would slow the log's syncs. Each write has at least one piece.
+const WRITE_GAP_US: u64 = 15_000;
+/// The share of the work between two checkpoints in which one is written. A restart may have to
+/// replay that much more, and what is spent meanwhile stays in memory.
+const WRITING_SHARE: f64 = 1.0 / 3.0;
 const MAX_PIECES_PER_JOB: usize = 32;
+/// Rounds wait while pieces are made. A poll makes one, and one more for this many transfers.
+const TRANSFERS_PER_EXTRA_PIECE: usize = 32;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
     on_disk: Vec<CheckpointRef>,
-    /// The frozen image whose first pieces have been taken.
-    writing: Option<u64>,
+    writing: Option<Writing>,
     /// One at a time, because they all append to one file.
     is_job_running: bool,
     wrote_us: u64,
-    pace: Pace,
+    transfers_this_poll: usize,
 }
 
-/// How far writing has kept up with the transfers since the state was frozen.
-#[derive(Default)]
-struct Pace {
-    executed: usize,
-    covered: usize,
+struct Writing {
+    /// For the next job.
+    next: Pieces,
+    total: usize,
+    taken: usize,
+    /// Above zero if the member restarted or was catching up.
+    first_age: f64,
 }
 
-impl Pace {
-    fn is_outrun(&self) -> bool {
-        self.executed >= self.covered + TRANSFERS_PER_GAP
+impl Writing {
+    fn new(number: u64, state: &State) -> Self {
+        let next = Pieces { number, is_first: true, pieces: Vec::new(), is_last: false };
+        Self { next, total: state.frozen_pieces(), taken: 0, first_age: state.checkpoint_age() }
     }
 
-    /// Pieces written during a stall cover its backlog, which then has the disk to itself.
-    fn take_pieces(&mut self) -> usize {
-        if !self.is_outrun() {
-            self.covered += TRANSFERS_PER_GAP;
-            return 1;
+    /// How many more it takes to keep up with the work that has been done.
+    fn pieces_owed(&self, age: f64) -> usize {
+        let due = (age - self.first_age) / WRITING_SHARE * self.total as f64;
+        (due as usize).saturating_sub(self.taken)
+    }
+
+    fn room(&self) -> usize {
+        if self.next.is_last { 0 } else { MAX_PIECES_PER_JOB - self.next.pieces.len() }
+    }
+
+    fn take(&mut self, count: usize, state: &mut State) {
+        for _ in 0..count.min(self.room()).min(self.total - self.taken) {
+            self.next.pieces.push(state.next_piece().expect("the image has as many as it said"));
+            self.taken += 1;
         }
-        let behind = self.executed - std::mem::replace(&mut self.covered, self.executed);
-        (behind / TRANSFERS_PER_PIECE).min(MAX_PIECES_PER_JOB)
+        if self.taken == self.total {
+            self.next.is_last = true;
+            state.thaw();
+        }
     }
 }
 
@@ -56,7 +74,7 @@ impl CheckpointWriter {
     }
 
     pub fn on_executed(&mut self, transfers: usize) {
-        self.pace.executed += transfers;
+        self.transfers_this_poll += transfers;
     }
 
     pub fn find(&self, number: u64) -> Option<CheckpointRef> {
@@ -71,29 +89,54 @@ impl CheckpointWriter {
         &mut self,
         state: &mut State,
         may_write: impl Fn(u64, &Outbox) -> bool,
+        is_log_over_limit: bool,
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        let Some(number) = state.frozen() else {
-            // Or every member would start the next checkpoint with a burst, at the same moment.
-            self.pace = Pace::default();
+        let transfers = std::mem::take(&mut self.transfers_this_poll);
+        self.follow(state);
+        let Some(writing) = self.writing.as_mut().filter(|it| may_write(it.next.number, out))
+        else {
             return;
         };
-        if self.is_job_running || !may_write(number, out) {
+        // It keeps the log from being cut, or the next checkpoint from falling due.
+        let age = state.checkpoint_age();
+        let is_in_the_way = is_log_over_limit || age >= 1.0;
+        let owed = if is_in_the_way { usize::MAX } else { writing.pieces_owed(age) };
+        let allowed = 1 + transfers / TRANSFERS_PER_EXTRA_PIECE;
+        writing.take(owed.min(allowed), state);
+        if owed > allowed && writing.room() > 0 {
+            out.poll_again();
+        }
+        let is_pressing = is_in_the_way || writing.next.pieces.len() == MAX_PIECES_PER_JOB;
+        if self.is_job_running
+            || !(is_pressing || turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out))
+        {
             return;
         }
-        if !self.pace.is_outrun() && !turns.reached_or_wake(self.wrote_us, PIECE_GAP_US, out) {
-            return;
+        if writing.next.pieces.is_empty() {
+            writing.take(1, state);
         }
-        if self.find(number).is_some() {
-            return state.thaw();
+        let later = Pieces { is_first: false, pieces: Vec::new(), ..writing.next };
+        let pieces = std::mem::replace(&mut writing.next, later);
+        if pieces.is_last {
+            self.writing = None;
+        } else if is_pressing {
+            out.poll_again();
         }
-        let count = self.pace.take_pieces();
-        let pieces: Vec<_> = std::iter::from_fn(|| state.next_piece()).take(count).collect();
-        let is_last = state.frozen().is_none();
-        let is_first = self.writing.replace(number) != Some(number);
         (self.wrote_us, self.is_job_running) = (out.now_us(), true);
-        out.run(Task::WriteCheckpoint(Pieces { number, is_first, pieces, is_last }));
+        out.run(Task::WriteCheckpoint(pieces));
+    }
+
+    /// Takes up the state's frozen image. A member that catches up may drop one for the next.
+    fn follow(&mut self, state: &mut State) {
+        let Some(number) = state.frozen() else { return };
+        if self.find(number).is_some() {
+            self.writing = None;
+            state.thaw();
+        } else if self.writing.as_ref().is_none_or(|it| it.next.number != number) {
+            self.writing = Some(Writing::new(number, state));
+        }
     }
 
     pub fn on_written(&mut self, finished: Option<CheckpointRef>, certified: u64) {
@@ -102,23 +145,5 @@ impl CheckpointWriter {
             self.on_disk.retain(|kept| kept.number >= certified);
             self.on_disk.push(checkpoint);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_backlog_of_a_stall_earns_no_pieces_but_lasting_heavy_traffic_does() {
-        let mut pace = Pace::default();
-        for _ in 0..100 {
-            assert_eq!(pace.take_pieces(), 1);
-        }
-        pace.executed += 100 * TRANSFERS_PER_GAP;
-        assert!(!pace.is_outrun());
-        pace.executed += 10 * TRANSFERS_PER_PIECE;
-        assert_eq!(pace.take_pieces(), 10);
-        assert!(!pace.is_outrun());
     }
 }

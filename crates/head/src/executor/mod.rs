@@ -10,8 +10,9 @@ use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 
+use headwater_api::LaneRoom;
 use headwater_format::{CheckpointRef, Entry, EntryId, HeadEvent, Header, Page, Part, Round};
-use headwater_state::{Checked, State};
+use headwater_state::{Checked, Room, State};
 use headwater_store::Record;
 
 use self::checkpoints::CheckpointWriter;
@@ -147,6 +148,18 @@ impl Executor {
         self.state().map_or(0, State::entry_count)
     }
 
+    /// Empty while the state is being loaded.
+    pub fn lane_rooms(&self) -> Vec<LaneRoom> {
+        let Some(state) = self.state() else { return Vec::new() };
+        let room = |member| {
+            let Room { entries, withdrawals } = state.room_used_by(member);
+            let can_add_entry = state.has_room(member, Room { entries: 1, withdrawals: 0 });
+            let can_withdraw = state.has_room(member, Room { entries: 0, withdrawals: 1 });
+            LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw }
+        };
+        (0..self.identity.members()).map(room).collect()
+    }
+
     /// The entry with this id, if it is known to be unspent.
     pub fn entry(&self, id: &EntryId) -> Option<Entry> {
         self.state()?.entry(id)
@@ -190,13 +203,8 @@ impl Executor {
         }
     }
 
-    /// The round whose checkpoint is due by rule, and not yet in a header.
-    pub fn pending_checkpoint(&self) -> Option<u64> {
-        self.state()?.pending_checkpoint()
-    }
-
     pub fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
-        self.checkpoints.find(self.pending_checkpoint()?)
+        self.checkpoints.find(self.state()?.pending_checkpoint()?)
     }
 
     pub fn is_writing_checkpoint(&self) -> bool {
@@ -207,11 +215,12 @@ impl Executor {
     pub fn write_checkpoint(
         &mut self,
         may_write: impl Fn(u64, &Outbox) -> bool,
+        is_log_over_limit: bool,
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
         if let Slot::Ready(state) = &mut self.slot {
-            self.checkpoints.write_more(state, may_write, turns, out);
+            self.checkpoints.write_more(state, may_write, is_log_over_limit, turns, out);
         }
     }
 

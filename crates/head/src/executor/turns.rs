@@ -16,6 +16,9 @@ impl DiskTurns {
         Self { me: identity.me as u64, members: identity.members() as u64, is_lull }
     }
 
+    #[cfg(test)]
+    pub const ALONE: Self = Self { me: 0, members: 1, is_lull: true };
+
     /// Whether a write that comes every `gap_us` may start; if not, the member wakes when it may.
     /// Members take turns, in case they share a disk, and wait a little for a lull.
     pub(super) fn reached_or_wake(self, last_us: u64, gap_us: u64, out: &mut Outbox) -> bool {

@@ -1,6 +1,4 @@
-//! Runs the store's background work, and knows how much room history has left.
-
-use headwater_format::limits::MAX_OPEN_ROUNDS;
+//! Runs the store's background work, and knows whether the log is over its limit.
 
 use super::turns::DiskTurns;
 use crate::jobs::Task;
@@ -18,10 +16,7 @@ pub(crate) struct StoreUpkeep {
     started_us: u64,
     saw: LogPosition,
     history_from: u64,
-    /// History is over its limit and cannot be cut: first new transfers stop, and then rounds.
-    is_history_full: bool,
-    /// The round at which it reached twice its limit.
-    overfull_at: Option<u64>,
+    is_log_over_limit: bool,
 }
 
 impl StoreUpkeep {
@@ -37,19 +32,9 @@ impl StoreUpkeep {
         self.history_from
     }
 
-    /// Only transfers make the next checkpoint fall due. Refusing them before it has would leave a
-    /// full history full for good.
-    pub fn is_out_of_room(&self, is_checkpoint_due: bool) -> bool {
-        self.is_history_full && is_checkpoint_due
-    }
-
-    /// An overfull history takes only the few rounds that certify the checkpoint which will cut it.
-    pub fn last_round_with_room(&self, is_checkpoint_written: bool) -> u64 {
-        match self.overfull_at {
-            None => u64::MAX,
-            Some(since) if is_checkpoint_written => since + 2 * MAX_OPEN_ROUNDS,
-            Some(_) => 0,
-        }
+    /// Only the next checkpoint will let it be cut.
+    pub fn is_log_over_limit(&self) -> bool {
+        self.is_log_over_limit
     }
 
     /// Whether the last one looked after all that has been appended.
@@ -70,16 +55,12 @@ impl StoreUpkeep {
     }
 
     /// `upkeep` is None if it failed.
-    pub fn on_done(&mut self, upkeep: Option<&Upkeep>, executed: u64, is_checkpoint_due: bool) {
+    pub fn on_done(&mut self, upkeep: Option<&Upkeep>) {
         self.is_running = false;
         let Some(&Upkeep { usage, history_from, has_more, .. }) = upkeep else { return };
         // This upkeep may have looked before a rebase reached the disk.
         self.history_from = history_from.max(self.history_from);
-        self.is_history_full = !has_more && usage.bytes > usage.limit_bytes;
-        // Until a checkpoint is due, stopping would free nothing, and the manifest's rule for
-        // checkpoints bounds the growth.
-        let is_overfull = is_checkpoint_due && !has_more && usage.bytes / 2 > usage.limit_bytes;
-        self.overfull_at = is_overfull.then(|| self.overfull_at.unwrap_or(executed));
+        self.is_log_over_limit = !has_more && usage.bytes > usage.limit_bytes;
         if has_more {
             (self.is_wanted, self.started_us) = (true, 0);
         }

@@ -152,7 +152,6 @@ impl Member {
     pub fn trouble(&self) -> Option<NodeTrouble> {
         let troubles = [
             (self.life.halted().is_some(), NodeTrouble::Halted),
-            (self.report().is_out_of_room(), NodeTrouble::FullDisk),
             (!self.executor.is_loaded(), NodeTrouble::CatchingUp),
             (!self.ledger.is_leased(&self.out), NodeTrouble::NoLedger),
         ];

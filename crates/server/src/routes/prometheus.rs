@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use headwater_api::{Condition, ErrorCode, LedgerStatus, NodeStatus, Status};
+use headwater_api::{Condition, ErrorCode, LaneRoom, LedgerStatus, NodeStatus, Status};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
@@ -49,19 +49,26 @@ impl Gauges {
     fn of_member(&mut self, status: &Status) {
         let conditions =
             CONDITIONS.map(|one| (format!("{one:?}").to_lowercase(), one == status.condition));
-        self.flags("condition", "1 for the member's condition", "condition", conditions);
+        self.labelled("condition", "1 for the member's condition", "condition", conditions);
         for (name, help, listed) in [
             ("waiting_for", "1 for a member that the head waits for", &status.waiting_for),
             ("unreachable", "1 for a peer with no link", &status.unreachable),
         ] {
             let members = (0..status.members).map(|one| (one.to_string(), listed.contains(&one)));
-            self.flags(name, help, "member", members);
+            self.labelled(name, help, "member", members);
         }
         self.seconds("stall", "Age of the oldest work", status.stall_ms);
         self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);
         self.add("saved_snapshot", "The newest saved snapshot", status.saved);
         self.add("history_from_snapshot", "The oldest snapshot in history", status.history_from);
         self.add("entries", "Unspent entries in the head", status.entries);
+        let lanes = |of: fn(&LaneRoom) -> u64| {
+            status.lanes.iter().map(move |lane| (lane.member.to_string(), of(lane) as i64))
+        };
+        self.labelled("lane_entries", "Entries that it added", "member", lanes(|it| it.entries));
+        let (unpaid, full) = (lanes(|it| it.withdrawals), lanes(|it| (!it.can_add_entry).into()));
+        self.labelled("lane_withdrawals", "Its withdrawals that are not final", "member", unpaid);
+        self.labelled("lane_out_of_entries", "1 if it can add no entry", "member", full);
         self.add("open_transfers", "Transfers with no outcome", status.open_transfers as u64);
         self.add("exit_amount", "What its funds key would be paid now", status.exit_amount);
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
@@ -94,16 +101,16 @@ impl Gauges {
         self.0.register(format!("{name}_seconds"), help, ConstGauge::new(ms as f64 / 1000.0));
     }
 
-    fn flags(
+    fn labelled(
         &mut self,
         name: &str,
         help: &str,
         label: &'static str,
-        flags: impl IntoIterator<Item = (String, bool)>,
+        numbers: impl IntoIterator<Item = (String, impl Into<i64>)>,
     ) {
         let family = Family::<_, Gauge>::default();
-        for (value, is_set) in flags {
-            family.get_or_create(&[(label, value)]).set(is_set.into());
+        for (value, number) in numbers {
+            family.get_or_create(&[(label, value)]).set(number.into());
         }
         self.0.register(name, help, family);
     }

@@ -162,6 +162,18 @@ fn a_history_filled_by_one_burst_frees_itself() -> Verdict {
 }
 
 #[test]
+fn a_log_over_its_limit_refuses_nothing_while_a_checkpoint_is_written() -> Verdict {
+    let store = StoreConfig { history_bytes: 16 << 10, segment_bytes: 2 << 10 };
+    let mut world = World::funded(Setup { store, sync_us: 5_000, ..Setup::default() }, 1)?;
+    for node in [0, 1, 2].repeat(30) {
+        let payment = world.payment();
+        assert!(matches!(world.answer_to(node, &payment)?, Answer::Saved { .. }));
+    }
+    assert!(checkpoint(&world) > 50);
+    Ok(())
+}
+
+#[test]
 fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
     let store = StoreConfig { history_bytes: 8 << 20, segment_bytes: 1 << 20 };
     let mut world = World::funded(Setup { liars: 1, store, ..Setup::default() }, 1)?;
