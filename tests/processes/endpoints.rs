@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::Condition;
+use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
-use headwater_format::Entry;
+use headwater_format::{Entry, Output};
 use headwater_ledger_net::LedgerClient;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -119,6 +119,32 @@ async fn an_endpoint_that_falls_behind_is_waited_out() -> Result<()> {
     relay.switch_to(&net.plan().ledger_url());
     net.send(0, 1, 5).await;
     net.wait_for_status(member(1), |it| it.condition == Condition::Saving).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it() -> Result<()> {
+    let (net, relay) = relayed(|relay, _| format!("{relay:?}")).await?;
+    let transfer = net.prepare(member(0), Output::new(5, net.address(member(1)))).await?;
+    net.ledger_admin()?.set_block_ms(3_600_000).await?;
+    let stuck = OtherLedger::copy_of(&net).await?;
+    net.member(member(1)).kill();
+    relay.switch_to(&stuck.url);
+    net.member(member(1)).start()?;
+    net.ledger_admin()?.set_block_ms(200).await?;
+
+    let before = net.client(member(0))?.status().await?.member.saved;
+    let stalls = async {
+        let is_withheld = |it: &Status| it.certified > Some(before);
+        assert_eq!(net.wait_for_status(member(1), is_withheld).await.saved.max(before), before);
+        wait_for_lapse(&net, member(1)).await;
+    };
+    tokio::select! {
+        saved = net.save(member(0), &transfer) => panic!("it was answered: {saved:?}"),
+        () = stalls => {}
+    }
+    relay.switch_to(&net.plan().ledger_url());
+    net.save(member(0), &transfer).await?;
     Ok(())
 }
 

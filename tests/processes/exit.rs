@@ -1,6 +1,7 @@
 //! Getting money out with real processes: the lone exit, the watchtower, and an owner's claim.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use headwater_client::api::Status;
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
 use headwater_files::{ExitKit, read_secret, write_key, write_manifest};
 use headwater_format::{Address, Certificate, Entry, Output, SecretKey};
@@ -8,6 +9,7 @@ use headwater_guard::fuel_plan;
 use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use crate::support::{Net, background, spec, text, try_run, wait_for_log};
 
@@ -20,6 +22,7 @@ const PAYMENT: u64 = 400;
 struct Watchtower {
     process: Process,
     folder: TempDir,
+    _reserved: TcpSocket,
 }
 
 impl Watchtower {
@@ -31,16 +34,21 @@ impl Watchtower {
         write_key(&folder.path().join("fuel.key"), &fuel)?;
         write_manifest(&folder.path().join("manifest.json"), &plan.manifests[0])?;
         let (at, ledger) = (folder.path().display(), plan.ledger_url());
+        // Bound and never listening, so that the port stays the watchtower's while that is down.
+        let reserved = TcpSocket::new_v4()?;
+        reserved.set_reuseaddr(true)?;
+        reserved.bind(([127, 0, 0, 1], 0).into())?;
+        let port = reserved.local_addr()?.port();
         let arguments = format!(
             "watch --json --manifest {at}/manifest.json --fuel-key {at}/fuel.key --data {at}/data \
-             --ledger {ledger} --listen 127.0.0.1:0"
+             --ledger {ledger} --listen 127.0.0.1:{port}"
         );
         let process =
             background(&arguments.split(' ').collect::<Vec<_>>(), &folder.path().join("log"));
         let started: Value = serde_json::from_str(&wait_for_log(&process, "token_file").await)?;
         let token = read_secret(text(&started["token_file"]).as_ref())?;
         plan.member_mut(HONEST).tower = Some((text(&started["url"]).into(), token));
-        Ok(Self { process, folder })
+        Ok(Self { process, folder, _reserved: reserved })
     }
 }
 
@@ -188,6 +196,33 @@ async fn a_watchtower_beats_a_stale_close_after_its_own_crash() -> Result<()> {
     tower.process.stop().await?;
     let kit = ExitKit::read(&tower.folder.path().join("data/exit-kit.json"))?;
     assert!(kit.certificate.number() >= saved);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_idle_member_notices_a_lost_watchtower_and_fills_its_empty_disk() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    // With its only peers gone, nothing new can be certified.
+    stage.devnet.members().filter(|(id, _)| *id != HONEST).for_each(|(_, node)| node.kill());
+    tower.process.kill();
+    let names_tower =
+        |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("watchtower"));
+    stage.devnet.wait_for_status(HONEST, names_tower).await;
+    let kit = tower.folder.path().join("data/exit-kit.json");
+    std::fs::remove_file(tower.folder.path().join("data/vault"))?;
+    std::fs::write(&kit, "")?;
+
+    tower.process.start()?;
+    let has_it_back = || async {
+        ensure!(ExitKit::read(&kit)?.certificate.number() >= saved, "its certificate is old");
+        Ok(())
+    };
+    wait_for(Some(&tower.process), has_it_back).await?;
+    stage.kill_nodes();
+    stage.devnet.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await?;
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
     Ok(())
 }
 

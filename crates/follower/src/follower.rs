@@ -50,6 +50,7 @@ pub struct Follower {
     endpoint_tips: BTreeMap<usize, BlockRef>,
     /// When the query left that last saw an endpoint move to a new tip.
     moved: Option<Now>,
+    first_sent: Option<Now>,
     is_finality_broken: bool,
 }
 
@@ -72,6 +73,7 @@ impl Follower {
             tips: VecDeque::new(),
             endpoint_tips: BTreeMap::new(),
             moved: None,
+            first_sent: None,
             is_finality_broken: false,
         }
     }
@@ -105,6 +107,7 @@ impl Follower {
             }
             self.tips.push_back(view.tip);
         }
+        self.first_sent.get_or_insert(sent);
         self.is_finality_broken |= erases_final;
         self.least.final_height = view.last_final.height;
         let &HeadView { tip, last_final, block_ms, .. } = view;
@@ -140,9 +143,9 @@ impl Follower {
         }
     }
 
-    /// The time since the tip was last seen to move, if it ever was.
-    pub fn lag_ms(&self, now: Now) -> Option<u64> {
-        self.moved.map(|moved| age_ms(moved, now))
+    /// The time since the tip was last seen to move, or else was first seen.
+    pub fn lag_ms(&self, now: Now) -> u64 {
+        self.moved.or(self.first_sent).map_or(0, |then| age_ms(then, now))
     }
 }
 

@@ -11,7 +11,7 @@ mod tests;
 pub use follower::{Follower, LEASE_BLOCKS, Lapse, Sighting};
 pub use stamp::{Stamp, Unusable};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Now {
     /// From a clock that never goes back, and runs through suspends.
     pub mono_us: u64,

@@ -69,7 +69,7 @@ fn a_stuck_endpoint_does_not_renew_the_lease() {
     see(&mut follower, 0, &chain(30), 5).unwrap();
     assert_eq!(follower.lease(at(5)), Ok(()));
     assert_eq!(follower.lease(at(6)), Err(Lapse::NoNewBlock));
-    assert_eq!(follower.lag_ms(at(6)), Some(5 * BLOCK_MS));
+    assert_eq!(follower.lag_ms(at(6)), 5 * BLOCK_MS);
     assert_eq!(follower.lease(at(10)), Err(Lapse::NoAnswer));
 }
 

@@ -3,17 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use headwater_follower::Now;
 use headwater_format::{HeadId, Manifest, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::term::Term;
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Now {
-    /// From a clock that runs through pauses and suspends: the ledger lease is timed on it.
-    pub mono_us: u64,
-    pub wall_ms: u64,
-}
 
 pub struct Config {
     pub manifest: Manifest,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, Certificate, HeadView, Transfer, ViewQuery};
+use headwater_follower::Sighting;
+use headwater_format::{Answer, Transfer, ViewQuery};
+use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
 
 use crate::config::{Incarnation, LinkId};
@@ -32,21 +34,17 @@ pub enum Event {
         ticket: Ticket,
         request: Request,
     },
-    /// The ledger's answer to a query that was sent at `sent_us`.
-    Ledger {
-        sent_us: u64,
-        view: Box<HeadView>,
-    },
+    /// An endpoint's answer to the ledger query.
+    Ledger(Box<Sighting>),
     /// This many of the member's `Append`s, counted from its start, are synced.
     Durable {
         records: u64,
     },
     LogFailed(String),
     Done(Done),
-    /// The watchtower stored this certificate, or gave it.
-    TowerHas(Arc<Certificate>),
-    /// The watchtower has no certificate.
-    TowerEmpty,
+    Tower(Box<TowerReply>),
+    /// The connection to the watchtower has failed. The shell keeps trying.
+    TowerLost,
 }
 
 pub enum Effect {
@@ -72,7 +70,8 @@ pub enum Effect {
     Offer(Transfer),
     /// The query to send to the ledger from now on.
     Follow(ViewQuery),
-    /// Only the newest matters. The shell retries until it is stored.
-    ToTower(Arc<Certificate>),
+    /// Only the newest matters. The shell sends it on every new connection, and again while idle.
+    /// Until the first, it sends an empty one.
+    ToTower(Arc<Contact>),
     Notice(Notice),
 }

@@ -25,6 +25,7 @@ mod phase;
 
 mod executor;
 mod ledger;
+
 mod votes;
 
 mod evidence;
@@ -42,6 +43,7 @@ pub use config::{Config, Incarnation, LinkId, Now, Tuning};
 pub use headwater_api::{
     Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
 };
+pub use headwater_marks::Contact;
 pub use interface::*;
 pub use jobs::{Done, Job, JobKind};
 pub use member::Member;

@@ -7,7 +7,8 @@ mod tests;
 
 use std::sync::Arc;
 
-use headwater_format::{Certificate, HeadView, Proposals};
+use headwater_follower::{Sighting, Stamp};
+use headwater_format::{Certificate, Proposals};
 use headwater_guard::{Guard, Knowledge};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
@@ -90,7 +91,7 @@ impl Member {
             reads: Reads::new(identity.clone()),
             catch_up: CatchUp::new(identity.clone()),
             serving: Serving::default(),
-            ledger: LedgerView::default(),
+            ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
             duties: Duties::new(guard, life.is_closing()),
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
             proposes_end: summary.ending,
@@ -124,8 +125,8 @@ impl Member {
                 self.intake.on_submit(transfers, refusing, &self.lanes, evidence, &mut self.out);
             }
             Event::Request { ticket, request } => self.on_request(ticket, request),
-            Event::Ledger { sent_us, view } => {
-                self.on_view(sent_us, *view);
+            Event::Ledger(sighting) => {
+                self.on_sighting(*sighting);
                 self.follow_ledger();
             }
             Event::Durable { records } => self.out.on_durable(records),
@@ -135,8 +136,10 @@ impl Member {
             }
             Event::Done(done) if self.out.is_outdated(&done) => {}
             Event::Done(done) => self.on_finished(done.0),
-            Event::TowerHas(certificate) => self.on_tower(Some(certificate)),
-            Event::TowerEmpty => self.on_tower(None),
+            Event::Tower(reply) => {
+                self.votes.on_tower(*reply, &self.life, &self.links, &mut self.out);
+            }
+            Event::TowerLost => self.votes.on_tower_lost(),
         }
     }
 
@@ -255,22 +258,12 @@ impl Member {
         self.out.reply(ticket, reply);
     }
 
-    fn on_tower(&mut self, certificate: Option<Arc<Certificate>>) {
-        self.votes.on_tower(certificate, &self.life, &self.links, &mut self.out);
-    }
-
-    fn on_view(&mut self, sent_us: u64, view: HeadView) {
-        if view.ledger != self.identity.manifest.ledger {
-            return self.out.notify(Notice::WrongLedger(view.ledger));
-        }
-        let now_us = self.out.now_us();
-        let Some(view) = self.ledger.on_view(sent_us, view, now_us) else { return };
+    fn on_sighting(&mut self, sighting: Sighting) {
+        let Some(view) = self.ledger.on_sighting(sighting, &self.out) else { return };
         self.duties.on_view(view, self.executor.entry_count());
-        if let Some(head) = &view.head {
-            let certificate = Arc::new(head.certificate.clone());
-            self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
-        }
-        let (is_broken, is_closed) = (view.final_erased, view.shows_close());
+        self.votes.on_view(view, &self.life, &self.links, &mut self.out);
+        let (is_closed, is_broken) = (view.shows_close(), self.ledger.is_finality_broken());
+        let now_us = self.out.now_us();
         self.drop_taken_events();
         self.countdown.on_view(self.report().oldest_work_us(), &self.ledger, now_us);
         if is_broken {
@@ -303,6 +296,9 @@ impl Member {
             Finished::Verdicts { asker, verdicts } => self.intake.on_verdicts(asker, verdicts, out),
             Finished::Lookup { read, found } => {
                 self.reads.on_lookup(read, found, read_sources!(self), out);
+            }
+            Finished::HeaderCompared { number, hash, is_own } => {
+                self.votes.on_header_compared(number, hash, is_own);
             }
             Finished::Loaded(loaded) => self.on_loaded(*loaded),
             Finished::Served { peer, link, asked, found } => {
@@ -343,6 +339,9 @@ impl Member {
     fn on_loaded(&mut self, loaded: Loaded) {
         if !self.executor.on_load_ended() {
             return;
+        }
+        if !loaded.troubles.is_empty() {
+            self.votes.on_data_lost(&self.life);
         }
         loaded.troubles.into_iter().for_each(|trouble| self.out.notify(trouble));
         let number = loaded.state.header().number;
@@ -387,6 +386,9 @@ impl Member {
         let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
         self.executor.load_if_wanted(checkpoint, self.life.is_follower(), &mut self.out);
         let is_behind = self.votes.certificates().best_number() > self.executor.executed();
+        if is_behind && self.executor.is_loaded() {
+            self.votes.on_data_lost(&self.life);
+        }
         if self.life.is_caught_up() && is_behind && self.ledger.final_certificate().is_none() {
             self.out.notify(Notice::FellBehind);
             self.life.begin_catching_up();
@@ -400,6 +402,7 @@ impl Member {
         let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
         if self.executor.is_loaded() && is_level {
             self.life.finish_catching_up();
+            self.votes.on_caught_up(&mut self.out);
             self.out.notify(Notice::Recovered { round: self.executor.executed() });
             // Only one peer may have had each part that was taken back.
             let me = self.identity.me;
@@ -474,11 +477,15 @@ impl Member {
     }
 
     fn vote(&mut self) {
+        if let Some(number) = self.votes.find_rival(&self.life, &mut self.out) {
+            self.halt(Halt::Rival { number });
+            self.close(CloseReason::Rival);
+        }
         if self.life.may_vote() && self.duties.has_reserve() {
             self.votes.sign(&self.links, &mut self.out);
         }
         self.certify();
-        self.votes.feed_tower(&self.life, &mut self.out);
+        self.votes.feed_tower(&self.life, &self.ledger, &mut self.out);
         if self.life.may_vote() && (self.ledger.is_leased(&self.out) || mutant("no-lease")) {
             self.votes.hold(&self.links, &mut self.out);
         }
@@ -573,7 +580,7 @@ impl Member {
         let knows = Knowledge {
             best: certificates.best().map(Arc::as_ref),
             own: certificates.own(&self.life).map(Arc::as_ref),
-            publish: None,
+            publish: self.votes.least_to_publish(),
             first: certificates.first(),
             approved: certificates.approved(),
             closing: false,
@@ -626,6 +633,7 @@ impl Member {
 
     fn give_way(&mut self, Outranked { number }: Outranked) {
         self.out.notify(Notice::Outranked { number });
+        self.votes.on_data_lost(&self.life);
         self.reload(self.votes.certificates().certified());
     }
 

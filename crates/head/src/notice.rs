@@ -1,6 +1,5 @@
 //! What a member has to tell its operator.
 
-use headwater_format::LedgerId;
 use thiserror::Error;
 
 use crate::message::Offence;
@@ -43,8 +42,13 @@ pub enum Notice {
     FalseReply { peer: usize, what: ReplyKind },
     #[error("the watchtower gave a false certificate")]
     FalseTowerCertificate,
-    #[error("the ledger is {0}, not the one in the manifest")]
-    WrongLedger(LedgerId),
+    #[error(
+        "rounds {from} to {through} could not be rebuilt as they were signed before, so nothing \
+         more is saved until a header at or above {through} is final on the main ledger"
+    )]
+    InDoubt { from: u64, through: u64 },
+    #[error("this member has lost data, so it will put header {least} or later on the main ledger")]
+    DataLost { least: u64 },
 }
 
 impl Notice {
@@ -73,6 +77,8 @@ pub enum Halt {
     FinalStateLost,
     #[error("the main ledger erased a final block")]
     FinalityBroken,
+    #[error("all members have signed a snapshot {number} that is not on its chain")]
+    Rival { number: u64 },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
@@ -87,6 +93,8 @@ pub enum CloseReason {
     Stalled,
     #[error("the main ledger erased a final block")]
     FinalityBroken,
+    #[error("a rival snapshot could undo saved transfers")]
+    Rival,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

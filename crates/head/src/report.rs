@@ -1,6 +1,7 @@
 //! Works out what the member waits for, and its status. It reads every part, and changes none.
 
 use headwater_api::{Condition, LedgerStatus, Status};
+use headwater_follower::Lapse;
 use headwater_format::{Phase as LedgerPhase, Refusal};
 
 use crate::config::Identity;
@@ -73,7 +74,7 @@ impl Report<'_> {
             if !self.life.is_caught_up() {
                 !self.links.has_synced(peer)
             } else if votes.certificates().certified() > votes.holds().saved() {
-                votes.holds().is_owed_by(peer)
+                votes.is_hold_owed_by(peer)
             } else if let Some(oldest) = votes.signing().oldest() {
                 !votes.signing().has_signature(oldest, peer)
             } else if parts.has_part(next, self.identity.me) {
@@ -102,12 +103,14 @@ impl Report<'_> {
 
     fn obstacle(&self) -> Option<&'static str> {
         let tower = self.votes.tower();
-        let is_tower_behind = tower.is_unheard() || (tower.is_behind() && self.is_stalled());
+        let is_tower_behind = tower.is_out() || (tower.is_behind() && self.is_stalled());
+        let lapse = self.ledger.lease(self.out).err();
         let obstacles = [
             (self.ledger.view().is_none(), "it is waiting for the main ledger's first answer"),
-            (!self.ledger.is_leased(self.out), "the main ledger is not answering"),
+            (lapse.is_some(), lapse.map_or("", Lapse::text)),
             (!self.duties.has_reserve(), "the fuel key lacks a final reserve for disputes"),
             (is_tower_behind, "the watchtower is not answering, or is not ready"),
+            (tower.doubt().is_some(), "a round was signed anew, and no later header is final yet"),
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
         first.filter(|_| !self.life.is_closing())
@@ -157,7 +160,7 @@ impl Report<'_> {
             height: view.tip.height,
             final_height: view.last_final.height,
             block_ms: view.block_ms,
-            lag_ms: self.ledger.lag_us(self.out) / 1000,
+            lag_ms: self.ledger.lag_ms(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
             needs_fuel: self.duties.needs_fuel(view),

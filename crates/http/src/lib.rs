@@ -12,6 +12,7 @@ pub mod retry;
 mod server;
 mod tls;
 mod token;
+pub mod websocket;
 
 pub use config::{Limits, Scope, ServerConfig, TokenConfig};
 pub use connection::Connection;

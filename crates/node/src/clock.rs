@@ -3,18 +3,12 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
-use headwater_head::Now;
-pub use headwater_ledger_net::mono_us;
+pub use headwater_ledger_net::{mono_us, now};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
 use tokio::io::{Interest, unix::AsyncFd};
-
-pub fn now() -> Now {
-    let now = headwater_ledger_net::now();
-    Now { mono_us: now.mono_us, wall_ms: now.wall_ms }
-}
 
 pub struct Timer {
     fd: AsyncFd<OwnedFd>,

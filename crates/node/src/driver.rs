@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use headwater_format::{Certificate, Transfer, ViewQuery};
+use headwater_format::{Transfer, ViewQuery};
 use headwater_group as group;
-use headwater_head::{Effect, Event, Job, JobKind, LinkId, Message};
+use headwater_head::{Contact, Effect, Event, Job, JobKind, LinkId, Message};
 use headwater_server::Call;
 use headwater_store::{Archive, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
@@ -52,7 +52,7 @@ pub struct Outlets {
     pub saved: watch::Sender<u64>,
     pub queries: watch::Sender<Option<ViewQuery>>,
     pub offers: broadcast::Sender<Arc<Transfer>>,
-    pub to_tower: watch::Sender<Option<Arc<Certificate>>>,
+    pub to_tower: watch::Sender<Arc<Contact>>,
 }
 
 pub struct Driver {
@@ -262,7 +262,7 @@ impl Driver {
             Effect::Saved(number) => _ = outlets.saved.send_replace(number),
             Effect::Offer(transfer) => _ = outlets.offers.send(Arc::new(transfer)),
             Effect::Follow(query) => _ = outlets.queries.send_replace(Some(query)),
-            Effect::ToTower(certificate) => _ = outlets.to_tower.send_replace(Some(certificate)),
+            Effect::ToTower(contact) => _ = outlets.to_tower.send_replace(contact),
             Effect::Notice(notice) if notice.is_serious() => warn!("{}", escaped(&notice)),
             Effect::Notice(notice) => info!("{}", escaped(&notice)),
         }

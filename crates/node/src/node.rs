@@ -10,7 +10,7 @@ use headwater_files::fingerprint;
 use headwater_group::Replica;
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
-use headwater_ledger_net::{LedgerClient, Stamp, start_offering};
+use headwater_ledger_net::{LedgerClient, Polls, Stamp, start_offering};
 use headwater_server::Backend;
 use headwater_tower::TowerClient;
 use tokio::net::TcpListener;
@@ -120,12 +120,12 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         saved: watch::Sender::new(0),
         queries: watch::Sender::new(None),
         offers: start_offering(&ledger),
-        to_tower: watch::Sender::new(None),
+        to_tower: watch::Sender::default(),
     };
     let queries = outlets.queries.subscribe();
-    tokio::spawn(ledger::follow(ledger.clone(), least, queries, inputs.clone()));
+    tokio::spawn(ledger::follow(Polls::start(&ledger, &queries), inputs.clone()));
     if let Some(tower) = tower {
-        tokio::spawn(tower::supply(tower, outlets.to_tower.subscribe(), inputs.clone()));
+        tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }
     let (stop_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));

@@ -1,44 +1,77 @@
-//! Keeps the member's watchtower supplied with certificates.
+//! Keeps the member and its watchtower in contact, over one connection.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_format::Certificate;
-use headwater_head::Event;
+use headwater_head::{Contact, Event};
 use headwater_http::Token;
 use headwater_http::retry::Retry;
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
+use tokio::time::sleep;
+use tracing::{info, warn};
 
 use crate::TowerConfig;
 use crate::driver::Inputs;
 
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// An idle member must still find out that its watchtower is gone, or has stopped being ready.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The head is stalled until the watchtower is ready again.
+const UNREADY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn client(config: &TowerConfig) -> Result<TowerClient> {
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
     TowerClient::new(&config.url, token.secret(), config.ca_file.as_deref()).context("`tower`")
 }
 
-/// First learns what the watchtower has, which may be more than this member's disk does.
-pub async fn supply(
+/// Returns once the driver has stopped.
+pub async fn keep_contact(
     tower: TowerClient,
-    mut newest: watch::Receiver<Option<Arc<Certificate>>>,
+    mut newest: watch::Receiver<Arc<Contact>>,
     inputs: Inputs,
 ) {
     let mut retry = Retry::new("the watchtower", LONGEST_RETRY);
-    let mut event = loop {
-        if let Some(best) = retry.check(tower.best().await).await {
-            break best.map_or(Event::TowerEmpty, |best| Event::TowerHas(Arc::new(best)));
+    while let Err(error) = converse(&tower, &mut newest, &inputs, &mut retry).await {
+        if inputs.send(Event::TowerLost.into()).await.is_err() {
+            return;
         }
-    };
-    while inputs.send(event.into()).await.is_ok() && newest.changed().await.is_ok() {
-        event = loop {
-            let Some(certificate) = newest.borrow_and_update().clone() else { return };
-            if retry.check(tower.store(&certificate).await).await.is_some() {
-                break Event::TowerHas(certificate);
+        retry.check::<()>(Err(error)).await;
+    }
+}
+
+async fn converse(
+    tower: &TowerClient,
+    newest: &mut watch::Receiver<Arc<Contact>>,
+    inputs: &Inputs,
+    retry: &mut Retry,
+) -> Result<()> {
+    let (mut connection, mut obstacle) = (tower.connect().await?, None);
+    loop {
+        let contact = newest.borrow_and_update().clone();
+        connection.send(&contact).await?;
+        loop {
+            let interval = if obstacle.is_some() { UNREADY_INTERVAL } else { IDLE_INTERVAL };
+            let reply = tokio::select! {
+                biased;
+                changed = newest.changed() => match changed {
+                    Ok(()) => break,
+                    Err(_) => return Ok(()),
+                },
+                reply = connection.reply() => reply?,
+                () = sleep(interval) => break,
+            };
+            retry.check(anyhow::Ok(())).await;
+            if std::mem::replace(&mut obstacle, reply.obstacle.clone()) != obstacle {
+                match &obstacle {
+                    Some(why) => warn!(why, "the watchtower is not ready"),
+                    None => info!("the watchtower is ready"),
+                }
             }
-        };
+            if inputs.send(Event::Tower(Box::new(reply)).into()).await.is_err() {
+                return Ok(());
+            }
+        }
     }
 }

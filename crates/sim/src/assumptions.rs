@@ -11,8 +11,8 @@ use headwater_format::{CheckpointRef, HeadId, Phase};
 use headwater_head::{Condition, Request, Status};
 use headwater_store::{Archive, FakeDisk, StoreConfig};
 
-use crate::Verdict;
 use crate::world::World;
+use crate::{Fault, Verdict};
 
 /// With this much of the window left and a stale snapshot winning, one member is let through.
 const RESCUE_BLOCKS: u64 = 8;
@@ -46,6 +46,18 @@ impl World {
     /// Whether the node may lose data now. From then until it has recovered, it counts as a liar.
     pub(crate) fn may_lose_data(&self, node: usize) -> bool {
         !self.nodes[node].is_spared && self.intact(self.nodes[node].head).any(|other| other != node)
+    }
+
+    /// For faults that the promises allow only apart from some other.
+    pub(crate) fn is_assumed_possible(&self, fault: Fault) -> bool {
+        match fault {
+            // One of a machine's two clocks counts every pause.
+            Fault::Freeze { node } => !self.nodes[node].has_clock_jumped,
+            Fault::ClockJump { node, .. } => {
+                self.nodes[node].frozen_us == 0 && self.nodes[node].frozen_since_us.is_none()
+            }
+            _ => true,
+        }
     }
 
     pub(crate) fn check_recovered(&mut self, node: usize) {

@@ -94,7 +94,7 @@ impl World {
         if let Some(certificate) = certificate {
             let head = self.head_named(certificate.header.head);
             let head = &mut self.heads[head];
-            head.model.certify(certificate)?;
+            head.model.certify(certificate, false)?;
             head.books.highest = head.books.highest.max(certificate.number());
             if let Operation::Sync { approved, absorb, .. } = operation {
                 head.books.absorbed.extend(absorb.iter().map(|at| approved[usize::from(*at)]));

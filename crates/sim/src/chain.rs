@@ -184,28 +184,13 @@ impl World {
         self.check_answer_times()
     }
 
-    /// Answers the node's long poll, if the tip is not the one that it last saw.
-    pub(crate) fn serve_follower(&mut self, node: usize) {
-        let tip = self.ledger.tip();
-        let this = &mut self.nodes[node];
-        let Some(process) = this.process.as_mut().filter(|_| !this.ledger_cut) else { return };
-        if process.last_tip == Some(tip) {
-            return;
-        }
-        let Some((query, sent_us)) = process.poll.take() else { return };
-        let mut view = self.ledger.view(&query);
-        process.last_tip = Some(tip).filter(|_| view.events_through >= view.last_final.height);
-        if this.lies {
-            self.heads[this.head].plot.blinker(&mut view);
-        }
-        let delay_us = self.dice.up_to(self.setup.block_us() / 5);
-        self.schedule(node, delay_us, Task::Event(Event::Ledger { sent_us, view: Box::new(view) }));
-    }
-
     /// Has a liar that kept `certificate` hidden send it to `node` after all.
     pub fn show_certificate(&mut self, liar: usize, node: usize, certificate: Certificate) {
+        self.tell(liar, node, Message::Certificates(vec![certificate.into()]));
+    }
+
+    pub fn tell(&mut self, liar: usize, node: usize, message: Message) {
         let link = self.nodes[node].link_to(liar).expect("the two are linked");
-        let message = Message::Certificates(vec![certificate.into()]);
         self.schedule(node, 0, Task::Event(Event::Message { link, message }));
     }
 

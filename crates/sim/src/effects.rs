@@ -37,6 +37,7 @@ impl World {
         if matches!(effect, Effect::Append(_)) && !self.survives_step(node) {
             return Ok(());
         }
+        let now = self.nodes[node].clock(self.now_us());
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         match effect {
             Effect::Send { links, message } => return self.send_to_all(node, &links, &message),
@@ -83,17 +84,17 @@ impl World {
                     Some(Operation::Close { .. } | Operation::Contest { .. })
                 );
                 let hides = self.heads[self.nodes[node].head].plot.tells(Lie::HideCertificates);
-                if !(self.nodes[node].ledger_cut || lies && (helps || hides)) {
+                if !(self.nodes[node].is_cut_from_ledger() || lies && (helps || hides)) {
                     let delay_us = self.dice.up_to(self.setup.block_us() / 5);
                     self.agenda.after(delay_us, Action::Offer(transfer));
                 }
             }
             Effect::Follow(query) => {
-                process.poll = Some((query, self.agenda.now_us()));
+                process.poll = Some((query, now));
                 self.serve_follower(node);
             }
-            Effect::ToTower(certificate) => {
-                process.for_tower = Some(certificate);
+            Effect::ToTower(contact) => {
+                process.for_tower = contact;
                 let delay_us = self.latency_us(self.setup.delay_us);
                 self.schedule(node, delay_us, Task::CallTower);
             }

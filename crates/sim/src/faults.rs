@@ -2,9 +2,10 @@
 
 use headwater_ledger::Flood;
 
-use crate::node::{Node, Task};
+use crate::node::Node;
+use crate::tower::Tower;
 use crate::world::{Action, World};
-use crate::{Lie, NO_STALL_LIMIT, Verdict};
+use crate::{BadEndpoint, Lie, NO_STALL_LIMIT, Verdict};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -71,8 +72,22 @@ pub enum Fault {
     LedgerCut {
         node: usize,
     },
+    /// The node's ledger URL answers, but not with the ledger's newest state.
+    Endpoint {
+        node: usize,
+        is: BadEndpoint,
+    },
+    /// A pause of the whole machine, which its boot clock misses.
+    Freeze {
+        node: usize,
+    },
     TowerDown {
         node: usize,
+    },
+    /// The watchtower is down, and returns on the disk of the last [`World::back_up`], or an empty one.
+    TowerLosesData {
+        node: usize,
+        has_old_copy: bool,
     },
     /// `victims` has a bit for each member that is lied to.
     Lie {
@@ -99,6 +114,9 @@ impl Fault {
             | Self::FailedSync { node }
             | Self::Twin { node, .. }
             | Self::LedgerCut { node }
+            | Self::Endpoint { node, .. }
+            | Self::Freeze { node }
+            | Self::TowerLosesData { node, .. }
             | Self::TowerDown { node } => Some(node),
         }
     }
@@ -119,7 +137,10 @@ impl World {
                 || self.nodes[node].is_gone
                 || loses_data && !self.may_lose_data(node)
         };
-        if self.faults.contains(&fault) || fault.node().is_some_and(is_barred) {
+        if self.faults.contains(&fault)
+            || fault.node().is_some_and(is_barred)
+            || !self.is_assumed_possible(fault)
+        {
             return Ok(());
         }
         trace!(self, "FAULT {fault:?}");
@@ -134,7 +155,10 @@ impl World {
         match fault {
             Fault::Cut { from, to } => _ = self.network.cuts.insert((from, to)),
             Fault::Pause { node } => self.nodes[node].paused = self.nodes[node].is_up(),
-            Fault::ClockJump { node, by_ms } => self.nodes[node].clock_skew_ms += by_ms,
+            Fault::ClockJump { node, by_ms } => {
+                self.nodes[node].clock_skew_ms += by_ms;
+                self.nodes[node].has_clock_jumped = true;
+            }
             Fault::Crash { node, loses_power } => self.crash(node, loses_power),
             Fault::CrashAtEffect { node, after, loses_power } => {
                 self.nodes[node].fuse = Some((after, loses_power));
@@ -154,7 +178,13 @@ impl World {
             Fault::FailedSync { node } => self.nodes[node].disk.fail_next_sync(),
             Fault::Twin { node, has_copy } => return self.start_twin(node, has_copy),
             Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
+            Fault::Endpoint { node, is } => self.spoil_endpoint(node, is),
+            Fault::Freeze { node } => {
+                let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
+                (this.paused, this.frozen_since_us) = (this.is_up(), Some(now_us));
+            }
             Fault::TowerDown { node } => self.set_tower_down(node, true),
+            Fault::TowerLosesData { node, has_old_copy } => self.damage_tower(node, has_old_copy),
             Fault::Lie { head, lie, victims } => {
                 self.heads[head].plot.lies.insert((lie, victims));
                 self.heads[head].may_close |= !lie.is_survivable();
@@ -201,7 +231,14 @@ impl World {
                 self.nodes[node].ledger_cut = false;
                 self.serve_follower(node);
             }
-            Fault::TowerDown { node } => self.set_tower_down(node, false),
+            Fault::Endpoint { node, .. } => {
+                self.nodes[node].false_view = None;
+                self.serve_follower(node);
+            }
+            Fault::Freeze { node } => return self.resume(node),
+            Fault::TowerDown { node } | Fault::TowerLosesData { node, .. } => {
+                self.set_tower_down(node, false);
+            }
             Fault::Lie { head, lie, victims } => self.end_lie(head, lie, victims),
         }
         Ok(())
@@ -226,6 +263,7 @@ impl World {
 
     pub fn back_up(&mut self, node: usize) {
         self.nodes[node].backup = Some(self.nodes[node].disk.copy());
+        self.tower_of(node).into_iter().for_each(Tower::back_up);
     }
 
     /// The machine goes for good.
@@ -303,14 +341,6 @@ impl World {
             self.restart(twin)
         } else {
             Ok(())
-        }
-    }
-
-    fn set_tower_down(&mut self, node: usize, is_down: bool) {
-        let Node { head, member, .. } = self.nodes[node];
-        if let Some(tower) = self.heads[head].towers.get_mut(member) {
-            tower.down = is_down;
-            self.schedule(self.heads[head].seats[member], 0, Task::CallTower);
         }
     }
 

@@ -25,6 +25,7 @@ mod describe;
 mod dice;
 mod effects;
 mod ending;
+mod endpoint;
 mod faults;
 mod history;
 mod liar;
@@ -42,6 +43,7 @@ mod world;
 
 pub use chain::Fork;
 pub use ending::EXIT_SLACK_BLOCKS;
+pub use endpoint::BadEndpoint;
 pub use faults::{Damage, Fault};
 pub use findings::{Paths, Promise, Verdict, Violation};
 pub use liar::{Lie, Plot};

@@ -161,7 +161,8 @@ impl Model {
         Ok(())
     }
 
-    pub fn certify(&mut self, certificate: &Certificate) -> Verdict {
+    /// With `may_fork`, one that replaces only unsaved snapshots becomes the certified chain.
+    pub fn certify(&mut self, certificate: &Certificate, may_fork: bool) -> Verdict {
         let number = certificate.number();
         if self.certificates.get(&number) == Some(certificate) {
             return Ok(());
@@ -174,8 +175,13 @@ impl Model {
                 broken!(P1, "snapshot {number} is certified, but no honest member executed it");
             };
             if let Some(known) = self.certified.get(snapshot.header.number as usize) {
-                require!(P1, Rc::ptr_eq(known, snapshot), "certificate {number} is on a fork");
-                break;
+                if Rc::ptr_eq(known, snapshot) {
+                    break;
+                }
+                let forked = snapshot.header.number;
+                require!(P1, may_fork && forked > self.saved, "certificate {number} is on a fork");
+                self.certified.truncate(forked as usize);
+                self.certificates.split_off(&forked);
             }
             hash = snapshot.header.previous;
             newer.push(snapshot.clone());

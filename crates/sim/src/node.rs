@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use headwater_format::{BlockRef, Certificate, Chunk, Hash, Signature, ViewQuery};
+use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
 use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
+use headwater_marks::Contact;
 use headwater_store::{Archive, FakeDisk, Log, Record};
 
 use crate::Verdict;
@@ -37,9 +38,9 @@ pub(crate) struct Process {
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub will_dial: bool,
     /// The long poll that waits at the ledger, and when it was sent.
-    pub poll: Option<(ViewQuery, u64)>,
+    pub poll: Option<(ViewQuery, Now)>,
     pub last_tip: Option<BlockRef>,
-    pub for_tower: Option<Arc<Certificate>>,
+    pub for_tower: Arc<Contact>,
     pub unwritten: Vec<Record>,
     written: u64,
     will_poll: bool,
@@ -66,10 +67,16 @@ pub struct Node {
     /// Counts the starts.
     pub(crate) run: u64,
     pub(crate) clock_skew_ms: i64,
+    /// The time that its boot clock has missed.
+    pub(crate) frozen_us: u64,
+    pub(crate) frozen_since_us: Option<u64>,
+    pub(crate) has_clock_jumped: bool,
     pub(crate) backup: Option<FakeDisk>,
 
     pub(crate) paused: bool,
     pub(crate) ledger_cut: bool,
+    /// What its ledger endpoint answers in place of the truth.
+    pub(crate) false_view: Option<HeadView>,
     pub(crate) has_slow_disk: bool,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
@@ -103,9 +110,13 @@ impl Node {
             process: None,
             run: 0,
             clock_skew_ms: dice.within(0..=200) as i64 - 100,
+            frozen_us: 0,
+            frozen_since_us: None,
+            has_clock_jumped: false,
             backup: None,
             paused: false,
             ledger_cut: false,
+            false_view: None,
             has_slow_disk: false,
             fuse: None,
             last_write: None,
@@ -134,6 +145,10 @@ impl Node {
         self.process.as_ref().map(|process| &process.archive)
     }
 
+    pub(crate) fn is_cut_from_ledger(&self) -> bool {
+        self.ledger_cut || self.false_view.is_some()
+    }
+
     pub(crate) fn is_running(&self, run: u64) -> bool {
         self.run == run && self.is_up()
     }
@@ -143,9 +158,9 @@ impl Node {
         links.rfind(|(_, (_, far))| *far == node).map(|(link, _)| *link)
     }
 
-    fn clock(&self, now_us: u64) -> Now {
+    pub(crate) fn clock(&self, now_us: u64) -> Now {
         let wall_ms = EPOCH_MS + self.clock_skew_ms + (now_us / 1000) as i64;
-        Now { mono_us: now_us, wall_ms: wall_ms as u64 }
+        Now { mono_us: now_us - self.frozen_us, wall_ms: wall_ms as u64 }
     }
 
     fn note_durable(&mut self, record: &Record) {
@@ -214,7 +229,7 @@ impl World {
             will_dial: true,
             poll: None,
             last_tip: None,
-            for_tower: None,
+            for_tower: Arc::default(),
             unwritten: Vec::new(),
             written: 0,
             will_poll: true,
@@ -235,6 +250,7 @@ impl World {
         trace!(self, "node {node}: dies, losing power: {loses_power}");
         let this = &mut self.nodes[node];
         (this.paused, this.fuse, this.last_write) = (false, None, None);
+        this.frozen_since_us = None;
         let links = this.process.take().map(|process| process.links);
         if loses_power {
             this.disk.crash()
@@ -256,7 +272,10 @@ impl World {
     }
 
     pub(crate) fn resume(&mut self, node: usize) -> Verdict {
-        self.nodes[node].paused = false;
+        let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
+        let frozen_since_us = this.frozen_since_us.take().filter(|_| this.paused);
+        this.frozen_us += frozen_since_us.map_or(0, |since_us| now_us - since_us);
+        this.paused = false;
         let backlog = self.nodes[node].process.as_mut().map(|it| std::mem::take(&mut it.backlog));
         backlog.into_iter().flatten().try_for_each(|task| self.perform(node, task))
     }

@@ -15,6 +15,8 @@ const LONGEST_SILENCE_US: u64 = 3_000_000;
 impl World {
     /// A record has been handed to the log.
     pub(crate) fn on_append(&mut self, node: usize, record: &Record) -> Verdict {
+        // One honest member with all its data signs only one chain.
+        let may_fork = self.intact(self.nodes[node].head).next().is_none();
         let this = &mut self.nodes[node];
         let head = &mut self.heads[this.head];
         match record {
@@ -36,7 +38,7 @@ impl World {
                 Ok(())
             }
             Record::Certified(certificate) | Record::Best(certificate) => {
-                head.model.certify(certificate)
+                head.model.certify(certificate, may_fork)
             }
             _ => Ok(()),
         }
@@ -54,6 +56,8 @@ impl World {
         let this = &mut self.nodes[node];
         let highest = &mut self.heads[this.head].highest_signed[this.member];
         *highest = number.max(*highest);
+        self.check_mark(node, number, signature)?;
+        let this = &mut self.nodes[node];
         let earlier = this.signed.insert(number, signature);
         require!(
             P1,
@@ -86,7 +90,7 @@ impl World {
         let closed_us = head.closed_since_us.map_or(0, |since_us| self.now_us() - since_us);
         let is_leased = closed_us <= LONGEST_LEASE_BLOCKS * self.setup.block_us();
         require!(P1, is_leased, "node {node} held {number}, {closed_us} us into a close");
-        Ok(())
+        self.check_no_rival_is_left(node, number)
     }
 
     /// An honest member has told a client that `number` is saved. Then every honest member alone,
@@ -102,8 +106,8 @@ impl World {
         for other in self.intact(index) {
             let (kept, member) = (self.nodes[other].durable_best, self.nodes[other].member);
             require!(P1, kept >= number, "{number} was saved, but node {other} has only {kept}");
-            if let Some(tower) = head.towers.get(member) {
-                let kept = tower.best.as_ref().map_or(0, |best| best.number());
+            if let Some(tower) = head.towers.get(member).filter(|it| !it.has_lost_data()) {
+                let kept = tower.number();
                 require!(
                     P1,
                     kept >= number,

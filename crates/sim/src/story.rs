@@ -5,7 +5,7 @@ use headwater_head::Request;
 use headwater_ledger::Flood;
 
 use crate::dice::Dice;
-use crate::{Damage, Fault, Fork, Lie, Paths, Setup, Verdict, World};
+use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, Verdict, World};
 
 pub struct Outcome {
     pub verdict: Verdict,
@@ -174,8 +174,21 @@ impl World {
                 self.flood_at_random(12);
                 return Ok(());
             }
-            Trouble::LedgerCuts => Fault::LedgerCut { node },
-            Trouble::Towers => Fault::TowerDown { node },
+            Trouble::LedgerCuts => {
+                let is = self.dice.one_of(&BadEndpoint::ALL);
+                let endpoint = Fault::Endpoint { node, is };
+                self.dice.one_of(&[
+                    Fault::LedgerCut { node },
+                    Fault::Freeze { node },
+                    endpoint,
+                    endpoint,
+                ])
+            }
+            Trouble::Towers => {
+                let has_old_copy = self.dice.percent(50);
+                let loss = Fault::TowerLosesData { node, has_old_copy };
+                self.dice.one_of(&[Fault::TowerDown { node }, loss])
+            }
             Trouble::Lies => self.draw_lie(head),
             Trouble::Closes => {
                 self.close_at_random(head, node);

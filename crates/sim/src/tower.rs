@@ -1,51 +1,101 @@
-//! A member's watchtower: the real guard with a fuel key, on a machine of its own.
+//! A member's watchtower: the real memory and guard with a fuel key, on a machine of its own.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use headwater_format::{Certificate, Manifest, PublicKey, SecretKey, ViewQuery};
-use headwater_guard::{Guard, Knowledge, supersedes};
+use headwater_format::{Claim, Domain, Manifest, PublicKey, SecretKey, Signature, ViewQuery};
+use headwater_guard::{Guard, Knowledge};
 use headwater_head::Event;
+use headwater_marks::{Memory, Reply};
 
+use crate::Verdict;
 use crate::node::Task;
 use crate::world::{Action, World};
 
 pub struct Tower {
     guard: Guard,
     fuel: PublicKey,
-    pub best: Option<Arc<Certificate>>,
-    pub down: bool,
+    memory: Memory,
+    backup: Memory,
+    is_down: bool,
+    /// Until its member has made contact again.
+    has_lost_data: bool,
+    /// The last signature that any process of its member gave for each number, since it lost data.
+    signed: BTreeMap<u64, Signature>,
+    /// For each time that the member signed a number again: that number, and its highest till then.
+    forks: Vec<(u64, u64)>,
 }
 
 impl Tower {
     pub fn new(manifest: &Manifest, fuel: &SecretKey) -> Self {
         let guard = Guard::new(manifest.clone(), fuel.clone(), None);
-        Self { guard, fuel: fuel.public(), best: None, down: false }
+        let (memory, backup, is_down, has_lost_data, signed, forks) = Default::default();
+        Self { guard, fuel: fuel.public(), memory, backup, is_down, has_lost_data, signed, forks }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.memory.number().unwrap_or(0)
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.has_lost_data
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = self.memory.clone();
     }
 }
 
 impl World {
-    /// Hands the tower the node's newest certificate, if there is one, and answers with its best.
-    pub(crate) fn call_tower(&mut self, node: usize) {
-        let (head, member) = (self.nodes[node].head, self.nodes[node].member);
-        let head = &mut self.heads[head];
-        let Some(tower) = head.towers.get_mut(member).filter(|tower| !tower.down) else { return };
-        let Some(process) = &mut self.nodes[node].process else { return };
-        if let Some(offered) = process.for_tower.take() {
-            match supersedes(&offered, tower.best.as_deref(), &head.cast.manifest) {
-                Ok(true) => tower.best = Some(offered),
-                Ok(false) => {}
-                Err(_) => return,
-            }
+    pub(crate) fn tower_of(&mut self, node: usize) -> Option<&mut Tower> {
+        self.heads[self.nodes[node].head].towers.get_mut(self.nodes[node].member)
+    }
+
+    /// The number of the certificate that the node's watchtower has.
+    pub fn number_at_tower(&self, node: usize) -> u64 {
+        self.heads[self.nodes[node].head].towers[self.nodes[node].member].number()
+    }
+
+    pub(crate) fn set_tower_down(&mut self, node: usize, is_down: bool) {
+        let seat = self.heads[self.nodes[node].head].seats[self.nodes[node].member];
+        if let Some(tower) = self.tower_of(node) {
+            tower.is_down = is_down;
+            self.schedule(seat, 0, Task::CallTower);
         }
-        let answer = tower.best.clone().map_or(Event::TowerEmpty, Event::TowerHas);
-        self.schedule(node, self.setup.delay_us + self.setup.sync_us, Task::Event(answer));
+    }
+
+    pub(crate) fn damage_tower(&mut self, node: usize, has_old_copy: bool) {
+        let Some(tower) = self.tower_of(node) else { return };
+        tower.memory = if has_old_copy { tower.backup.clone() } else { Memory::default() };
+        (tower.has_lost_data, tower.signed, tower.forks) = (true, BTreeMap::new(), Vec::new());
+        self.paths.reach("a watchtower lost data");
+        self.set_tower_down(node, true);
+    }
+
+    /// Hands the tower the node's newest contact, and sends the reply.
+    pub(crate) fn call_tower(&mut self, node: usize) {
+        let this = &mut self.nodes[node];
+        let head = &mut self.heads[this.head];
+        let (Some(tower), Some(process)) = (head.towers.get_mut(this.member), &mut this.process)
+        else {
+            return;
+        };
+        let event = if tower.is_down {
+            Event::TowerLost
+        } else {
+            let next = tower.memory.after(&process.for_tower, &head.cast.manifest);
+            let obstacle = next.map(|next| tower.memory = next).err().map(|why| why.to_string());
+            let highest = this.durable_best.max(head.model.saved);
+            tower.has_lost_data &= tower.number() < highest;
+            Event::Tower(Box::new(Reply { memory: tower.memory.clone(), obstacle }))
+        };
+        self.schedule(node, self.setup.delay_us + self.setup.sync_us, Task::Event(event));
     }
 
     pub(crate) fn run_tower(&mut self, node: usize) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let is_honest = !self.nodes[node].lies && self.heads[head].seats[member] == node;
         let head = &mut self.heads[head];
-        let Some(tower) = head.towers.get_mut(member).filter(|tower| is_honest && !tower.down)
+        let Some(tower) = head.towers.get_mut(member).filter(|tower| is_honest && !tower.is_down)
         else {
             return;
         };
@@ -55,10 +105,47 @@ impl World {
             events_after: u64::MAX,
             known_final: None,
         };
-        let knows = Knowledge::of_certificate(tower.best.as_deref(), false);
+        let knows = Knowledge::of_certificate(tower.memory.certificate().map(|it| &**it), false);
         for offer in tower.guard.offers(&self.ledger.view(&query), &knows) {
             self.paths.reach("a watchtower offered a dispute");
             self.agenda.after(self.setup.delay_us, Action::Offer(offer));
         }
+    }
+
+    /// An honest node has sent this signature, so its watchtower must know of the header.
+    pub(crate) fn check_mark(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
+        let (this, member) = (&self.nodes[node], self.nodes[node].member);
+        let head = &mut self.heads[this.head];
+        let is_new = number > 0 && this.signed.get(&number) != Some(&signature);
+        let Some(tower) = head.towers.get_mut(member).filter(|it| is_new && !it.has_lost_data)
+        else {
+            return Ok(());
+        };
+        let key = head.cast.firms[member].head.public();
+        let is_signed = |hash| Claim { domain: Domain::Header, hash, key, signature }.is_true();
+        let mut versions = head.versions.get(&number).into_iter().flatten();
+        let is_marked =
+            versions.any(|&hash| tower.memory.has_mark(number, hash) && is_signed(hash));
+        // A second process may have replaced the mark, or certified the round, since the reply.
+        let is_covered = tower.number() >= number || tower.memory.doubt().is_some();
+        require!(P1, is_marked || is_covered, "node {node} signed {number} with no mark");
+        let highest = tower.signed.last_key_value().map_or(0, |(highest, _)| *highest);
+        if tower.signed.insert(number, signature).is_some_and(|earlier| earlier != signature) {
+            tower.signed.split_off(&(number + 1));
+            tower.forks.push((number, highest));
+            self.paths.reach("a member with a watchtower signed a round anew");
+        }
+        Ok(())
+    }
+
+    /// An honest node holds `number`, so the ledger must refuse all else that its member signed.
+    pub(crate) fn check_no_rival_is_left(&self, node: usize, number: u64) -> Verdict {
+        let (head, member) = (&self.heads[self.nodes[node].head], self.nodes[node].member);
+        let Some(tower) = head.towers.get(member) else { return Ok(()) };
+        for &(_, highest) in tower.forks.iter().filter(|(from, _)| *from <= number) {
+            let on_ledger = head.books.highest;
+            require!(P1, on_ledger >= highest, "node {node} held {number}, with a rival {highest}");
+        }
+        Ok(())
     }
 }

@@ -3,14 +3,18 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
 use headwater_format::{Certificate, decode, encode};
-use reqwest::{Method, StatusCode};
+use headwater_http::websocket::{self, Message, Socket};
+use headwater_marks::{Contact, Reply};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{CERTIFICATE_PATH, MAX_CERTIFICATE_BYTES};
+use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Cheap to clone; clones share connections. Each call is one attempt.
+/// Cheap to clone. Each call is one attempt.
 #[derive(Clone)]
 pub struct TowerClient {
     http: reqwest::Client,
@@ -25,40 +29,81 @@ impl TowerClient {
         Ok(Self { http, url: url.trim_end_matches('/').into(), token: token.trim().into() })
     }
 
-    /// Returns once this certificate, or a higher one, is on the disk of a watchtower that could
-    /// enforce it.
-    pub async fn store(&self, certificate: &Certificate) -> Result<()> {
-        let reply = self.call(Method::PUT, encode(certificate)).await?;
-        ensure!(reply.is_none(), "{} is not a watchtower", self.url);
-        Ok(())
-    }
-
     /// The watchtower's highest certificate. The caller must verify it.
     pub async fn best(&self) -> Result<Option<Certificate>> {
-        let reply = self.call(Method::GET, Vec::new()).await?;
-        let best = reply.map(|bytes| decode(&bytes)).transpose();
+        let response = self.send(self.get(CERTIFICATE_PATH)).await?;
+        if response.status() == StatusCode::NO_CONTENT {
+            return Ok(None);
+        }
+        let best = decode(&self.read(response).await?).map(Some);
         best.with_context(|| format!("{} is not a watchtower of this version", self.url))
     }
 
-    async fn call(&self, method: Method, body: Vec<u8>) -> Result<Option<Vec<u8>>> {
-        let url = &self.url;
-        let silent = |error: reqwest::Error| {
-            let cause = anyhow::Error::from(error).root_cause().to_string();
-            anyhow::anyhow!("no answer from the watchtower at {url} ({cause})")
-        };
-        let request = self.http.request(method, format!("{url}{CERTIFICATE_PATH}"));
-        let mut response =
-            request.bearer_auth(&self.token).body(body).send().await.map_err(silent)?;
-        let mut reply = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(silent)? {
-            reply.extend_from_slice(&chunk);
-            ensure!(reply.len() <= MAX_CERTIFICATE_BYTES, "{url} is not a watchtower");
+    pub async fn connect(&self) -> Result<Connection> {
+        let response = self.send(websocket::request(self.get(CONTACT_PATH))).await?;
+        let socket = websocket::accept(response, MAX_MEMORY_BYTES).await;
+        Ok(Connection { socket: socket.map_err(|error| self.silent(error))?, reply_by: None })
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(|error| self.silent(error))?;
+        match (response.status(), &self.url) {
+            (StatusCode::NOT_FOUND, url) => {
+                bail!("{url} is not a watchtower of this version: check the URL, or upgrade it")
+            }
+            (status, _) if status.is_success() || status.is_informational() => Ok(response),
+            (status, url) => {
+                let text = self.read(response).await?;
+                bail!("the watchtower at {url} said {status}: {}", String::from_utf8_lossy(&text))
+            }
         }
-        match response.status() {
-            StatusCode::NO_CONTENT => Ok(None),
-            StatusCode::OK => Ok(Some(reply)),
-            status => {
-                bail!("the watchtower at {url} said {status}: {}", String::from_utf8_lossy(&reply))
+    }
+
+    async fn read(&self, mut response: Response) -> Result<Vec<u8>> {
+        let mut reply = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(|error| self.silent(error))? {
+            reply.extend_from_slice(&chunk);
+            ensure!(reply.len() <= MAX_MEMORY_BYTES, "{} is not a watchtower", self.url);
+        }
+        Ok(reply)
+    }
+
+    fn silent(&self, error: reqwest::Error) -> anyhow::Error {
+        let cause = anyhow::Error::from(error).root_cause().to_string();
+        anyhow::anyhow!("no answer from the watchtower at {} ({cause})", self.url)
+    }
+}
+
+/// Contacts need not wait for replies, and one reply may answer several. Any error ends it.
+pub struct Connection {
+    socket: Socket,
+    /// Set while a contact has been sent since the last reply.
+    reply_by: Option<Instant>,
+}
+
+impl Connection {
+    pub async fn send(&mut self, contact: &Contact) -> Result<()> {
+        self.reply_by.get_or_insert_with(|| Instant::now() + REPLY_TIMEOUT);
+        let sent = timeout(REPLY_TIMEOUT, self.socket.send(Message::binary(encode(contact)))).await;
+        Ok(sent.context("it has stopped reading")??)
+    }
+
+    /// Cancel-safe. The caller must verify the certificate.
+    pub async fn reply(&mut self) -> Result<Reply> {
+        loop {
+            let message = match self.reply_by {
+                Some(at) => {
+                    timeout_at(at, self.socket.next()).await.context("it does not reply")?
+                }
+                None => self.socket.next().await,
+            };
+            if let Message::Binary(bytes) = message.context("it closed the connection")?? {
+                self.reply_by = None;
+                return decode(&bytes).context("it is not a watchtower of this version");
             }
         }
     }

@@ -5,16 +5,20 @@ mod claim;
 mod client;
 mod exit;
 mod follow;
+mod keeper;
 mod routes;
 mod tower;
 mod vault;
 
 pub use claim::claim;
-pub use client::TowerClient;
+pub use client::{Connection, TowerClient};
 pub use exit::{Exit, Forecast, Step};
 pub use follow::{Best, describe};
-pub use tower::{Tower, TowerConfig, TowerStatus};
+pub use keeper::TowerStatus;
+pub use tower::{Tower, TowerConfig};
 
 const CERTIFICATE_PATH: &str = "/v1/certificate";
-/// The largest certificate, with 16 members and 64 unpaid withdrawals, is under 7 KiB.
-const MAX_CERTIFICATE_BYTES: usize = 8 * 1024;
+const CONTACT_PATH: &str = "/v1/contact";
+/// The largest certificate, with 16 members and 64 unpaid withdrawals, is under 7 KiB, and all
+/// marks are under 3.
+const MAX_MEMORY_BYTES: usize = 16 * 1024;

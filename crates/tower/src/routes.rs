@@ -1,75 +1,123 @@
 //! The watchtower's HTTP interface. Errors are plain text.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::{Context, Result};
 use axum::body::Bytes;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router, routing::get};
+use axum::{Extension, Json, Router, routing::get};
+use futures_util::FutureExt;
 use headwater_format::{decode, encode};
-use headwater_http::{Connection, bearer};
+use headwater_http::{Connection, Pool, Token, bearer};
+use headwater_marks::Contact;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-use crate::tower::{NotStored, Shared};
-use crate::{CERTIFICATE_PATH, MAX_CERTIFICATE_BYTES, TowerStatus};
+use crate::keeper::{Keeper, NotStored};
+use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 
-type Tower = State<Arc<Shared>>;
+/// A member makes contact every second, so after this its connection is dead.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// A member needs one for each of its nodes, and a few dead ones may linger.
+const MAX_CONTACTS: usize = 32;
 
-pub(crate) fn router(shared: Arc<Shared>) -> Router {
+type Shared = State<Arc<Keeper>>;
+
+pub(crate) fn router(keeper: Arc<Keeper>, token: Token) -> Router {
     Router::new()
         .route(CERTIFICATE_PATH, get(best).put(store))
+        .route(CONTACT_PATH, get(contact).layer(Extension(Pool::new(MAX_CONTACTS))))
         .route("/v1/exit-kit", get(exit_kit))
         .route("/v1/status", get(status))
-        .route_layer(middleware::from_fn_with_state(shared.clone(), authorize))
+        .route_layer(middleware::from_fn_with_state(token, authorize))
         .route("/readyz", get(readiness))
-        .layer(DefaultBodyLimit::max(MAX_CERTIFICATE_BYTES))
-        .with_state(shared)
+        .layer(DefaultBodyLimit::max(MAX_MEMORY_BYTES))
+        .with_state(keeper)
 }
 
-async fn authorize(State(tower): Tower, request: Request, next: Next) -> Response {
-    if bearer(request.headers()).is_some_and(|token| tower.token.matches(token)) {
-        Connection::of(request.extensions()).admit(tower.token.id());
+async fn authorize(State(token): State<Token>, request: Request, next: Next) -> Response {
+    if bearer(request.headers()).is_some_and(|given| token.matches(given)) {
+        Connection::of(request.extensions()).admit(token.id());
         return next.run(request).await;
     }
     (StatusCode::UNAUTHORIZED, "send the watchtower's token as `Authorization: Bearer TOKEN`")
         .into_response()
 }
 
-async fn store(State(tower): Tower, body: Bytes) -> Result<StatusCode, (StatusCode, String)> {
-    let certificate =
-        decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-    match tokio::task::spawn_blocking(move || tower.store(certificate)).await {
-        Ok(Ok(())) => Ok(StatusCode::NO_CONTENT),
-        Ok(Err(NotStored::Unwanted(why))) => {
-            Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))
+async fn contact(
+    State(keeper): Shared,
+    Extension(connection): Extension<Connection>,
+    Extension(contacts): Extension<Pool>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    let Some(slot) = connection.take_slot(&contacts) else {
+        return (StatusCode::TOO_MANY_REQUESTS, "it has too many connections").into_response();
+    };
+    let limited = upgrade.max_message_size(MAX_MEMORY_BYTES).max_frame_size(MAX_MEMORY_BYTES);
+    limited.read_buffer_size(MAX_MEMORY_BYTES).on_upgrade(async move |socket| {
+        if let Err(error) = answer_contacts(socket, &keeper).await {
+            tracing::info!("the member's connection has ended: {error:#}");
         }
-        Ok(Err(unready @ NotStored::Unready(_))) => {
-            Err((StatusCode::SERVICE_UNAVAILABLE, unready.to_string()))
+        drop(slot);
+    })
+}
+
+async fn answer_contacts(mut socket: WebSocket, keeper: &Arc<Keeper>) -> Result<()> {
+    loop {
+        let mut next = Some(timeout(LONGEST_SILENCE, socket.recv()).await?);
+        // Each contact has all of the one before. So of those that came during the last sync, only
+        // the newest is written.
+        let mut newest = None;
+        while let Some(message) = next {
+            if let Message::Binary(bytes) = message.context("the member closed it")?? {
+                newest = Some(bytes);
+            }
+            next = socket.recv().now_or_never();
         }
-        Ok(Err(disk)) => {
-            tracing::error!("{disk}");
-            Err((StatusCode::SERVICE_UNAVAILABLE, disk.to_string()))
-        }
-        Err(_) => Err((StatusCode::SERVICE_UNAVAILABLE, "the watchtower is stopping".into())),
+        let Some(bytes) = newest else { continue };
+        let (contact, keeper) = (decode::<Contact>(&bytes)?, keeper.clone());
+        let reply = spawn_blocking(move || encode(&keeper.compare(&contact).0)).await?;
+        timeout(LONGEST_SILENCE, socket.send(Message::Binary(reply.into()))).await??;
     }
 }
 
-async fn best(State(tower): Tower) -> Response {
-    match tower.best.borrow().as_deref() {
+async fn store(State(keeper): Shared, body: Bytes) -> Result<StatusCode, (StatusCode, String)> {
+    let certificate =
+        decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+    let contact = Contact::of(certificate);
+    let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
+    let compared = spawn_blocking(move || keeper.compare(&contact)).await;
+    match compared.map_err(|_| unavailable("the watchtower is stopping".into()))? {
+        (_, Err(NotStored::Unwanted(why))) => {
+            Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))
+        }
+        (reply, _) => reply.obstacle.map_or(Ok(StatusCode::NO_CONTENT), |why| {
+            Err(unavailable(format!("the watchtower could not win a dispute, as {why}")))
+        }),
+    }
+}
+
+async fn best(State(keeper): Shared) -> Response {
+    match keeper.best().borrow().as_deref() {
         Some(certificate) => encode(certificate).into_response(),
         None => StatusCode::NO_CONTENT.into_response(),
     }
 }
 
-async fn exit_kit(State(tower): Tower) -> impl IntoResponse {
-    tower.kit().map(Json).ok_or((StatusCode::NOT_FOUND, "the watchtower has no certificate yet"))
+async fn exit_kit(State(keeper): Shared) -> impl IntoResponse {
+    keeper.kit().map(Json).ok_or((StatusCode::NOT_FOUND, "the watchtower has no certificate yet"))
 }
 
-async fn status(State(tower): Tower) -> Json<TowerStatus> {
-    Json(tower.status())
+async fn status(State(keeper): Shared) -> Json<TowerStatus> {
+    Json(keeper.status())
 }
 
-async fn readiness(State(tower): Tower) -> StatusCode {
-    if tower.status().obstacle.is_none() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+async fn readiness(State(keeper): Shared) -> StatusCode {
+    let is_ready = keeper.status().obstacle.is_none();
+    if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }

@@ -1,90 +1,162 @@
-//! The watchtower's certificate on disk.
+//! The watchtower's memory on disk.
 //!
-//! Every hold waits for this write, so it is one `fdatasync` over space that is already allocated.
-//! Two slots take turns, so a torn write spoils only a certificate that was never acknowledged.
-//! The members' signatures serve as the checksum.
+//! Every signature and hold waits for this write, so it is one `fdatasync` over space that is
+//! already allocated. Two slots take turns, so a torn write spoils only what was never acknowledged.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use borsh::BorshDeserialize;
-use headwater_files::{Readers, create_folder, write_new};
-use headwater_format::{Certificate, Manifest, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_files::{Readers, create_folder, remove, replace};
+use headwater_format::{Certificate, Hash, HeadId, Manifest, encode, hash_bytes};
+use headwater_marks::Memory;
 
-use crate::MAX_CERTIFICATE_BYTES;
+use crate::MAX_MEMORY_BYTES;
 
-const SLOT_BYTES: usize = MAX_CERTIFICATE_BYTES;
+const FILE: &str = "vault";
+const SLOT_BYTES: usize = MAX_MEMORY_BYTES;
 const SLOTS: usize = 2;
+/// Up to release 0.4, this file had a bare certificate in each of two slots.
+const CERTIFICATES_FILE: &str = "certificates";
+const CERTIFICATE_SLOT_BYTES: usize = 8 * 1024;
+
+/// A slot has this, as a length and bytes, after their checksum.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stored {
+    head: HeadId,
+    /// Counts the writes, and picks the slot.
+    sequence: u64,
+    memory: Memory,
+}
+
+impl Stored {
+    fn to_slot(&self) -> Vec<u8> {
+        let bytes = encode(self);
+        encode(&(checksum(&bytes), bytes))
+    }
+
+    fn from_slot(mut slot: &[u8]) -> Option<Self> {
+        let (expected, bytes) = <(Hash, Vec<u8>)>::deserialize(&mut slot).ok()?;
+        (checksum(&bytes) == expected).then(|| Self::try_from_slice(&bytes).ok())?
+    }
+}
+
+fn checksum(bytes: &[u8]) -> Hash {
+    hash_bytes("vault", &[bytes])
+}
 
 pub(crate) struct Vault {
     file: File,
-    next_slot: usize,
+    stored: Stored,
+    _locked_folder: File,
 }
 
 impl Vault {
-    /// Also returns the highest intact certificate.
-    pub fn open(folder: &Path, manifest: &Manifest) -> Result<(Self, Option<Certificate>)> {
-        let path = folder.join("certificates");
-        let name = path.display();
+    pub fn open(folder: &Path, manifest: &Manifest) -> Result<Self> {
         create_folder(folder, Readers::OwnerOnly)?;
-        if !path.exists() {
-            write_new(&path, [0; SLOTS * SLOT_BYTES], Readers::OwnerOnly)?;
+        let _locked_folder = lock(folder)?.context("the data folder has vanished")?;
+        let (path, old_path) = (folder.join(FILE), folder.join(CERTIFICATES_FILE));
+        let mut memory = read_memory(&path, manifest.head_id())?;
+        let old_file = lock(&old_path)?;
+        for certificate in read_certificates(&old_path, manifest)? {
+            memory.raise(&Arc::new(certificate));
         }
-        let file = File::options().read(true).write(true).open(&path);
-        let file = file.with_context(|| format!("cannot open {name}"))?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another watchtower is using {name}"),
-            other => other.with_context(|| format!("cannot lock {name}"))?,
-        }
-        let mut bytes = Vec::new();
-        // A killed run may have left a write unsynced, and this run will vouch for it.
-        let read = file
-            .sync_data()
-            .and_then(|()| (&file).take((SLOTS * SLOT_BYTES) as u64).read_to_end(&mut bytes));
-        read.with_context(|| format!("cannot read {name}"))?;
 
-        let (mut intact, mut is_foreign) = (Vec::new(), false);
-        for (slot, mut bytes) in bytes.chunks(SLOT_BYTES).enumerate() {
-            let is_blank = bytes.iter().all(|&byte| byte == 0);
-            match Certificate::deserialize(&mut bytes) {
-                _ if is_blank => {}
-                Ok(found) if found.verify(manifest).is_ok() => intact.push((slot, found)),
-                found => {
-                    is_foreign |= found.is_ok_and(|found| found.header.head != manifest.head_id());
-                    tracing::warn!("ignoring a certificate in {name} that does not verify");
-                }
-            }
+        // After a failed sync the page cache may show what the disk lacks, and syncing again does
+        // nothing. This run will vouch for what it has read, so it writes that to a new file.
+        let stored = Stored { head: manifest.head_id(), sequence: 0, memory };
+        let mut bytes = stored.to_slot();
+        bytes.resize(SLOTS * SLOT_BYTES, 0);
+        replace(&path, bytes, Readers::OwnerOnly)?;
+        if old_file.is_some() {
+            remove(&old_path)?;
         }
-        let best = intact.into_iter().max_by_key(|(_, certificate)| certificate.number());
-        ensure!(
-            best.is_some() || !is_foreign,
-            "{name} belongs to another head: give each watchtower a data folder of its own"
-        );
-        let next_slot = best.as_ref().map_or(0, |(slot, _)| (slot + 1) % SLOTS);
-        Ok((Self { file, next_slot }, best.map(|(_, certificate)| certificate)))
+        let file = File::options().write(true).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { file, stored, _locked_folder })
     }
 
-    /// After a failure the same slot is next, and is written whole, so a later success stands by itself.
-    pub fn store(&mut self, certificate: &Certificate) -> io::Result<()> {
-        let bytes = encode(certificate);
+    /// Only ever what is on disk.
+    pub fn memory(&self) -> &Memory {
+        &self.stored.memory
+    }
+
+    /// After a failure the same slot is next, and is written anew, so a later success stands by itself.
+    pub fn store(&mut self, memory: Memory) -> io::Result<()> {
+        let next = Stored { head: self.stored.head, sequence: self.stored.sequence + 1, memory };
+        let bytes = next.to_slot();
         if bytes.len() > SLOT_BYTES {
             return Err(io::Error::other("the certificate is larger than any valid one"));
         }
-        self.file.write_all_at(&bytes, (self.next_slot * SLOT_BYTES) as u64)?;
+        self.file.write_all_at(&bytes, next.sequence % SLOTS as u64 * SLOT_BYTES as u64)?;
         self.file.sync_data()?;
-        self.next_slot = (self.next_slot + 1) % SLOTS;
+        self.stored = next;
         Ok(())
     }
 }
 
+fn open_if_there(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        file => file.map(Some).with_context(|| format!("cannot open {}", path.display())),
+    }
+}
+
+fn lock(path: &Path) -> Result<Option<File>> {
+    let (Some(file), name) = (open_if_there(path)?, path.display()) else { return Ok(None) };
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another watchtower is using {name}"),
+        locked => locked.map(|()| Some(file)).with_context(|| format!("cannot lock {name}")),
+    }
+}
+
+/// Those that are not blank.
+fn read_slots(path: &Path, slot_bytes: usize) -> Result<Vec<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    if let Some(file) = open_if_there(path)? {
+        let read = file.take((SLOTS * slot_bytes) as u64).read_to_end(&mut bytes);
+        read.with_context(|| format!("cannot read {}", path.display()))?;
+    }
+    let is_used = |slot: &&[u8]| slot.iter().any(|&byte| byte != 0);
+    Ok(bytes.chunks(slot_bytes).filter(is_used).map(<[u8]>::to_vec).collect())
+}
+
+fn read_memory(path: &Path, head: HeadId) -> Result<Memory> {
+    let slots = read_slots(path, SLOT_BYTES)?;
+    let intact: Vec<_> = slots.iter().filter_map(|slot| Stored::from_slot(slot)).collect();
+    if intact.len() < slots.len() {
+        tracing::warn!("ignoring a torn or damaged part of {}", path.display());
+    }
+    ensure!(intact.iter().all(|stored| stored.head == head), of_another_head(path));
+    Ok(intact.into_iter().max_by_key(|it| it.sequence).map(|it| it.memory).unwrap_or_default())
+}
+
+/// The members' signatures serve as the checksum.
+fn read_certificates(path: &Path, manifest: &Manifest) -> Result<Vec<Certificate>> {
+    let slots = read_slots(path, CERTIFICATE_SLOT_BYTES)?;
+    let found = slots.iter().filter_map(|slot| Certificate::deserialize(&mut &slot[..]).ok());
+    let (intact, others): (Vec<_>, Vec<_>) = found.partition(|it| it.verify(manifest).is_ok());
+    let is_foreign = others.iter().any(|it| it.header.head != manifest.head_id());
+    ensure!(!intact.is_empty() || !is_foreign, of_another_head(path));
+    Ok(intact)
+}
+
+fn of_another_head(path: &Path) -> String {
+    format!("{} belongs to another head: give each watchtower its own data folder", path.display())
+}
+
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use headwater_format::limits::{MAX_MEMBERS, MAX_UNPAID};
     use headwater_format::{Address, Entry};
     use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+    use headwater_marks::MAX_MARKS;
 
     use super::*;
 
@@ -92,52 +164,73 @@ mod tests {
         TestHead::new(LEDGER_ID, seed, MAX_MEMBERS, testkit::terms())
     }
 
+    fn with_marks(certificate: Certificate, marks: u64) -> Memory {
+        let (number, mut memory) = (certificate.number(), Memory::of(certificate.into()));
+        (1..=marks).for_each(|past| assert!(memory.mark(number + past, Hash([7; 32]))));
+        memory
+    }
+
     #[test]
-    fn a_write_torn_at_any_byte_leaves_the_acknowledged_certificate() {
+    fn a_write_torn_at_any_byte_leaves_what_was_acknowledged() {
         let (folder, mut head) = (tempfile::tempdir().unwrap(), head(0));
-        let path = folder.path().join("certificates");
-        let (mut vault, _) = Vault::open(folder.path(), &head.manifest).unwrap();
-        let [old, acknowledged, torn] = [(); 3].map(|()| head.certify());
-        vault.store(&old).unwrap();
-        vault.store(&acknowledged).unwrap();
+        let path = folder.path().join(FILE);
+        let mut vault = Vault::open(folder.path(), &head.manifest).unwrap();
+        let [acknowledged, torn] = [(); 2].map(|()| with_marks(head.certify(), 3));
+        vault.store(acknowledged.clone()).unwrap();
         let before = std::fs::read(&path).unwrap();
-        drop(vault);
-        Vault::open(folder.path(), &head.manifest).unwrap().0.store(&torn).unwrap();
+        vault.store(torn.clone()).unwrap();
         let after = std::fs::read(&path).unwrap();
 
-        for cut in (0..SLOT_BYTES / 4).step_by(37) {
+        for cut in (0..SLOT_BYTES / 4).step_by(7) {
             let bytes = [&after[..cut], &before[cut..]].concat();
             std::fs::write(&path, &bytes).unwrap();
-            let best = Vault::open(folder.path(), &head.manifest).unwrap().1;
-            assert_eq!(best.as_ref(), Some(if bytes == after { &torn } else { &acknowledged }));
+            let found = read_memory(&path, head.id).unwrap();
+            assert_eq!(&found, if bytes == after { &torn } else { &acknowledged });
         }
     }
 
     #[test]
-    fn the_largest_certificate_fits() {
+    fn the_largest_memory_fits_and_a_start_writes_it_to_a_new_file() {
         let (folder, mut head) = (tempfile::tempdir().unwrap(), head(0));
         let key = head.members[0].funds.public();
         head.credit(0, 1000);
         for _ in 0..MAX_UNPAID {
-            head.withdraw(
-                0,
-                Entry { amount: 1, address: Address { owner: key, account: Some(key) } },
-            );
+            let address = Address { owner: key, account: Some(key) };
+            head.withdraw(0, Entry { amount: 1, address });
         }
-        let largest = head.certify();
-        Vault::open(folder.path(), &head.manifest).unwrap().0.store(&largest).unwrap();
-        assert_eq!(Vault::open(folder.path(), &head.manifest).unwrap().1, Some(largest));
+        let largest = with_marks(head.certify(), MAX_MARKS);
+        let open = || Vault::open(folder.path(), &head.manifest).unwrap();
+        open().store(largest.clone()).unwrap();
+        let unproven = File::open(folder.path().join(FILE)).unwrap();
+        assert_eq!(open().memory(), &largest);
+        assert_eq!(unproven.metadata().unwrap().nlink(), 0);
+        assert_eq!(open().memory(), &largest);
     }
 
     #[test]
     fn a_folder_serves_one_watchtower_of_one_head() {
-        let (folder, mut ours) = (tempfile::tempdir().unwrap(), head(0));
+        let (folder, ours) = (tempfile::tempdir().unwrap(), head(0));
         let complaint =
             |head: &TestHead| Vault::open(folder.path(), &head.manifest).err().unwrap().to_string();
-        let (mut vault, _) = Vault::open(folder.path(), &ours.manifest).unwrap();
-        vault.store(&ours.certify()).unwrap();
+        let mut vault = Vault::open(folder.path(), &ours.manifest).unwrap();
+        vault.store(Memory::of(ours.clone().certify().into())).unwrap();
         assert!(complaint(&ours).contains("another watchtower"));
         drop(vault);
         assert!(complaint(&head(1)).contains("another head"));
+    }
+
+    #[test]
+    fn the_certificates_of_release_0_4_are_taken_over() {
+        let (folder, mut ours) = (tempfile::tempdir().unwrap(), head(0));
+        let [older, newer] = [(); 2].map(|()| ours.certify());
+        let mut bytes = encode(&newer);
+        bytes.resize(CERTIFICATE_SLOT_BYTES, 0);
+        bytes.extend(encode(&older));
+        std::fs::write(folder.path().join(CERTIFICATES_FILE), bytes).unwrap();
+        assert!(Vault::open(folder.path(), &head(1).manifest).is_err());
+        for _ in 0..2 {
+            let vault = Vault::open(folder.path(), &ours.manifest).unwrap();
+            assert_eq!(vault.memory(), &Memory::of(newer.clone().into()));
+        }
     }
 }

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use headwater_files::ExitKit;
-use headwater_format::{Certificate, Entry, Operation, OwnerTotal, SecretKey, TransferId};
+use headwater_format::{
+    Certificate, Entry, Hash, Operation, OwnerTotal, SecretKey, TransferId, encode,
+};
 use headwater_guard::fuel_plan;
 use headwater_http::TlsFiles;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger_net::{
     Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions, Views,
 };
+use headwater_marks::{Contact, Memory, Reply};
 use headwater_tower::{Exit, Step, Tower, TowerClient, TowerConfig, TowerStatus, claim};
 use tempfile::TempDir;
 use tokio::sync::{oneshot, watch};
@@ -135,9 +138,22 @@ impl RunningTower {
         request.send().await.unwrap().json().await.unwrap()
     }
 
+    async fn put(&self, certificate: &Certificate) -> anyhow::Result<()> {
+        let request = self.http.put(format!("{}/v1/certificate", self.url)).bearer_auth(TOKEN);
+        let response = request.body(encode(certificate)).send().await?;
+        anyhow::ensure!(response.status() == 204, response.text().await?);
+        Ok(())
+    }
+
+    async fn contact(&self, memory: &Memory) -> Reply {
+        let mut connection = self.client.connect().await.unwrap();
+        connection.send(&Contact { memory: memory.clone(), final_number: 0 }).await.unwrap();
+        connection.reply().await.unwrap()
+    }
+
     /// As a member does, tries until it is acknowledged.
     async fn supply(&self, certificate: &Certificate) {
-        until(async || self.client.store(certificate).await.is_ok()).await;
+        until(async || self.put(certificate).await.is_ok()).await;
     }
 
     async fn stop(self) {
@@ -165,13 +181,13 @@ async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
     assert_eq!(tower.client.best().await.unwrap(), None);
 
     let stranger = TowerClient::new(&tower.url, "not-the-token", Some(&tls.certificate)).unwrap();
-    assert!(stranger.store(&stage.newest).await.unwrap_err().to_string().contains("401"));
+    assert!(stranger.connect().await.err().unwrap().to_string().contains("401"));
     assert!(stranger.best().await.unwrap_err().to_string().contains("401"));
     let mut forged = stage.newest.clone();
     forged.header.number += 1;
-    assert!(tower.client.store(&forged).await.unwrap_err().to_string().contains("signature"));
+    assert!(tower.put(&forged).await.unwrap_err().to_string().contains("signature"));
     tower.supply(&stage.newest).await;
-    tower.client.store(&stage.stale).await.unwrap();
+    tower.put(&stage.stale).await.unwrap();
     drop(stranger);
     tower.stop().await;
 
@@ -181,11 +197,40 @@ async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
 }
 
 #[tokio::test]
+async fn a_watchtower_keeps_marks_through_a_restart_and_refuses_a_second_hash() {
+    let stage = Stage::new().await;
+    let next = stage.newest.number() + 1;
+    let [mut first, mut second] = [(); 2].map(|()| Memory::of(stage.newest.clone().into()));
+    first.mark(next, Hash([1; 32]));
+    second.mark(next, Hash([2; 32]));
+    let tower = stage.start_tower(None).await;
+    assert_eq!(tower.contact(&first).await.memory, first);
+    tower.stop().await;
+
+    let tower = stage.start_tower(None).await;
+    assert_eq!(tower.contact(&Memory::default()).await.memory, first);
+    assert_eq!(tower.contact(&second).await.memory, first);
+    second.recall(&first);
+    assert_eq!(tower.contact(&second).await.memory, second);
+    assert!(second.doubt().is_some());
+}
+
+#[tokio::test]
+async fn a_watchtower_that_is_behind_the_ledger_is_not_ready_until_its_member_makes_contact() {
+    let stage = Stage::new().await;
+    let tower = stage.start_tower(None).await;
+    let is_behind = async || tower.status().await.obstacle.is_some_and(|it| it.contains("behind"));
+    until(is_behind).await;
+    assert_eq!(tower.contact(&Memory::of(stage.newest.clone().into())).await.obstacle, None);
+    assert_eq!(tower.status().await.obstacle, None);
+}
+
+#[tokio::test]
 async fn a_watchtower_that_could_not_win_a_dispute_keeps_a_certificate_without_vouching() {
     let mut stage = Stage::new().await;
     let tower = stage.start_tower_with(testkit::key("late", 0), None).await;
     let refusal = async |tower: &RunningTower, certificate| {
-        tower.client.store(certificate).await.unwrap_err().to_string()
+        tower.put(certificate).await.unwrap_err().to_string()
     };
     until(async || refusal(&tower, &stage.newest).await.contains("reserve")).await;
     assert_eq!(tower.client.best().await.unwrap().as_ref(), Some(&stage.newest));

@@ -60,7 +60,7 @@ impl Replica {
         let best = self.log.content().facts().best.as_ref().filter(|_| self.stage.is_leading());
         if let Some(best) = best.filter(|best| Some(best.number()) > self.reports.at_tower) {
             self.reports.at_tower = Some(best.number());
-            self.out.pass_on(head::Effect::ToTower(best.clone()));
+            self.out.pass_on(head::Effect::ToTower(head::Contact::of(best.clone()).into()));
         }
     }
 

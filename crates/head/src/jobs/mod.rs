@@ -2,6 +2,7 @@
 //!
 //! A job owns all of its inputs, and touches no part of the member.
 
+mod chain;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
 pub(crate) mod fetch;
@@ -83,6 +84,10 @@ pub(crate) enum Task {
         manifest: Arc<Manifest>,
         rounds: Vec<FetchedRound>,
     },
+    CompareHeader {
+        number: u64,
+        hash: Hash,
+    },
     WriteCheckpoint(Pieces),
     ResumeDownload {
         number: u64,
@@ -113,6 +118,12 @@ pub(crate) enum Finished {
     Lookup {
         read: u64,
         found: io::Result<LookupResult>,
+    },
+    /// Whether the certified chain has that header, if the disk can tell.
+    HeaderCompared {
+        number: u64,
+        hash: Hash,
+        is_own: Option<bool>,
     },
     Loaded(Box<Loaded>),
     Served {
@@ -148,6 +159,7 @@ impl Job {
             | Task::Free(_)
             | Task::VerifyRounds { .. } => JobKind::Compute,
             Task::Load { .. }
+            | Task::CompareHeader { .. }
             | Task::WriteCheckpoint(_)
             | Task::ResumeDownload { .. }
             | Task::StoreDownload { .. }
@@ -181,6 +193,10 @@ impl Job {
             }
             Task::VerifyRounds { manifest, rounds } => {
                 Finished::VerifiedRounds(fetch::verify(&manifest, rounds))
+            }
+            Task::CompareHeader { number, hash } => {
+                let is_own = chain::certified_hash(archive, number).map(|own| own == hash);
+                Finished::HeaderCompared { number, hash, is_own }
             }
             Task::WriteCheckpoint(pieces) => Finished::CheckpointWritten(pieces.write(archive)),
             Task::ResumeDownload { number, index } => {

@@ -214,6 +214,9 @@ impl Lanes {
 
     /// Whether to seal `round` now. If it is only too early, the member wakes in time.
     pub fn should_seal(&self, round: u64, has_news: bool, votes: &Votes, out: &mut Outbox) -> bool {
+        if votes.needs_round(round) {
+            return true;
+        }
         let saved = votes.holds().saved();
         if round > saved + MAX_OPEN_ROUNDS {
             return false;

@@ -5,22 +5,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use headwater_follower::{Follower, Lapse, Sighting, Stamp};
 use headwater_format::{Certificate, HeadEvent, HeadView, Header, ViewQuery};
 use headwater_mutants::mutant;
 
 use crate::config::Identity;
 use crate::outbox::Outbox;
 
-/// A close that this member has not heard of is at most this old, which is far inside any window.
-const LEASE_BLOCKS: u64 = 5;
 /// How long after a final `Settle` clients wait for this member to obtain the final snapshot.
 const SETTLE_PATIENCE_US: u64 = 10_000_000;
 
-#[derive(Default)]
 pub(crate) struct LedgerView {
+    follower: Follower,
     view: Option<HeadView>,
-    /// When the query was sent that `view` answers.
-    sent_us: u64,
     final_height: u64,
     /// Each with the time it became known.
     events: VecDeque<(HeadEvent, u64)>,
@@ -29,20 +26,27 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
+    pub fn new(least: Stamp) -> Self {
+        let (view, final_height, events, settled) = Default::default();
+        Self { follower: Follower::new(least), view, final_height, events, settled }
+    }
+
     pub fn query(&self, identity: &Identity) -> ViewQuery {
         ViewQuery {
             head: identity.head,
             fuel: identity.manifest.members[identity.me].keys.fuel,
             events_after: self.final_height,
-            known_final: self.view.as_ref().map(|view| view.last_final),
+            known_final: self.follower.known_final(),
         }
     }
 
-    /// Returns the view, unless a later query has been answered already.
-    pub fn on_view(&mut self, sent_us: u64, mut view: HeadView, now_us: u64) -> Option<&HeadView> {
-        if sent_us < self.sent_us {
-            return None;
+    /// Returns the view, unless it proves nothing.
+    pub fn on_sighting(&mut self, mut sighting: Sighting, out: &Outbox) -> Option<&HeadView> {
+        if mutant("lease-from-receipt") {
+            sighting.sent = out.now();
         }
+        self.follower.take(&sighting).ok()?;
+        let (mut view, now_us) = (sighting.view, out.now_us());
         let events = std::mem::take(&mut view.events);
         if view.events_after <= self.final_height {
             let new = events.into_iter().filter(|event| event.height > self.final_height);
@@ -52,7 +56,6 @@ impl LedgerView {
         if self.settled.is_none() {
             self.settled = view.final_certificate().map(|it| (Arc::new(it.clone()), now_us));
         }
-        self.sent_us = if mutant("lease-from-receipt") { now_us } else { sent_us };
         Some(self.view.insert(view))
     }
 
@@ -74,13 +77,26 @@ impl LedgerView {
         self.view.as_ref().map(|view| view.block_ms.saturating_mul(1000))
     }
 
-    /// Since the newest query that the ledger answered was sent.
-    pub fn lag_us(&self, out: &Outbox) -> u64 {
-        out.now_us().saturating_sub(self.sent_us)
+    /// Since the tip was last seen to move.
+    pub fn lag_ms(&self, out: &Outbox) -> u64 {
+        self.follower.lag_ms(out.now())
+    }
+
+    pub fn lease(&self, out: &Outbox) -> Result<(), Lapse> {
+        self.follower.lease(out.now())
     }
 
     pub fn is_leased(&self, out: &Outbox) -> bool {
-        self.block_us().is_some_and(|it| self.lag_us(out) < it.saturating_mul(LEASE_BLOCKS))
+        self.lease(out).is_ok()
+    }
+
+    pub fn is_finality_broken(&self) -> bool {
+        self.follower.is_finality_broken()
+    }
+
+    /// The highest header number in a final block.
+    pub fn final_number(&self) -> u64 {
+        self.view.as_ref().map_or(0, |view| view.final_number)
     }
 
     pub fn final_height(&self) -> u64 {

@@ -118,6 +118,13 @@ impl Certificates {
         self.ahead.range(from..).next().map(|(_, certificate)| certificate)
     }
 
+    /// Whether one of the same number that is at hand has another header.
+    pub(super) fn contradicts(&self, certificate: &Certificate) -> bool {
+        let (number, unsaved) = (certificate.number(), self.unsaved.iter().map(|(it, ..)| it));
+        let mut known = unsaved.chain(&self.best).chain(self.ahead.get(&number));
+        known.any(|it| it.number() == number && it.header != certificate.header)
+    }
+
     pub(super) fn is_known(&self, number: u64) -> bool {
         // Damage may have taken the newest certificate, and left a checkpoint of its round.
         (self.is_certified(number) && number <= self.best_number())

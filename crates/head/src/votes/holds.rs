@@ -29,6 +29,11 @@ struct MemberHolds {
     sent: u64,
 }
 
+/// A hold on a rival header of the same number enforces nothing of this member's chain.
+fn is_on(hold: &Hold, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
+    (hold.header.is_some() && hold.header == own_hash(hold.number)) || mutant("hold-by-number")
+}
+
 pub(crate) struct Holds {
     identity: Arc<Identity>,
     members: Vec<MemberHolds>,
@@ -72,9 +77,11 @@ impl Holds {
         self.unsaved_since_us.front().map(|(_, since_us)| *since_us)
     }
 
-    /// Whether `peer` has held nothing above the saved snapshot.
-    pub fn is_owed_by(&self, peer: usize) -> bool {
-        self.members[peer].newest.is_none_or(|hold| hold.number <= self.saved)
+    /// Whether `peer` has held none of this member's headers above the saved snapshot.
+    pub(super) fn is_owed_by(&self, peer: usize, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
+        let MemberHolds { newest, checked, .. } = self.members[peer];
+        let mut counting = newest.filter(|hold| is_on(hold, &own_hash)).into_iter().chain(checked);
+        counting.all(|hold| hold.number <= self.saved)
     }
 
     /// This member's headers may be about to change, so its peers' holds must be checked again.
@@ -139,10 +146,9 @@ impl Holds {
     /// For the peers' holds on `oldest` or later. A false one would make receipts worthless.
     pub(super) fn ballots(&self, oldest: u64, own_hash: impl Fn(u64) -> Option<Hash>) -> Ballots {
         let hold_of = |peer: usize| self.members[peer].newest.filter(|hold| hold.number >= oldest);
-        let is_on_own_header =
-            |hold: &Hold| hold.header.is_some() && hold.header == own_hash(hold.number);
         let ballot = |peer: usize| {
-            let (hold, link) = (hold_of(peer).filter(is_on_own_header)?, self.members[peer].links);
+            let (hold, link) =
+                (hold_of(peer).filter(|it| is_on(it, &own_hash))?, self.members[peer].links);
             let key = self.identity.manifest.members[peer].keys.head;
             let claim = hold.claim(self.identity.head, key);
             Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })

@@ -5,24 +5,30 @@
 mod ballot;
 mod certificates;
 mod holds;
+mod loss;
+mod rivals;
 mod signing;
 mod tower;
 
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, Header, Hold, Signature};
+use headwater_format::{Certificate, Hash, HeadView, Header, Hold, Signature};
+use headwater_marks::Reply as TowerReply;
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use self::ballot::{Ballot, Ballots, Vote};
 pub(crate) use self::certificates::Certificates;
 pub(crate) use self::holds::Holds;
+use self::loss::Loss;
+use self::rivals::Rivals;
 pub(crate) use self::signing::Signing;
 pub(crate) use self::tower::Tower;
 use crate::config::Identity;
 use crate::jobs::Task;
 use crate::jobs::load::{Executed, LogEnd};
+use crate::ledger::LedgerView;
 use crate::links::Links;
 use crate::message::{MAX_LISTED_CERTIFICATES, Message, Offence};
 use crate::notice::Notice;
@@ -40,6 +46,8 @@ pub(crate) struct Votes {
     certificates: Certificates,
     holds: Holds,
     tower: Tower,
+    loss: Loss,
+    rivals: Rivals,
     /// The votes whose signatures are being checked.
     checking: Vec<Ballot>,
 }
@@ -51,6 +59,8 @@ impl Votes {
             certificates: Certificates::new(summary),
             holds: Holds::new(identity.clone(), summary.holds.clone()),
             tower: Tower::new(has_tower),
+            loss: Loss::default(),
+            rivals: Rivals::default(),
             checking: Vec::new(),
             identity,
         }
@@ -152,20 +162,70 @@ impl Votes {
 
     pub fn on_tower(
         &mut self,
-        certificate: Option<Arc<Certificate>>,
+        reply: TowerReply,
         life: &Lifecycle,
         links: &Links,
         out: &mut Outbox,
     ) {
-        let number = certificate.as_ref().map(|certificate| certificate.number());
+        let certificate = reply.memory.certificate().cloned();
         if !certificate.clone().is_none_or(|certificate| self.learn(certificate, life, links, out))
         {
             return out.notify(Notice::FalseTowerCertificate);
         }
-        self.tower.on_stored(number);
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
+        self.tower.on_reply(reply, self.certificates.own(life));
+    }
+
+    pub fn on_tower_lost(&mut self) {
+        self.tower.on_lost();
+    }
+
+    pub fn on_view(&mut self, view: &HeadView, life: &Lifecycle, links: &Links, out: &mut Outbox) {
+        self.rivals.on_view(view, &self.certificates);
+        if let Some(head) = &view.head {
+            self.learn(Arc::new(head.certificate.clone()), life, links, out);
+        }
+    }
+
+    pub fn on_header_compared(&mut self, number: u64, hash: Hash, is_own: Option<bool>) {
+        self.rivals.on_compared(number, hash, is_own);
+    }
+
+    /// The number of a certified header that is not on this member's chain, once.
+    pub fn find_rival(&mut self, life: &Lifecycle, out: &mut Outbox) -> Option<u64> {
+        // In a group, only the leader decides to close.
+        if life.is_follower() {
+            return None;
+        }
+        self.rivals.check(&self.certificates, out);
+        self.rivals.take_found()
+    }
+
+    /// This member has signed, or may have signed, what its log lacks.
+    pub fn on_data_lost(&mut self, life: &Lifecycle) {
+        // What a follower lacks, the rest of its group has.
+        if !life.is_follower() {
+            self.loss.on_noticed();
+        }
+    }
+
+    pub fn on_caught_up(&mut self, out: &mut Outbox) {
+        self.loss.on_caught_up(self.certificates.best_number(), out);
+    }
+
+    /// The ledger must get a header with at least this number, to refuse what was signed before.
+    pub fn least_to_publish(&self) -> Option<u64> {
+        // A doubt comes first, as it keeps the head from getting any further.
+        self.tower.doubt().map(|doubt| doubt.through).or(self.loss.least_to_publish())
+    }
+
+    /// Whether to seal `round` at once, with or without transfers, to get such a header.
+    pub fn needs_round(&self, round: u64) -> bool {
+        // Rounds in doubt were open before, though this process may not know what was saved then.
+        let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS || self.tower.doubt().is_some();
+        is_open && self.least_to_publish().is_some_and(|least| round <= least)
     }
 
     pub fn on_close(&mut self) {
@@ -181,13 +241,16 @@ impl Votes {
         out: &mut Outbox,
     ) -> bool {
         let number = certificate.number();
-        if self.certificates.is_known(number) {
+        let is_rival = self.certificates.contradicts(&certificate);
+        if self.certificates.is_known(number) && !is_rival {
             return true;
         }
         if certificate.verify(&self.identity.manifest).is_err() && !mutant("trust-certificates") {
             return false;
         }
-        if number > 0 {
+        if is_rival {
+            self.rivals.on_found(number);
+        } else if number > 0 {
             if self.certificates.add_ahead(certificate.clone(), out) {
                 links.broadcast(Message::Certificates(vec![certificate]), out);
             }
@@ -199,7 +262,7 @@ impl Votes {
     }
 
     pub fn sign(&mut self, links: &Links, out: &mut Outbox) {
-        self.signing.sign_logged(links, out);
+        self.signing.sign_logged(&self.tower, links, out);
     }
 
     /// Logs every certificate that can be had for the rounds that this member has executed.
@@ -247,8 +310,13 @@ impl Votes {
         }
     }
 
-    pub fn feed_tower(&mut self, life: &Lifecycle, out: &mut Outbox) {
-        self.tower.feed(self.certificates.own(life), out);
+    /// A mark goes out as soon as its round has run, so that both disks sync at the same time.
+    pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
+        let certificates = &self.certificates;
+        let is_level = certificates.is_certified(certificates.best_number());
+        let may_mark = is_level && life.may_vote() && ledger.view().is_some();
+        let headers = self.signing.headers().filter(|_| may_mark);
+        self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
     }
 
     /// Holds the newest snapshot that this member, and its watchtower, can enforce.
@@ -297,6 +365,15 @@ impl Votes {
         self.certificates.on_saved(self.holds.saved());
     }
 
+    pub fn is_hold_owed_by(&self, peer: usize) -> bool {
+        self.holds.is_owed_by(peer, |number| self.own_hash(number))
+    }
+
+    /// Of a header above the saved snapshot.
+    fn own_hash(&self, number: u64) -> Option<Hash> {
+        self.certificates.unsaved_hash(number).or(self.signing.own_hash(number))
+    }
+
     /// A batch has a large fixed cost, so under load nothing is checked until it completes a set,
     /// and all that is then waiting goes into one batch. An idle member checks each vote at once.
     pub fn check_votes(&mut self, is_idle: bool, out: &mut Outbox) {
@@ -305,8 +382,7 @@ impl Votes {
         }
         let is_due = |set: &Ballots| is_idle || set.is_complete;
         let headers = self.signing.ballots().take_while(is_due);
-        let own_hash =
-            |number| self.certificates.unsaved_hash(number).or(self.signing.own_hash(number));
+        let own_hash = |number| self.own_hash(number);
         let holds =
             self.certificates.oldest_unsaved().map(|oldest| self.holds.ballots(oldest, own_hash));
         self.checking = headers.chain(holds.filter(is_due)).flat_map(|set| set.unchecked).collect();

@@ -1,6 +1,6 @@
 //! The rounds that this member has executed and has no certificate for, and the signatures on them.
 //!
-//! Invariant: their numbers rise by one. None is signed before it is on disk.
+//! Invariant: their numbers rise by one. None is signed before it is on disk, and marked.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use headwater_format::{
 };
 use headwater_mutants::mutant;
 
+use super::Tower;
 use super::ballot::{Ballot, Ballots, Vote};
 use crate::config::Identity;
 use crate::jobs::load::Executed;
@@ -122,10 +123,18 @@ impl Signing {
         self.rounds.iter_mut().for_each(|it| it.signatures[peer] = None);
     }
 
-    pub(super) fn sign_logged(&mut self, links: &Links, out: &mut Outbox) {
+    /// Each one's number and hash, rising.
+    pub(super) fn headers(&self) -> impl Iterator<Item = (u64, Hash)> {
+        self.rounds.iter().map(|it| (it.header.number, it.hash))
+    }
+
+    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) {
         let Identity { me, key, .. } = &*self.identity;
         for round in self.rounds.iter_mut().filter(|it| it.signatures[*me].is_none()) {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
+                break;
+            }
+            if !tower.lets_sign(round.header.number, round.hash) {
                 break;
             }
             let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));

@@ -1,17 +1,34 @@
-//! What the member's watchtower is known to have.
+//! What the member wants its watchtower to have, and what it is known to have.
+//!
+//! Invariant: a header may be signed only once the watchtower has shown its mark, and a snapshot may
+//! be held only once it has shown the certificate, and no doubt covers it.
 
 use std::sync::Arc;
 
-use headwater_format::Certificate;
+use headwater_format::{Certificate, Hash};
+use headwater_marks::{Contact, Doubt, Memory, Reply};
 use headwater_mutants::mutant;
 
 use crate::interface::Effect;
+use crate::notice::Notice;
 use crate::outbox::Outbox;
 
 pub(crate) enum Tower {
     None,
     Unheard,
-    Has { stored: Option<u64>, sent: Option<u64> },
+    Heard(Box<Heard>),
+}
+
+pub(crate) struct Heard {
+    wanted: Memory,
+    /// As of its last reply. It may come back with less.
+    kept: Memory,
+    /// The highest of `kept` that it showed while it could have enforced it.
+    vouched: u64,
+    is_ready: bool,
+    final_number: u64,
+    has_news: bool,
+    announced: Option<Doubt>,
 }
 
 impl Tower {
@@ -23,34 +40,92 @@ impl Tower {
         matches!(self, Self::Unheard)
     }
 
+    /// Whether it is out of reach, or says that it is not ready.
+    pub fn is_out(&self) -> bool {
+        self.is_unheard() || self.heard().is_some_and(|it| !it.is_ready)
+    }
+
     pub fn is_behind(&self) -> bool {
-        matches!(self, Self::Has { stored, sent } if stored < sent)
+        self.heard().is_some_and(|it| it.kept != it.wanted)
     }
 
-    pub(super) fn on_stored(&mut self, number: Option<u64>) {
-        match self {
-            Self::None => {}
-            Self::Unheard => *self = Self::Has { stored: number, sent: None },
-            Self::Has { stored, .. } => *stored = number.max(*stored),
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.heard()?.wanted.doubt()
+    }
+
+    fn heard(&self) -> Option<&Heard> {
+        if let Self::Heard(heard) = self { Some(heard) } else { None }
+    }
+
+    /// The reply's certificate has been verified, and `best` is no lower.
+    pub(super) fn on_reply(&mut self, reply: Reply, best: Option<&Arc<Certificate>>) {
+        if self.is_unheard() {
+            let (wanted, kept, vouched, is_ready, final_number, has_news, announced) =
+                Default::default();
+            let heard =
+                Heard { wanted, kept, vouched, is_ready, final_number, has_news, announced };
+            *self = Self::Heard(Box::new(heard));
+        }
+        let Self::Heard(heard) = self else { return };
+        let (before, mut kept) = (heard.wanted.clone(), reply.memory);
+        kept.end_doubt(heard.final_number);
+        best.into_iter().for_each(|best| _ = heard.wanted.raise(best));
+        heard.wanted.recall(&kept);
+        heard.has_news |= heard.wanted != before;
+        heard.is_ready = reply.obstacle.is_none();
+        let number = kept.number().unwrap_or(0);
+        heard.vouched = if heard.is_ready { number } else { number.min(heard.vouched) };
+        heard.kept = kept;
+    }
+
+    pub(super) fn on_lost(&mut self) {
+        if let Self::Heard(heard) = self {
+            heard.is_ready = false;
         }
     }
 
-    pub(super) fn feed(&mut self, best: Option<&Arc<Certificate>>, out: &mut Outbox) {
-        if let Self::Has { stored, sent } = self
-            && let Some(best) = best.filter(|it| Some(it.number()) > (*sent).max(*stored))
-        {
-            *sent = Some(best.number());
-            out.push(Effect::ToTower(best.clone()));
+    /// Tells it what is new. The `headers` are about to be signed, and follow on from `best`.
+    pub(super) fn feed(
+        &mut self,
+        best: Option<&Arc<Certificate>>,
+        headers: impl Iterator<Item = (u64, Hash)>,
+        final_number: u64,
+        out: &mut Outbox,
+    ) {
+        let Self::Heard(heard) = self else { return };
+        heard.final_number = final_number;
+        let Heard { wanted, has_news, .. } = &mut **heard;
+        *has_news |= wanted.end_doubt(final_number);
+        *has_news |= best.is_some_and(|best| wanted.raise(best));
+        headers.for_each(|(number, hash)| *has_news |= wanted.mark(number, hash));
+        if !std::mem::take(has_news) {
+            return;
         }
+        let (memory, doubt) = (wanted.clone(), wanted.doubt());
+        out.push(Effect::ToTower(Arc::new(Contact { memory, final_number })));
+        if std::mem::replace(&mut heard.announced, doubt) != doubt {
+            doubt.inspect(|&Doubt { from, through }| out.notify(Notice::InDoubt { from, through }));
+        }
+    }
+
+    /// Header 0 follows from the manifest, so it has no second version.
+    pub(super) fn lets_sign(&self, number: u64, hash: Hash) -> bool {
+        let is_marked = |it: &Heard| it.kept.has_mark(number, hash);
+        matches!(self, Self::None)
+            || number == 0
+            || self.heard().is_some_and(is_marked)
+            || mutant("sign-before-mark")
     }
 
     /// The highest snapshot that it lets this member hold.
     pub(super) fn holdable(&self) -> u64 {
-        match self {
+        let stored = match self {
             Self::None => u64::MAX,
             Self::Unheard => 0,
-            Self::Has { .. } if mutant("hold-before-tower") => u64::MAX,
-            Self::Has { stored, .. } => stored.unwrap_or(0),
-        }
+            Self::Heard(_) if mutant("hold-before-tower") => u64::MAX,
+            Self::Heard(heard) => heard.vouched,
+        };
+        let doubt = self.doubt().filter(|_| !mutant("hold-in-doubt"));
+        doubt.map_or(stored, |doubt| stored.min(doubt.from.saturating_sub(1)))
     }
 }

@@ -161,23 +161,6 @@ fn a_rollback_past_finality_stops_the_signing_and_closes_the_head() -> Verdict {
     world.finish()
 }
 
-/// Why a member that lost data counts as a liar until the rounds that it signed are certified: a
-/// watchtower keeps certificates, and knows nothing of what its member signed since.
-#[test]
-fn a_wiped_member_that_signs_on_among_liars_can_be_made_to_fork_the_head() -> Verdict {
-    let mut world =
-        World::funded(Setup { members: 2, liars: 1, towers: 1, ..Setup::default() }, 1)?;
-    world.run_blocks(1)?;
-    world.inject(Fault::TowerDown { node: 0 })?;
-    world.inject(lie(Lie::TwoLanes))?;
-    assert_eq!(world.pay(0, 1)?, None);
-    world.wipe(0)?;
-    world.heal_all()?;
-    let outcome = world.run_blocks(4);
-    assert!(outcome.as_ref().is_err_and(|broken| broken.what.contains("fork")), "{outcome:?}");
-    Ok(())
-}
-
 /// Node 2 signs a payment's round and tells nobody, so the others stay a round past the close.
 fn closed_in_mid_round() -> Verdict<World> {
     let mut world = with_liar()?;

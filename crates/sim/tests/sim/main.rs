@@ -1,10 +1,12 @@
 //! Scripted faults and random seeds. The world checks the promises at every step of each.
 
 mod disputes;
+mod endpoints;
 mod funding;
 mod mass_close;
 mod mutants;
 mod restarts;
+mod rivals;
 mod script;
 mod seeds;
 mod transfers;

@@ -30,7 +30,6 @@ pub fn assert_seeds_catch(rule: &'static str) {
 }
 
 /// For a rule that random worlds seldom need: `script` must pass with it, and fail without.
-#[allow(dead_code)]
 pub fn assert_script_catches(rule: &'static str, script: fn() -> Verdict) {
     script().expect("the script passes with the rule");
     let verdict = with_mutant(rule, script);
@@ -48,13 +47,11 @@ macro_rules! caught_by_seeds {
 
 caught_by_seeds! {
     events_before_final: "events-before-final",
-    forget_closing: "forget-closing",
     forget_pending: "forget-pending",
     guess_rejected: "guess-rejected",
     hold_before_sync: "hold-before-sync",
     hold_before_tower: "hold-before-tower",
     no_contest: "no-contest",
-    no_lease: "no-lease",
     no_log_sync: "no-log-sync",
     no_read_barrier: "no-read-barrier",
     no_refund_at_settle: "no-refund-at-settle",

@@ -1,0 +1,132 @@
+//! The lease, and ledger URLs that are stuck, behind or foreign.
+
+use headwater_format::{Operation, Phase};
+use headwater_head::Request;
+use headwater_sim::{BadEndpoint, Fault, Setup, Verdict, World};
+
+use crate::mutants::assert_script_catches;
+use crate::script::{Script, funded};
+
+/// Node 1 lies, and will go on saving after a close.
+fn against_a_liar() -> Verdict<World> {
+    let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
+    world.heads[0].plot.ignores_close = true;
+    world.trade(1)?;
+    Ok(world)
+}
+
+fn close_long_ago(world: &mut World) -> Verdict {
+    let close = world.stale_close(0).expect("there is a liar");
+    world.offer(close);
+    world.run_blocks(12)?;
+    assert!(matches!(world.phase(0), Some(Phase::Closed { .. })));
+    Ok(())
+}
+
+/// The round is certified, and lacks only node 0's hold.
+fn pay_in_vain(world: &mut World) -> Verdict {
+    let (saved, payment) = (world.saved(), world.payment());
+    world.send_transfer(0, &payment);
+    world.run_blocks(3)?;
+    assert!(world.heads[0].model.highest_certified() > saved);
+    assert_eq!(world.saved(), saved);
+    Ok(())
+}
+
+#[test]
+fn a_member_that_is_cut_off_from_the_ledger_holds_nothing() {
+    assert_script_catches("no-lease", || {
+        let mut world = against_a_liar()?;
+        world.inject(Fault::LedgerCut { node: 0 })?;
+        close_long_ago(&mut world)?;
+        pay_in_vain(&mut world)
+    });
+}
+
+#[test]
+fn a_member_that_has_sent_a_close_holds_nothing_after_a_restart() {
+    assert_script_catches("forget-closing", || {
+        let mut world = against_a_liar()?;
+        // The close is on its way, and may land at any time.
+        world.censor = |operation| matches!(operation, Operation::Close { .. });
+        world.ask(0, Request::Close);
+        world.run_blocks(1)?;
+        world.restart(0)?;
+        let (saved, payment) = (world.saved(), world.payment());
+        world.send_transfer(0, &payment);
+        world.run_blocks(4)?;
+        assert_eq!(world.saved(), saved);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stuck_endpoint_ends_the_lease() {
+    assert_script_catches("lease-without-new-block", || {
+        let mut world = against_a_liar()?;
+        world.inject(Fault::Endpoint { node: 0, is: BadEndpoint::Stuck })?;
+        close_long_ago(&mut world)?;
+        pay_in_vain(&mut world)?;
+        assert!(world.status_of(0)?.obstacle.is_some_and(|it| it.contains("no new block")));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_does_not_renew_the_lease() {
+    assert_script_catches("lease-from-first-view", || {
+        let mut world = against_a_liar()?;
+        world.inject(Fault::Endpoint { node: 0, is: BadEndpoint::Stuck })?;
+        close_long_ago(&mut world)?;
+        world.restart(0)?;
+        pay_in_vain(&mut world)
+    });
+}
+
+#[test]
+fn a_pause_that_the_boot_clock_misses_ends_the_lease() {
+    assert_script_catches("lease-by-boot-clock", || {
+        let mut world = against_a_liar()?;
+        world.inject(Fault::LedgerCut { node: 0 })?;
+        world.inject(Fault::Freeze { node: 0 })?;
+        close_long_ago(&mut world)?;
+        world.heal(Fault::Freeze { node: 0 })?;
+        pay_in_vain(&mut world)
+    });
+}
+
+#[test]
+fn an_answer_that_sat_in_a_buffer_gives_no_lease() {
+    assert_script_catches("lease-from-receipt", || {
+        let mut world = against_a_liar()?;
+        world.inject(Fault::Pause { node: 0 })?;
+        world.run_blocks(2)?;
+        world.inject(Fault::LedgerCut { node: 0 })?;
+        close_long_ago(&mut world)?;
+        world.heal(Fault::Pause { node: 0 })?;
+        pay_in_vain(&mut world)
+    });
+}
+
+fn is_waited_out(is: BadEndpoint) -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(15)?;
+    world.inject(Fault::Endpoint { node: 0, is })?;
+    world.run_blocks(8)?;
+    pay_in_vain(&mut world)?;
+    world.heal_all()?;
+    world.run_blocks(2)?;
+    world.trade(3)?;
+    assert_eq!(world.phase(0), Some(Phase::Open));
+    Ok(())
+}
+
+#[test]
+fn an_endpoint_that_is_behind_is_waited_out() {
+    assert_script_catches("trust-lagging-ledger", || is_waited_out(BadEndpoint::Behind));
+}
+
+#[test]
+fn an_endpoint_of_another_ledger_is_waited_out() {
+    assert_script_catches("trust-any-ledger", || is_waited_out(BadEndpoint::Foreign));
+}

@@ -1,0 +1,201 @@
+//! Colluders hide a header that the one honest member signed just before it lost its disk.
+
+use headwater_format::{Answer, Certificate, Hash, Hold, Operation, Phase};
+use headwater_head::{Condition, Message};
+use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
+
+use crate::mutants::assert_script_catches;
+use crate::script::{Script, with_liar};
+
+const HIDE: Fault = Fault::Lie { head: 0, lie: Lie::HideCertificates, victims: u16::MAX };
+const WITHHOLD: Fault = Fault::Lie { head: 0, lie: Lie::WithholdHolds, victims: u16::MAX };
+
+/// Node 0 is honest. It returns with no trace of the hidden round, which its peers deny too.
+fn after_hiding(setup: Setup, seed: u64, withdraws: bool) -> Verdict<(World, Certificate)> {
+    let members = setup.members;
+    let mut world = World::funded(Setup { liars: members - 1, ..setup }, seed)?;
+    world.trade(2)?;
+    world.run_blocks(1)?;
+    (0..members).for_each(|node| world.back_up(node));
+    world.inject(HIDE)?;
+    // The ledger pays a withdrawal with its header, and then refuses chains that lack it.
+    let transfer = if withdraws { world.withdrawal(&[500]) } else { world.payment() };
+    world.censor = |operation| matches!(operation, Operation::Sync { .. });
+    world.send_transfer(0, &transfer);
+    world.run_us(400_000)?;
+    let hidden = world.liars_best(0).expect("the honest member has signed");
+    assert!(hidden.number() > world.saved());
+
+    for node in 1..members {
+        world.inject(Fault::LoseData { node, damage: Damage::OldCopy })?;
+    }
+    world.wipe(0)?;
+    world.run_blocks(1)?;
+    world.censor = |_| false;
+    world.heal_all()?;
+    Ok((world, hidden))
+}
+
+fn with_tower() -> Setup {
+    Setup { members: 2, towers: 1, ..Setup::default() }
+}
+
+fn show(world: &mut World, certificate: Certificate) -> Verdict {
+    let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+    let transfer = world.paid_for(sync, world.setup.terms.dispute_fee, None);
+    let _ = world.ledger.offer(transfer);
+    world.run_blocks(2)
+}
+
+/// Saves a payment, lets the liars show `hidden`, and leaves with all that was saved.
+fn outlive(mut world: World, hidden: Certificate) -> Verdict {
+    let payment = world.payment();
+    assert!(matches!(world.answer_to(0, &payment)?, Answer::Saved { .. }));
+    world.run_blocks(2)?;
+    assert!(world.number_on_ledger(0) >= hidden.number());
+    show(&mut world, hidden)?;
+    world.trade(2)?;
+    world.exit(0)
+}
+
+#[test]
+fn a_member_with_a_watchtower_saves_nothing_until_a_hidden_header_is_worthless() {
+    assert_script_catches("hold-in-doubt", || {
+        let (world, hidden) = after_hiding(with_tower(), 1, true)?;
+        outlive(world, hidden)
+    });
+}
+
+#[test]
+fn no_signature_leaves_before_its_mark_is_at_the_watchtower() {
+    assert_script_catches("sign-before-mark", || {
+        let mut world = World::funded(with_tower(), 1)?;
+        world.inject(Fault::TowerDown { node: 0 })?;
+        assert_eq!(world.pay(0, 2)?, None);
+        world.heal_all()?;
+        world.run_blocks(1)?;
+        world.trade(2)
+    });
+}
+
+#[test]
+fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict {
+    for seed in 0..24 {
+        let setup = Setup { members: 2 + seed as usize % 2, ..with_tower() };
+        let (mut world, hidden) = after_hiding(setup, seed, true)?;
+        for _ in 0..3 {
+            let payment = world.payment();
+            world.send_transfer(0, &payment);
+            let pause_us = world.dice.up_to(3 * world.setup.block_us());
+            world.run_us(pause_us)?;
+            match world.dice.index(3) {
+                0 => world.restart(0)?,
+                1 => world.wipe(0)?,
+                _ => {
+                    let loss = Fault::TowerLosesData { node: 0, has_old_copy: seed % 3 == 0 };
+                    world.run_blocks(1)?;
+                    world.inject(loss)?;
+                    world.heal(loss)?;
+                    world.run_blocks(1)?;
+                }
+            }
+        }
+        let saved = world.saved();
+        world.wait_for("a save", |world| world.saved() > saved.max(hidden.number()))?;
+        outlive(world, hidden)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hidden_header_that_reaches_the_ledger_first_takes_nothing_that_was_saved() -> Verdict {
+    let (mut world, hidden) = after_hiding(with_tower(), 1, true)?;
+    let (saved, payment) = (world.saved(), world.payment());
+    world.censor = |operation| matches!(operation, Operation::Sync { .. });
+    world.send_transfer(0, &payment);
+    world.run_blocks(3)?;
+    assert!(world.heads[0].model.highest_certified() >= hidden.number());
+    show(&mut world, hidden)?;
+    world.run_blocks(2)?;
+    assert!(matches!(world.phase(0), Some(Phase::Closed { .. })));
+    assert_eq!(world.saved(), saved);
+    Ok(())
+}
+
+#[test]
+fn a_lone_node_that_lost_data_outdates_a_hidden_header_at_once() {
+    assert_script_catches("ignore-lost-data", || {
+        let (world, hidden) = after_hiding(Setup { members: 2, ..Setup::default() }, 1, true)?;
+        outlive(world, hidden)
+    });
+}
+
+#[test]
+fn a_rival_on_the_ledger_is_noticed_however_old_it_is() {
+    assert_script_catches("ignore-rivals", || {
+        let (mut world, hidden) = after_hiding(Setup { members: 2, ..Setup::default() }, 1, false)?;
+        world.censor = |operation| matches!(operation, Operation::Sync { .. });
+        world.run_blocks(2)?;
+        world.trade(5)?;
+        assert!(world.saved() > hidden.number() + 64);
+        show(&mut world, hidden)?;
+        let status = world.status_of(0)?;
+        assert!(status.halted.is_some_and(|why| why.contains("not on its chain")));
+        assert_eq!(status.condition, Condition::Closing);
+        world.run_blocks(2)?;
+        assert!(world.number_on_ledger(0) >= world.saved());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_hold_from_before_a_peer_lost_its_disk_saves_nothing() {
+    assert_script_catches("keep-old-holds", || {
+        let mut world = with_liar()?;
+        world.run_blocks(1)?;
+        let saved = world.saved();
+        world.inject(WITHHOLD)?;
+        assert_eq!(world.pay(0, 1)?, None);
+        // With no lease, node 1 does not hold again.
+        world.inject(Fault::LedgerCut { node: 1 })?;
+        world.wipe(1)?;
+        world.run_blocks(2)?;
+        world.heal(WITHHOLD)?;
+        world.run_blocks(3)?;
+        assert_eq!(world.saved(), saved);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_hold_on_a_rival_header_saves_nothing_and_its_sender_is_named() {
+    assert_script_catches("hold-by-number", || {
+        let mut world = with_liar()?;
+        world.run_blocks(1)?;
+        let saved = world.saved();
+        world.inject(WITHHOLD)?;
+        assert_eq!(world.pay(0, 1)?, None);
+        let (head, key) = (world.heads[0].id, &world.heads[0].cast.firms[2].head);
+        let hold = Hold::new(head, saved + 1, Hash([7; 32]), key);
+        world.tell(2, 0, Message::Hold(hold));
+        world.run_blocks(1)?;
+        assert_eq!((world.saved(), world.status_of(0)?.waiting_for), (saved, vec![2]));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_idle_member_fills_a_watchtower_that_lost_its_disk() -> Verdict {
+    let mut world = World::funded(with_tower(), 1)?;
+    for has_old_copy in [true, false] {
+        world.back_up(0);
+        world.trade(2)?;
+        world.run_blocks(1)?;
+        world.inject(Fault::TowerLosesData { node: 0, has_old_copy })?;
+        assert!(world.number_at_tower(0) < world.saved());
+        world.heal_all()?;
+        world.run_blocks(1)?;
+        assert_eq!(world.number_at_tower(0), world.saved());
+    }
+    Ok(())
+}
