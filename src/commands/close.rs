@@ -46,6 +46,12 @@ async fn close(args: Args, out: Output) -> Result<()> {
         None if args.cooperative => client.end(status.head).await?,
         None => client.close(status.head).await?,
     };
+    let is_closing = args.postpone.is_none() && !args.cooperative;
+    ensure!(
+        !is_closing || args.wait || status.ledger.is_some(),
+        "this member has stopped signing, but has never reached the main ledger, so nothing is \
+         sent yet. It keeps trying: watch `headwater status`, or use `headwater exit`"
+    );
     if !args.wait {
         out.result(&accepted, &accepted.message);
         return Ok(());

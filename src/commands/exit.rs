@@ -205,7 +205,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn warnings(forecast: &Forecast, search: &Search, mut warnings: Vec<String>) -> Vec<String> {
     let (snapshot, best) = (forecast.snapshot, search.best().number());
     if best > snapshot {
-        warnings.push(format!("the window is over, so snapshot {best} can no longer be used"));
+        warnings.push(format!("snapshot {best} cannot be used: the window is over, or the main ledger has a rival chain"));
     }
     if forecast.can_be_contested && warnings.len() == search.sources.len() {
         warnings.push(format!(

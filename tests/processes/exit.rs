@@ -1,17 +1,17 @@
 //! Getting money out with real processes: the lone exit, the watchtower, and an owner's claim.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use headwater_client::api::Status;
+use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
-use headwater_files::{ExitKit, read_secret, write_key, write_manifest};
-use headwater_format::{Address, Certificate, Entry, Output, SecretKey};
+use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
+use headwater_format::{Address, Body, Certificate, Entry, Output, SecretKey};
 use headwater_guard::fuel_plan;
 use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
-use crate::support::{Net, background, spec, text, try_run, wait_for_log};
+use crate::support::{Net, assert_fails, background, run, spec, text, try_run, wait_for_log};
 
 /// Too long to miss on a slow machine. The tests skip over it once the contest is in.
 const WINDOW_BLOCKS: u64 = 900;
@@ -179,6 +179,29 @@ async fn a_member_leaves_with_a_kit_and_its_keys_through_a_rollback() -> Result<
         "a second run reports it"
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (plan, ledger) = (stage.devnet.plan().member(HONEST), stage.devnet.ledger_client());
+    let fuel = read_key(&stage.devnet.folder(HONEST).join("fuel.key"))?;
+    let entries = ledger.all_entries(&Address::owner_only(fuel.public())).await?;
+    let fee = entries.iter().map(|it| it.entry.amount).sum();
+    let burning = Body { fee, ..Body::new(entries.iter().map(|it| it.id).collect(), Vec::new()) };
+    ledger.offer(&burning.sign([&fuel])).await?;
+    stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel == 0).await;
+
+    let close = format!("close --yes --url {} --token-file token", plan.api_url());
+    assert_fails(&stage.devnet.folder(HONEST), &close, "the fuel key has 0");
+    let status = stage.devnet.client(HONEST)?.status().await?.member;
+    assert_ne!(status.condition, Condition::Closing);
+
+    let address = Address::owner_only(fuel.public());
+    stage.devnet.ledger_admin()?.faucet(&[Entry { amount: fee, address }]).await?;
+    stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel > 0).await;
+    run(&stage.devnet.folder(HONEST), &close);
+    stage.wait_for_dispute(0).await
 }
 
 #[tokio::test]

@@ -78,7 +78,7 @@ pub struct LedgerStatus {
     pub height: u64,
     pub final_height: u64,
     pub block_ms: u64,
-    /// Since the newest query that the ledger answered was sent.
+    /// Since the tip was last seen to move.
     pub lag_ms: u64,
     #[serde_as(as = "DisplayFromStr")]
     pub fuel: u64,

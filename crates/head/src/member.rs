@@ -102,6 +102,9 @@ impl Member {
         if !mutant("forget-pending") {
             member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
         }
+        if summary.is_damaged {
+            member.votes.on_data_lost(&member.life);
+        }
         member.follow_ledger();
         member
     }
@@ -242,6 +245,10 @@ impl Member {
                 Reply::Accepted
             }
             Request::Close => {
+                let best = self.votes.certificates().best();
+                if let Err(failure) = self.duties.check_exit_fuel(&self.ledger, best) {
+                    return self.out.reply(ticket, Reply::Failed(failure));
+                }
                 self.close(CloseReason::Operator);
                 return self.reads.accept(ticket, &self.out);
             }

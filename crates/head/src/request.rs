@@ -112,4 +112,9 @@ pub enum Failure {
     Behind,
     #[error("{0}")]
     Group(String),
+    #[error(
+        "nothing was done: closing and settling cost {needs}, and the fuel key has {has} on the \
+         main ledger. Fund it and try again, or use `headwater exit --fuel-key`"
+    )]
+    NoFuel { has: u64, needs: u64 },
 }

@@ -164,7 +164,7 @@ fn failed(failure: Failure) -> Problem {
         }),
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
         Failure::Behind => Problem::new(ErrorCode::NotReady, text),
-        Failure::Group(_) => Problem::new(ErrorCode::Conflict, text),
+        Failure::Group(_) | Failure::NoFuel { .. } => Problem::new(ErrorCode::Conflict, text),
         Failure::Disk(why) => Problem::disk_failure(why),
     }
 }

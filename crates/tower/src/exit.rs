@@ -116,7 +116,7 @@ impl Exit {
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
         let (on_ledger, terms) = (view.head.as_ref()?, &self.manifest.terms);
         let (theirs, ours) = (&on_ledger.certificate.header, &best.header);
-        let is_higher = ours.number > theirs.number;
+        let is_higher = on_ledger.accepts(best);
         let highest = if is_higher { ours } else { theirs };
         let (header, steps, blocks_until_paid) = match on_ledger.phase {
             Phase::Settled { .. } => (theirs, vec![], 0),

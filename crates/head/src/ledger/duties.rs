@@ -2,13 +2,16 @@
 //!
 //! Invariant: the guard is told to close only once that decision is on disk.
 
-use headwater_format::{DepositId, HeadView};
+use std::sync::Arc;
+
+use headwater_format::{Certificate, DepositId, HeadView};
 use headwater_guard::{Guard, Knowledge};
 use headwater_store::Record;
 
 use super::view::LedgerView;
 use crate::interface::Effect;
 use crate::outbox::{LogPosition, Outbox};
+use crate::request::Failure;
 
 /// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
 const CLOSE_GRACE_US: u64 = 200_000;
@@ -44,6 +47,20 @@ impl Duties {
 
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
         self.guard.needs_fuel(view)
+    }
+
+    /// An operator must not be told that the head is closing, if the guard will send nothing.
+    pub fn check_exit_fuel(
+        &self,
+        ledger: &LedgerView,
+        best: Option<&Arc<Certificate>>,
+    ) -> Result<(), Failure> {
+        match ledger.view().map(|view| self.guard.exit_fuel(view, best.map(Arc::as_ref))) {
+            Some(fuel) if !fuel.is_enough() => {
+                Err(Failure::NoFuel { has: fuel.has, needs: fuel.needs })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The deposits to propose.
