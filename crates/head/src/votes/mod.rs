@@ -310,12 +310,12 @@ impl Votes {
         }
     }
 
-    /// A mark goes out once its round is on disk, so that a crash leaves none without a round.
+    /// A mark goes out as soon as its round has run, so that both disks sync at the same time.
     pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
         let certificates = &self.certificates;
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
-        let headers = self.signing.headers(out.durable()).filter(|_| may_mark);
+        let headers = self.signing.headers().filter(|_| may_mark);
         self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
     }
 

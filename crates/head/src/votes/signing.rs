@@ -123,12 +123,9 @@ impl Signing {
         self.rounds.iter_mut().for_each(|it| it.signatures[peer] = None);
     }
 
-    /// The number and hash of each that is on disk, rising.
-    pub(super) fn headers(&self, durable: LogPosition) -> impl Iterator<Item = (u64, Hash)> {
-        self.rounds
-            .iter()
-            .take_while(move |it| it.logged_at <= durable)
-            .map(|it| (it.header.number, it.hash))
+    /// Each one's number and hash, rising.
+    pub(super) fn headers(&self) -> impl Iterator<Item = (u64, Hash)> {
+        self.rounds.iter().map(|it| (it.header.number, it.hash))
     }
 
     pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) {
