@@ -807,10 +807,19 @@ components:
         head: { $ref: "#/components/schemas/Bytes32" }
         fuel: { $ref: "#/components/schemas/Bytes32" }
         funds: { $ref: "#/components/schemas/Bytes32" }
+    Debt:
+      type: object
+      required: [member, what]
+      properties:
+        member: { $ref: "#/components/schemas/Count" }
+        what:
+          type: string
+          enum: [greeting, seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal]
     Status:
       type: object
       required:
-        [head, member, members, condition, halted, obstacle, waiting_for, unreachable, stall_ms,
+        [head, member, members, condition, halted, obstacle, waiting_for, owed, peer_reports,
+         unreachable, stall_ms,
          signed, certified, saved, history_from, snapshot_height, ledger, entries,
          open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
          group, version, recent, disk]
@@ -822,6 +831,17 @@ components:
         halted: { type: [string, "null"] }
         obstacle: { type: [string, "null"] }
         waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        owed: { type: array, items: { $ref: "#/components/schemas/Debt" } }
+        peer_reports:
+          type: array
+          items:
+            type: object
+            required: [member, can_vote, owed, closes_in_blocks]
+            properties:
+              member: { $ref: "#/components/schemas/Count" }
+              can_vote: { type: boolean }
+              owed: { type: array, items: { $ref: "#/components/schemas/Debt" } }
+              closes_in_blocks: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         unreachable: { type: array, items: { $ref: "#/components/schemas/Count" } }
         stall_ms: { $ref: "#/components/schemas/Count" }
         signed: { $ref: "#/components/schemas/Count" }

@@ -1,5 +1,7 @@
 use anyhow::Result;
-use headwater_client::api::{Condition, LaneRoom, LedgerStatus, NodeStatus, Recent, Status};
+use headwater_client::api::{
+    Condition, LaneRoom, LedgerStatus, NodeStatus, PeerReport, Recent, Status,
+};
 use headwater_files::fingerprint;
 
 use super::client::NodeArgs;
@@ -35,6 +37,8 @@ fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row
     // Under load some member is always a moment behind.
     if status.condition != Condition::Saving {
         rows.extend(list(&status.waiting_for).map(|members| ("waiting for", members)));
+        rows.extend(status.owed.iter().map(|debt| ("", debt.to_string())));
+        rows.extend(status.peer_reports.iter().map(|report| ("peer says", peer_report(report))));
     }
     rows.extend(list(&status.unreachable).map(|members| ("no link to", members)));
     if status.proposes_end {
@@ -66,6 +70,7 @@ fn condition(status: &Status) -> String {
         Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),
         Condition::Opening => "opening: waiting for the main ledger".into(),
         Condition::Saving => "saving".into(),
+        Condition::Stalled if status.stall_ms < 1000 => "STALLED: a transfer would wait".into(),
         Condition::Stalled => format!("STALLED for {}", duration(status.stall_ms)),
         Condition::Halted => {
             format!("HALTED: {}", status.halted.as_deref().unwrap_or("see its log"))
@@ -73,6 +78,14 @@ fn condition(status: &Status) -> String {
         Condition::Closing => "closing".into(),
         Condition::Settled => "settled: the head has ended".into(),
     }
+}
+
+fn peer_report(PeerReport { member, standing }: &PeerReport) -> String {
+    let cannot_vote = (!standing.can_vote).then(|| "it cannot sign or hold now".to_owned());
+    let closes = standing.closes_in_blocks.map(|blocks| format!("it closes in {blocks} blocks"));
+    let debts = standing.owed.iter().map(ToString::to_string);
+    let said: Vec<_> = cannot_vote.into_iter().chain(debts).chain(closes).collect();
+    format!("member {member}: {}", said.join("; "))
 }
 
 fn traffic(recent: &Recent) -> String {

@@ -9,6 +9,7 @@ mod history;
 mod member_status;
 mod payments;
 mod reads;
+mod stall;
 mod status;
 mod stream;
 
@@ -21,6 +22,7 @@ pub use history::*;
 pub use member_status::*;
 pub use payments::*;
 pub use reads::*;
+pub use stall::*;
 pub use status::*;
 pub use stream::*;
 

@@ -5,7 +5,7 @@ use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::GroupStatus;
+use crate::{Debt, GroupStatus, PeerReport};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -16,8 +16,9 @@ pub enum Condition {
     Recovering,
     /// Waits for the head to be opened on the main ledger.
     Opening,
+    /// A valid transfer would be saved now.
     Saving,
-    /// Work has waited for over a second.
+    /// Work has waited for over a second, or some member could not vote now.
     Stalled,
     /// Has stopped signing; `halted` says why. The guard still runs.
     Halted,
@@ -36,8 +37,14 @@ pub struct Status {
     pub halted: Option<String>,
     /// What keeps this member itself from signing or holding just now, if anything.
     pub obstacle: Option<String>,
-    /// The members that the oldest work waits for.
+    /// The members that owe something or cannot vote, and those that they say they wait for.
     pub waiting_for: Vec<usize>,
+    /// What this member itself has yet to get, and from whom.
+    #[serde(default)]
+    pub owed: Vec<Debt>,
+    /// From each peer that says that all is not well.
+    #[serde(default)]
+    pub peer_reports: Vec<PeerReport>,
     /// Peers with no link.
     pub unreachable: Vec<usize>,
     /// The age of the oldest work.

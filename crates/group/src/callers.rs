@@ -26,7 +26,9 @@ impl Callers {
         };
         match calling {
             Calling::Submit(all) => {
-                Event::Submit(all.into_iter().map(|(ticket, bytes)| (own(ticket), bytes)).collect())
+                let transfers =
+                    all.into_iter().map(|(ticket, bytes)| (own(ticket), bytes)).collect();
+                Event::Submit { transfers, is_within_share: false }
             }
             Calling::Request(ticket, request) => Event::Request { ticket: own(ticket), request },
         }

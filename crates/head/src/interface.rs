@@ -28,8 +28,16 @@ pub enum Event {
         link: LinkId,
         message: Message,
     },
+    /// Part of a long message has arrived.
+    Receiving {
+        link: LinkId,
+    },
     /// Encoded transfers, in the order that they must run.
-    Submit(Vec<(Ticket, Bytes)>),
+    Submit {
+        transfers: Vec<(Ticket, Bytes)>,
+        /// Their sender has no more waiting than its share, so an overload is not of its making.
+        is_within_share: bool,
+    },
     Request {
         ticket: Ticket,
         request: Request,
@@ -51,6 +59,11 @@ pub enum Effect {
     Send {
         links: Vec<LinkId>,
         message: Message,
+    },
+    /// While it is paused, nothing more is to be read from the link.
+    Reading {
+        link: LinkId,
+        is_paused: bool,
     },
     /// Flush, then close.
     Disconnect {

@@ -23,6 +23,7 @@ mod outbox;
 mod links;
 mod phase;
 
+mod barrier;
 mod executor;
 mod ledger;
 
@@ -33,6 +34,7 @@ mod lanes;
 
 mod intake;
 mod reads;
+mod stall;
 mod sync;
 
 mod report;
@@ -41,7 +43,8 @@ mod member;
 
 pub use config::{Config, Incarnation, LinkId, Now, Tuning};
 pub use headwater_api::{
-    Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
+    Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed, Standing,
+    Status,
 };
 pub use headwater_marks::Contact;
 pub use interface::*;

@@ -32,7 +32,6 @@ struct Link {
     id: LinkId,
     /// Until the greeting has gone out, nothing may be streamed on it.
     is_greeted: bool,
-    heard_us: u64,
     pinged_us: u64,
     pings: u32,
     silent_pings: u32,
@@ -40,14 +39,7 @@ struct Link {
 
 impl Link {
     fn new(id: LinkId, now_us: u64) -> Self {
-        Self {
-            id,
-            is_greeted: false,
-            heard_us: now_us,
-            pinged_us: now_us,
-            pings: 0,
-            silent_pings: 0,
-        }
+        Self { id, is_greeted: false, pinged_us: now_us, pings: 0, silent_pings: 0 }
     }
 }
 
@@ -126,10 +118,10 @@ impl Links {
     }
 
     /// Notes a sign of life. Returns the peer, unless the link was given up.
-    pub fn on_heard(&mut self, link: LinkId, now_us: u64) -> Option<usize> {
+    pub fn on_heard(&mut self, link: LinkId) -> Option<usize> {
         let peer = self.peer_on(link)?;
         let link = self.peers[peer].link.as_mut()?;
-        (link.heard_us, link.silent_pings) = (now_us, 0);
+        link.silent_pings = 0;
         Some(peer)
     }
 
@@ -168,10 +160,6 @@ impl Links {
         self.identity.peers().filter(|&peer| !self.is_linked(peer))
     }
 
-    pub fn last_heard(&self) -> Option<usize> {
-        self.identity.peers().max_by_key(|&it| self.peers[it].link.as_ref().map(|it| it.heard_us))
-    }
-
     pub fn awaits_greeting(&self, peer: usize) -> bool {
         self.peers[peer].link.as_ref().is_some_and(|link| !link.is_greeted)
     }
@@ -181,13 +169,13 @@ impl Links {
         self.peers[peer].link.iter_mut().for_each(|link| link.is_greeted = true);
     }
 
-    /// Pings `peer` if it is time. Returns true instead if it has ignored too many, unless a large
-    /// reply is `awaited` on its link: pongs queue behind that, and it has a time-out of its own.
+    /// Pings `peer` if it is time. Returns true instead if it has ignored too many, unless it
+    /// `is_excused`: its pongs may queue behind a large reply, or this member may not be reading.
     pub fn ping_or_give_up(
         &mut self,
         peer: usize,
         is_stalled: bool,
-        awaited: Option<LinkId>,
+        is_excused: bool,
         out: &mut Outbox,
     ) -> bool {
         let Some(link) = &mut self.peers[peer].link else { return false };
@@ -200,7 +188,7 @@ impl Links {
         if !out.reached_or_wake((link.pinged_us + gap_us).next_multiple_of(gap_us / 2)) {
             return false;
         }
-        if link.silent_pings >= SILENT_PINGS && awaited != Some(link.id) {
+        if link.silent_pings >= SILENT_PINGS && !is_excused {
             return true;
         }
         let now_us = out.now_us();

@@ -29,8 +29,9 @@ use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
-use crate::report::Report;
+use crate::report::{Report, STALL_US};
 use crate::request::{Failure, Reply, Request, Ticket};
+use crate::stall::Stalls;
 use crate::sync::{CatchUp, Conflict, Serving, Verified, greeting, replay};
 use crate::votes::{Outranked, Votes};
 
@@ -53,6 +54,7 @@ pub struct Member {
     ledger: LedgerView,
     duties: Duties,
     countdown: Countdown,
+    stalls: Stalls,
     proposes_end: bool,
 }
 
@@ -94,6 +96,7 @@ impl Member {
             ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
             duties: Duties::new(guard, life.is_closing()),
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
+            stalls: Stalls::new(identity.members()),
             proposes_end: summary.ending,
             life,
             identity,
@@ -117,15 +120,22 @@ impl Member {
                 self.links.on_down(link).into_iter().for_each(|peer| self.lanes.on_link_lost(peer));
             }
             Event::Message { link, message } => {
-                if let Some(peer) = self.links.on_heard(link, now.mono_us)
+                if let Some(peer) = self.links.on_heard(link)
                     && let Err(offence) = self.on_message(peer, link, message)
                 {
                     self.blame(peer, offence);
                 }
             }
-            Event::Submit(transfers) => {
+            Event::Receiving { link } => _ = self.links.on_heard(link),
+            Event::Submit { transfers, is_within_share } => {
                 let (refusing, evidence) = (self.report().refusing(), evidence!(self));
-                self.intake.on_submit(transfers, refusing, &self.lanes, evidence, &mut self.out);
+                self.intake.on_submit(
+                    transfers,
+                    is_within_share,
+                    refusing,
+                    evidence,
+                    &mut self.out,
+                );
             }
             Event::Request { ticket, request } => self.on_request(ticket, request),
             Event::Ledger(sighting) => {
@@ -164,6 +174,7 @@ impl Member {
         self.fetch_missing();
         self.answer();
         self.write_in_background();
+        self.watch_peers();
         self.guard();
         self.check_invariants();
         self.out.take_effects()
@@ -216,7 +227,7 @@ impl Member {
             Message::Pong(sent_us) => {
                 let round_trip_us = out.now_us().checked_sub(sent_us);
                 lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
-                self.reads.on_pong(sent_us);
+                self.reads.on_pong(peer, sent_us);
             }
             Message::Superseded(Incarnation { term: Some(term), .. })
                 if !term.is_signed_by(self.identity.head, self.identity.key.public())
@@ -227,6 +238,7 @@ impl Member {
                 self.disconnect_all("this process is fenced off");
             }
             Message::Superseded(_) => {}
+            Message::Standing(standing) => self.stalls.standings.on_heard(peer, link, standing)?,
             Message::Fetch(asked) => self.serving.on_fetch(peer, link, asked, out)?,
             Message::Fetched { asked, found } => self.catch_up.on_fetched(peer, asked, found),
         }
@@ -272,6 +284,9 @@ impl Member {
         let (is_closed, is_broken) = (view.shows_close(), self.ledger.is_finality_broken());
         let now_us = self.out.now_us();
         self.drop_taken_events();
+        let (parts, block_us) =
+            ((&self.lanes, &self.duties, &self.executor), self.ledger.block_us());
+        self.stalls.proposals.on_view(&self.identity, parts, block_us.unwrap_or(0), now_us);
         self.countdown.on_view(self.report().oldest_work_us(), &self.ledger, now_us);
         if is_broken {
             self.halt(Halt::FinalityBroken);
@@ -434,7 +449,9 @@ impl Member {
                 let greeting = greeting(self.identity.me, peer, &self.votes, self.lanes.parts());
                 self.links.greet(peer, greeting, &mut self.out);
             }
-            if self.links.ping_or_give_up(peer, is_stalled, awaited, &mut self.out) {
+            let is_excused =
+                self.links.link_to(peer) == awaited || self.lanes.is_reading_paused(peer);
+            if self.links.ping_or_give_up(peer, is_stalled, is_excused, &mut self.out) {
                 self.disconnect(peer, "it has gone silent");
             }
         }
@@ -457,7 +474,7 @@ impl Member {
             if !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out) {
                 return;
             }
-            self.intake.stream(&mut self.lanes, &self.links, &mut self.out);
+            self.intake.pack(&mut self.lanes);
             self.lanes.seal(round, statement.clone(), &self.links, &mut self.out);
         }
     }
@@ -470,7 +487,8 @@ impl Member {
                 Ok(Some(ran)) => {
                     transfers += ran.transfers;
                     self.intake.on_executed(&ran);
-                    self.votes.on_executed(ran.executed, ran.logged_at, &mut self.out);
+                    let (executed, logged_at) = ran.finish(&mut self.out);
+                    self.votes.on_executed(executed, logged_at, &mut self.out);
                 }
                 Ok(None) => break,
                 Err(liar) => self.blame(liar, "its chunks are not those that it sealed"),
@@ -557,7 +575,7 @@ impl Member {
             }
             self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
         }
-        self.reads.confirm_link(&self.links, &mut self.out);
+        self.reads.confirm(&self.links, &mut self.out);
     }
 
     fn write_in_background(&mut self) {
@@ -572,6 +590,20 @@ impl Member {
         self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
         if self.executor.is_loaded() {
             self.upkeep.run_if_wanted(turns, &mut self.out);
+        }
+    }
+
+    fn watch_peers(&mut self) {
+        if self.life.is_follower() {
+            return;
+        }
+        let Self { identity, lanes, stalls, votes, links, out, .. } = self;
+        lanes.watch(links, out);
+        stalls.reminders.remind(identity, votes, lanes.pacer().save_delay_us(), links, out);
+        let (standing, oldest_us) = (self.report().standing(), self.report().oldest_work_us());
+        self.stalls.standings.tell(standing, &self.links, &mut self.out);
+        if let Some(since_us) = oldest_us {
+            _ = self.out.reached_or_wake(since_us + STALL_US);
         }
     }
 
@@ -717,6 +749,7 @@ impl Member {
             ledger: &self.ledger,
             duties: &self.duties,
             countdown: &self.countdown,
+            stalls: &self.stalls,
             proposes_end: self.proposes_end,
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_api::Standing;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Certificate, Chunk, Hash, Header, Hold, Part, RoundInputs, Seal, Signature,
@@ -45,6 +46,8 @@ pub enum Message {
     Pong(u64),
     /// Another process with the receiver's head key has taken this link's place.
     Superseded(Incarnation),
+    /// Sent on each new link, and whenever it changes.
+    Standing(Standing),
     Fetch(Fetch),
     Fetched {
         asked: Fetch,

@@ -11,18 +11,16 @@ use bytes::Bytes;
 use headwater_format::{Answer, Hold, Rejection, TransferId};
 use headwater_mutants::mutant;
 
+use crate::barrier::Barrier;
 use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::Task;
 use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
-use crate::message::Message;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
 
 const MAX_WAITING_READS: usize = 8_192;
-/// If the peer asked first has not answered by now, all are asked.
-const ASK_ALL_AFTER_US: u64 = 100_000;
 
 struct Read {
     ticket: Ticket,
@@ -60,9 +58,7 @@ pub(crate) struct Reads {
     lookups_made: u64,
     /// An earlier process sealed this round, and so may have signed it.
     floor: u64,
-    /// When a ping was sent that a peer has answered, and one that none has.
-    confirmed_us: Option<u64>,
-    pinged_us: Option<u64>,
+    barrier: Barrier,
     /// Operators' requests, whose replies wait for a record to be durable.
     acceptances: Vec<(Ticket, LogPosition)>,
 }
@@ -70,20 +66,19 @@ pub(crate) struct Reads {
 impl Reads {
     pub fn new(identity: Arc<Identity>) -> Self {
         Self {
+            barrier: Barrier::new(&identity),
             identity,
             waiting: VecDeque::new(),
             looking_up: BTreeMap::new(),
             lookups_made: 0,
             floor: 0,
-            confirmed_us: None,
-            pinged_us: None,
             acceptances: Vec::new(),
         }
     }
 
     /// A majority of this member's group confirms each read before it gets here.
     pub fn trust_group(&mut self) {
-        self.confirmed_us = Some(u64::MAX);
+        self.barrier.on_vouched(u64::MAX);
     }
 
     pub fn raise_floor(&mut self, round: u64) {
@@ -94,9 +89,8 @@ impl Reads {
         self.waiting.iter_mut().for_each(|read| read.value = None);
     }
 
-    pub fn on_pong(&mut self, sent_us: u64) {
-        self.confirmed_us = self.confirmed_us.max(Some(sent_us));
-        self.pinged_us.take_if(|pinged_us| *pinged_us <= sent_us);
+    pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
+        self.barrier.on_pong(peer, sent_us);
     }
 
     /// Replies `Accepted` once all that has been logged so far is durable.
@@ -129,12 +123,10 @@ impl Reads {
                 read.value = executor.read(&read.request).map(|it| (executor.executed(), it));
             }
         }
-        // Without a word from a peer, this process could have been fenced off unawares, and the
-        // head could have moved on under another with the same key.
         if horizon.settled || mutant("read-without-peer") {
-            self.confirmed_us = Some(u64::MAX);
+            self.barrier.on_vouched(u64::MAX);
         }
-        let (confirmed_us, saved) = (self.confirmed_us, horizon.saved);
+        let (confirmed_us, saved) = (self.barrier.confirmed_us(), horizon.saved);
         let saved = saved + u64::from(mutant("no-read-barrier"));
         let is_ready = |read: &mut Read| {
             read.value.as_ref().is_some_and(|(round, _)| *round <= saved)
@@ -160,21 +152,10 @@ impl Reads {
         overdue.map(|read| read.ticket).collect()
     }
 
-    /// Any one peer will do: a successor must replace every link before it signs.
-    pub fn confirm_link(&mut self, links: &Links, out: &mut Outbox) {
-        if self.waiting.iter().all(|read| Some(read.arrived_us) <= self.confirmed_us) {
-            return;
+    pub fn confirm(&mut self, links: &Links, out: &mut Outbox) {
+        if let Some(newest_us) = self.waiting.iter().map(|read| read.arrived_us).max() {
+            self.barrier.confirm(newest_us, links, out);
         }
-        let now_us = out.now_us();
-        match (self.pinged_us, links.last_heard()) {
-            (None, Some(peer)) => links.send(peer, Message::Ping(now_us), out),
-            (Some(at_us), _) if out.reached_or_wake(at_us + ASK_ALL_AFTER_US) => {
-                links.broadcast(Message::Ping(now_us), out);
-            }
-            _ => return,
-        }
-        self.pinged_us = Some(now_us);
-        out.wake_by(now_us + ASK_ALL_AFTER_US);
     }
 
     fn look_up(&mut self, read: Read, id: TransferId, from: Sources, out: &mut Outbox) {

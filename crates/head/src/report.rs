@@ -1,6 +1,6 @@
 //! Works out what the member waits for, and its status. It reads every part, and changes none.
 
-use headwater_api::{Condition, LedgerStatus, Status};
+use headwater_api::{Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status};
 use headwater_follower::Lapse;
 use headwater_format::{Phase as LedgerPhase, Refusal};
 
@@ -12,10 +12,11 @@ use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
+use crate::stall::Stalls;
 use crate::votes::Votes;
 
 /// Work that has waited this long is reported as a stall.
-const STALL_US: u64 = 1_000_000;
+pub(crate) const STALL_US: u64 = 1_000_000;
 
 pub(crate) struct Report<'a> {
     pub identity: &'a Identity,
@@ -30,15 +31,36 @@ pub(crate) struct Report<'a> {
     pub ledger: &'a LedgerView,
     pub duties: &'a Duties,
     pub countdown: &'a Countdown,
+    pub stalls: &'a Stalls,
     pub proposes_end: bool,
 }
 
 impl Report<'_> {
-    /// Work is a transfer with no outcome, a header not yet saved, or a final event not taken in.
+    /// The oldest work that a round would end: a transfer with no outcome, a round that is sealed
+    /// and not yet saved, or a final event not taken in.
+    fn round_work_us(&self) -> Option<u64> {
+        let rounds = [self.lanes.open_since_us(), self.votes.holds().oldest_unsaved_us()];
+        let work =
+            rounds.into_iter().chain([self.intake.oldest_us(), self.ledger.oldest_event_us()]);
+        work.flatten().min()
+    }
+
+    /// What `peer` can go on owing while rounds are saved, and since when it has.
+    fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+        let parts = (self.lanes, self.duties, self.executor);
+        let proposal = self.stalls.proposals.owed_by(peer, parts, self.out.now_us());
+        let tail = self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us));
+        proposal.into_iter().chain(tail).min_by_key(|(_, since_us)| *since_us)
+    }
+
     pub fn oldest_work_us(&self) -> Option<u64> {
-        let unsaved_us = self.votes.holds().oldest_unsaved_us();
-        let work = [self.intake.oldest_us(), unsaved_us, self.ledger.oldest_event_us()];
-        work.into_iter().flatten().min().filter(|_| !self.life.is_settled())
+        let peers = self.identity.peers().filter(|_| self.life.may_vote());
+        let side_debts = peers.filter_map(|peer| Some(self.side_debt(peer)?.1));
+        side_debts.chain(self.round_work_us()).min().filter(|_| !self.life.is_settled())
+    }
+
+    fn is_overdue(&self, since_us: u64) -> bool {
+        since_us + STALL_US <= self.out.now_us()
     }
 
     fn stall_us(&self) -> u64 {
@@ -66,24 +88,74 @@ impl Report<'_> {
         }
     }
 
-    /// The peers that the oldest unsaved round lacks something from.
-    pub fn waiting_for(&self) -> Vec<usize> {
+    /// What the oldest unsaved round lacks from `peer`.
+    fn round_debt(&self, peer: usize) -> Option<Owed> {
         let (votes, parts) = (self.votes, self.lanes.parts());
         let next = self.executor.executed() + 1;
-        let is_missing = |&peer: &usize| {
-            if !self.life.is_caught_up() {
-                !self.links.has_synced(peer)
-            } else if votes.certificates().certified() > votes.holds().saved() {
-                votes.is_hold_owed_by(peer)
-            } else if let Some(oldest) = votes.signing().oldest() {
-                !votes.signing().has_signature(oldest, peer)
-            } else if parts.has_part(next, self.identity.me) {
-                !parts.has_part(next, peer)
-            } else {
-                self.ledger.has_event_above(self.lanes.said_by(peer).final_height)
-            }
+        let (what, is_owed) = if !self.life.is_caught_up() {
+            (Owed::Greeting, !self.links.has_synced(peer))
+        } else if votes.certificates().certified() > votes.holds().saved() {
+            (Owed::Hold, votes.is_hold_owed_by(peer))
+        } else if let Some(oldest) = votes.signing().oldest() {
+            (Owed::Signature, !votes.signing().has_signature(oldest, peer))
+        } else if parts.has_part(next, self.identity.me) {
+            (Owed::Seal, !parts.has_part(next, peer))
+        } else {
+            (Owed::FinalHeight, self.ledger.has_event_above(self.lanes.said_by(peer).final_height))
         };
-        self.identity.peers().filter(is_missing).collect()
+        is_owed.then_some(what)
+    }
+
+    /// Under load some member is always a moment behind, so only what is overdue counts. While
+    /// rounds stand still nobody can seal a tail or propose, so nobody is blamed for that.
+    fn debts(&self) -> Vec<Debt> {
+        let is_stopped = self.round_work_us().is_some_and(|since_us| self.is_overdue(since_us));
+        let debt = |member: usize| {
+            let what = match is_stopped || !self.life.is_caught_up() {
+                true => self.round_debt(member),
+                false => self.side_debt(member).filter(|it| self.is_overdue(it.1)).map(|it| it.0),
+            };
+            let what = what.or((!self.links.is_linked(member)).then_some(Owed::Greeting))?;
+            Some(Debt { member, what })
+        };
+        self.identity.peers().filter(|_| !self.life.is_settled()).filter_map(debt).collect()
+    }
+
+    /// A peer's word can add to the members that are named, but never takes it off the list.
+    pub fn waiting_for(&self) -> Vec<usize> {
+        let (debts, said) = (self.debts(), |peer| self.stalls.standings.of(peer, self.links));
+        let is_named = |peer: usize| {
+            debts.iter().any(|debt| debt.member == peer)
+                || said(peer).is_some_and(|it| !it.can_vote)
+        };
+        let named = || self.identity.peers().filter(|&peer| is_named(peer)).filter_map(said);
+        let is_blamed = |peer| named().any(|it| it.owed.iter().any(|debt| debt.member == peer));
+        self.identity.peers().filter(|&peer| is_named(peer) || is_blamed(peer)).collect()
+    }
+
+    /// What this member tells its peers.
+    pub fn standing(&self) -> Standing {
+        let is_counting = self.is_stalled() && !self.life.is_closing();
+        Standing {
+            can_vote: self.life.may_vote() && self.obstacle().is_none(),
+            owed: self.debts(),
+            closes_in_blocks: is_counting.then(|| self.closes_in_blocks()).flatten(),
+        }
+    }
+
+    fn peer_reports(&self) -> Vec<PeerReport> {
+        let report = |member| {
+            let standing =
+                self.stalls.standings.of(member, self.links).filter(|it| !it.is_well())?;
+            Some(PeerReport { member, standing: standing.clone() })
+        };
+        self.identity.peers().filter(|_| !self.life.is_closing()).filter_map(report).collect()
+    }
+
+    fn would_save(&self) -> bool {
+        let is_well =
+            |peer| self.stalls.standings.of(peer, self.links).is_some_and(Standing::is_well);
+        self.obstacle().is_none() && self.identity.peers().all(is_well)
     }
 
     pub fn condition(&self) -> Condition {
@@ -96,8 +168,9 @@ impl Report<'_> {
             _ if self.life.halted().is_some() => Condition::Halted,
             Phase::Loading | Phase::CatchingUp => Condition::Recovering,
             Phase::Voting if self.is_stalled() => Condition::Stalled,
-            Phase::Voting if is_open => Condition::Saving,
-            Phase::Voting => Condition::Opening,
+            Phase::Voting if !is_open => Condition::Opening,
+            Phase::Voting if self.would_save() => Condition::Saving,
+            Phase::Voting => Condition::Stalled,
         }
     }
 
@@ -129,6 +202,8 @@ impl Report<'_> {
             halted: self.life.halted().map(ToString::to_string),
             obstacle: self.obstacle().map(str::to_owned),
             waiting_for: if is_settled { Vec::new() } else { self.waiting_for() },
+            owed: self.debts(),
+            peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
             stall_ms: self.stall_us() / 1000,
             signed: signed.map_or(certificates.best_number(), |(number, _)| number),
@@ -155,7 +230,6 @@ impl Report<'_> {
         let best = self.votes.certificates().best();
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
-        let closes_in_blocks = self.closes_in_blocks();
         Some(LedgerStatus {
             height: view.tip.height,
             final_height: view.last_final.height,
@@ -170,7 +244,7 @@ impl Report<'_> {
                 Some(LedgerPhase::Closed { blocks_left, .. }) => Some(*blocks_left),
                 _ => None,
             },
-            closes_in_blocks: closes_in_blocks.filter(|_| self.condition() == Condition::Stalled),
+            closes_in_blocks: self.standing().closes_in_blocks,
         })
     }
 }

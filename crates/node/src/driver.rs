@@ -248,6 +248,9 @@ impl Driver {
                     }
                 }
             }
+            Effect::Reading { link, is_paused } => {
+                self.links.get(&link).into_iter().for_each(|it| it.pause_reading(is_paused));
+            }
             Effect::Disconnect { link, why } => self.disconnect(link, &why),
             Effect::Append(record) => self.records.push(record),
             Effect::Run(job) => match job.kind() {

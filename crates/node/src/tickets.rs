@@ -35,7 +35,8 @@ impl Tickets {
                     self.submissions.insert(first, Submission { tags, open, answers });
                 }
                 let numbered = transfers.into_iter().zip(first..);
-                Event::Submit(numbered.map(|((_, bytes), ticket)| (ticket, bytes)).collect())
+                let transfers = numbered.map(|((_, bytes), ticket)| (ticket, bytes)).collect();
+                Event::Submit { transfers, is_within_share: false }
             }
             Call::Request { request, reply } => {
                 self.next += 1;

@@ -35,12 +35,37 @@ export function describe(status) {
 /** Under load some member is always a moment behind, which is not worth showing. */
 const awaited = (status) => (status.condition === "saving" ? [] : status.waiting_for);
 
+const OWED = {
+  greeting: "a link",
+  seal: "a seal",
+  signature: "a signature",
+  hold: "a hold",
+  final_height: "its word on a final block",
+  tail_seal: "the seal for its transfers",
+  deposit_proposal: "its approval of a deposit",
+  checkpoint_proposal: "its checkpoint",
+};
+
+const owes = ({ member, what }) => `${named([member])} owes ${OWED[what] ?? what}`;
+const sentence = (text) => text[0].toUpperCase() + text.slice(1);
+
+function peerReport({ member, can_vote, owed, closes_in_blocks }) {
+  const said = [
+    !can_vote && "it cannot sign or hold now",
+    ...owed.map(owes),
+    closes_in_blocks !== null && `it closes the head in ${counted(closes_in_blocks, "block")}`,
+  ];
+  return `${sentence(named([member]))} says: ${said.filter(Boolean).join("; ")}.`;
+}
+
 function verdict(status) {
   const [tone, state, meaning] = condition(status);
   const late = awaited(status);
   const headline = late.length > 0 ? `${state}: waiting for ${named(late)}` : state;
   const sentences = [
     meaning,
+    ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt))}.`),
+    ...status.peer_reports.map(peerReport),
     status.obstacle && `This member is held up: ${status.obstacle}.`,
     status.proposes_end &&
       status.condition !== "settled" &&
@@ -49,17 +74,17 @@ function verdict(status) {
   return { tone, headline, explanation: sentences.filter(Boolean).join(" ") };
 }
 
-function condition({ condition, unreachable, obstacle, halted, stall_ms }) {
+function condition({ condition, unreachable, halted, stall_ms }) {
   switch (condition) {
     case "saving":
+      return ["good", "Saving", "Every member is linked, and nothing is overdue."];
+    case "stalled":
+      if (stall_ms >= 1000) return ["bad", "Stalled", `Work has waited for ${duration(stall_ms)}.`];
       if (unreachable.length > 0) {
         const meaning = `No link to ${named(unreachable)}. Nothing new is saved without everyone.`;
         return ["warn", "A member is out of reach", meaning];
       }
-      if (obstacle) return ["warn", "Held up", "New transfers will wait."];
-      return ["good", "Saving", "Every member is linked, and nothing is overdue."];
-    case "stalled":
-      return ["bad", "Stalled", `Work has waited for ${duration(stall_ms)}.`];
+      return ["warn", "Held up", "New transfers will wait."];
     case "halted":
       return ["bad", "Halted", `This member has stopped signing: ${halted ?? "see its log"}.`];
     case "recovering":

@@ -46,7 +46,11 @@ impl World {
             batch.push((self.tickets, bytes));
         }
         let tickets = batch.iter().map(|(ticket, _)| *ticket).collect();
-        self.schedule(node, 0, Task::Event(Event::Submit(batch)));
+        self.schedule(
+            node,
+            0,
+            Task::Event(Event::Submit { transfers: batch, is_within_share: false }),
+        );
         self.disregard_liar(node);
         tickets
     }

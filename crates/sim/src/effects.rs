@@ -33,7 +33,8 @@ impl World {
     }
 
     pub(crate) fn carry_out(&mut self, node: usize, effect: Effect) -> Verdict {
-        let lies = self.nodes[node].lies;
+        let (lies, keeps_old_links) =
+            (self.nodes[node].lies, self.is_telling(node, Lie::KeepOldLinks));
         if matches!(effect, Effect::Append(_)) && !self.survives_step(node) {
             return Ok(());
         }
@@ -41,6 +42,8 @@ impl World {
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         match effect {
             Effect::Send { links, message } => return self.send_to_all(node, &links, &message),
+            Effect::Disconnect { .. } if keeps_old_links => {}
+            Effect::Reading { link, is_paused } => self.pause_reading(link, is_paused),
             Effect::Disconnect { link, why } => {
                 trace!(self, "node {node}: drops link {link}: {why}");
                 self.close_link(link, true);

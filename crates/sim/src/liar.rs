@@ -10,8 +10,9 @@ use headwater_format::{
     Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SecretKey, Signature,
     Transfer, decode, encode,
 };
-use headwater_head::{Found, Incarnation, LinkId, Message};
+use headwater_head::{Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing};
 
+use crate::node::Task;
 use crate::traffic::Errand;
 use crate::world::World;
 
@@ -35,10 +36,20 @@ pub enum Lie {
     FalseTwin,
     /// Changes a byte here and there, and repeats messages.
     Babble,
+    /// Streams as much as it may, and seals none of it.
+    UnsealedTail,
+    /// Approves no deposit, and writes no checkpoint.
+    WithholdProposals,
+    /// Streams chunks, and seals them into a round that is long over.
+    CheckFlood,
+    /// Goes on answering pings on links that it should have dropped.
+    KeepOldLinks,
+    /// Says that it waits for an honest member, and is about to close.
+    FalseBlame,
 }
 
 impl Lie {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 15] = [
         Self::HideCertificates,
         Self::WithholdHolds,
         Self::FalseHolds,
@@ -49,6 +60,11 @@ impl Lie {
         Self::InStateTransfer,
         Self::FalseTwin,
         Self::Babble,
+        Self::UnsealedTail,
+        Self::WithholdProposals,
+        Self::CheckFlood,
+        Self::KeepOldLinks,
+        Self::FalseBlame,
     ];
 
     /// Whether the head must save again once the lie has stopped.
@@ -56,7 +72,13 @@ impl Lie {
         use Lie::*;
         matches!(
             self,
-            HideCertificates | WithholdHolds | FalseHolds | FrozenHeight | InStateTransfer
+            HideCertificates
+                | WithholdHolds
+                | FalseHolds
+                | FrozenHeight
+                | InStateTransfer
+                | WithholdProposals
+                | FalseBlame
         )
     }
 
@@ -72,6 +94,11 @@ impl Lie {
             Self::InStateTransfer => "lie: in state transfer",
             Self::FalseTwin => "lie: false twin",
             Self::Babble => "lie: garbled message",
+            Self::UnsealedTail => "lie: unsealed tail",
+            Self::WithholdProposals => "lie: proposal withheld",
+            Self::CheckFlood => "lie: chunks for an old round",
+            Self::KeepOldLinks => "lie: replaced process kept",
+            Self::FalseBlame => "lie: false blame",
         }
     }
 }
@@ -105,6 +132,9 @@ impl Plot {
         if self.tells(Lie::FrozenHeight) {
             (view.events, view.events_through) = (Vec::new(), view.events_after);
         }
+        if self.tells(Lie::WithholdProposals) {
+            view.deposits.clear();
+        }
         if let Some(head) = view.head.as_mut().filter(|_| self.ignores_close)
             && matches!(head.phase, Phase::Closed { .. })
         {
@@ -116,6 +146,29 @@ impl Plot {
 impl World {
     pub(crate) fn liars(&self, head: usize) -> Vec<usize> {
         self.heads[head].seats.iter().copied().filter(|node| self.nodes[*node].lies).collect()
+    }
+
+    pub(crate) fn is_telling(&self, node: usize, lie: Lie) -> bool {
+        self.nodes[node].lies && self.heads[self.nodes[node].head].plot.tells(lie)
+    }
+
+    /// Puts off the disk work of a liar that proposes no checkpoint. Returns any other task.
+    pub(crate) fn shirk(&mut self, node: usize, task: Task) -> Option<Task> {
+        let is_disk = matches!(&task, Task::Run(job) if job.kind() == JobKind::Disk);
+        if is_disk && self.is_telling(node, Lie::WithholdProposals) {
+            self.paths.reach(Lie::WithholdProposals.path());
+            self.schedule(node, self.setup.block_us(), task);
+            return None;
+        }
+        Some(task)
+    }
+
+    pub(crate) fn overhear_ping(&mut self, node: usize, event: &Event) {
+        if let Event::Message { link, message: Message::Ping(sent_us) } = *event
+            && self.is_telling(node, Lie::KeepOldLinks)
+        {
+            self.send(link, &Message::Pong(sent_us));
+        }
     }
 
     fn head_key(&self, node: usize) -> SecretKey {
@@ -190,6 +243,27 @@ impl World {
                 .map(|found| Message::Fetched { asked, found })
                 .into_iter()
                 .collect(),
+            (Lie::UnsealedTail, Message::Synced) => {
+                let chunks = Chunk::pack(std::iter::repeat_n(&[][..], 20_000));
+                chunks.into_iter().map(Message::Chunk).chain([Message::Synced]).collect()
+            }
+            (Lie::CheckFlood, next @ Message::Synced) => {
+                let chunk = Chunk::pack(std::iter::repeat_n(&[][..], 1_000)).remove(0);
+                let (chunks, proposals) = (vec![chunk.hash()], Default::default());
+                let seal =
+                    Seal { round: 1, salt: None, chunks, clock_ms: 0, final_height: 0, proposals };
+                let pair = [Message::Chunk(chunk), self.seal_as(node, seal)];
+                std::iter::repeat_n(pair, 40).flatten().chain([next]).collect()
+            }
+            (Lie::KeepOldLinks, Message::Superseded(_)) => Vec::new(),
+            (Lie::FalseBlame, Message::Standing(_)) => {
+                let owed = vec![Debt { member: 0, what: Owed::Seal }];
+                vec![Message::Standing(Standing {
+                    can_vote: true,
+                    owed,
+                    closes_in_blocks: Some(0),
+                })]
+            }
             (Lie::FalseTwin, Message::Seal { .. }) => {
                 vec![Message::Superseded(Incarnation {
                     started_ms: u64::MAX,

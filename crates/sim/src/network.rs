@@ -28,8 +28,9 @@ struct End {
     closed: bool,
     /// On their way to this end.
     inbound: VecDeque<Packet>,
-    /// How many of those are overdue because of a cut.
+    /// How many of those are overdue because of a cut, or a pause in reading.
     held: usize,
+    is_paused: bool,
 }
 
 #[derive(Default)]
@@ -91,7 +92,16 @@ impl World {
             let incarnation =
                 self.nodes[node].process.as_ref().filter(|it| !it.is_fenced())?.incarnation;
             let (run, inbound) = (self.nodes[node].run, VecDeque::new());
-            Some(End { node, run, incarnation, link: None, closed: false, inbound, held: 0 })
+            Some(End {
+                node,
+                run,
+                incarnation,
+                link: None,
+                closed: false,
+                inbound,
+                held: 0,
+                is_paused: false,
+            })
         });
         if let [Some(caller), Some(callee)] = ends {
             let index = self.network.connections.len();
@@ -122,7 +132,7 @@ impl World {
     pub(crate) fn arrive(&mut self, socket: Socket) {
         let End { node: from, run: far_run, .. } = self.network.connections[socket.0][1 - socket.1];
         let end = &mut self.network.connections[socket.0][socket.1];
-        if self.network.cuts.contains(&(from, end.node)) {
+        if end.is_paused || self.network.cuts.contains(&(from, end.node)) {
             end.held += 1;
         } else if let Some(packet) = end.inbound.pop_front() {
             let (node, run) = (end.node, end.run);
@@ -134,6 +144,15 @@ impl World {
                 self.transmit((socket.0, 1 - socket.1), Packet::Closed);
             }
         }
+    }
+
+    pub(crate) fn pause_reading(&mut self, link: LinkId, is_paused: bool) {
+        let Some(&socket) = self.network.sockets.get(&link) else { return };
+        self.paths.reach_if(is_paused, "a peer was not read until its checks were done");
+        let end = &mut self.network.connections[socket.0][socket.1];
+        end.is_paused = is_paused;
+        (0..std::mem::take(&mut end.held))
+            .for_each(|_| self.agenda.after(0, Action::Arrive(socket)));
     }
 
     /// What a packet means to the core that reads it.

@@ -281,6 +281,7 @@ impl World {
     }
 
     pub(crate) fn perform(&mut self, node: usize, task: Task) -> Verdict {
+        let Some(task) = self.shirk(node, task) else { return Ok(()) };
         let this = &mut self.nodes[node];
         let Some(process) = &mut this.process else { return Ok(()) };
         match task {
@@ -314,6 +315,7 @@ impl World {
 
     pub(crate) fn deliver(&mut self, node: usize, event: Event) {
         let now = self.nodes[node].clock(self.agenda.now_us());
+        self.overhear_ping(node, &event);
         let Some(process) = &mut self.nodes[node].process else { return };
         process.core.handle(now, event);
         process.idle_wakes = 0;

@@ -39,16 +39,13 @@ async fn each_of_the_five_answers_means_what_it_says() {
 
     let Waiting { input, good, mut receiver, feed_items } = leave_waiting(&net, input).await;
     assert_eq!(here.lookup(good.id()).await.unwrap(), Answer::Pending);
-    // No member can sign without the paused one's seal, so the last saved snapshot is still current.
-    assert_eq!(here.balance(&payee).await.unwrap().amount, DEPOSIT);
-    freeze(&net, 1).await;
-    let Err(Error::Api(error)) = here.balance(&payee).await else { panic!("a read with no peer") };
+    // The silent peer may be the only honest one, and be linked to this member's successor.
+    let Err(Error::Api(error)) = here.balance(&payee).await else { panic!("one peer's word") };
     assert_eq!(error.code, ErrorCode::Stalled);
     assert!(error.waiting_for.unwrap().contains(&2));
     let feed = here.payments(&payee, &PaymentsQuery::default()).await.unwrap();
     assert!(feed.payments.len() == feed_items && !feed.caught_up, "{feed:?}");
 
-    net.member(member(1)).resume();
     net.member(member(2)).resume();
     let snapshot = net.save(member(1), &good).await.unwrap();
     let saved = ServerFrame::Answers(vec![(1, Answer::Saved { snapshot })]);

@@ -75,14 +75,15 @@ async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
     let Shell { folder, payer, .. } = Shell::at(&net, 0);
     let pay = format!("pay {} 10 {payer}", net.address(member(1)));
     let paid = async || DEPOSIT - net.balance(member(0)).await.unwrap();
-    // An idle head still serves the reads that build the payment, but cannot save it.
-    net.member(member(2)).pause();
+    // With no lease, an idle head still serves the reads that build the payment, but cannot save it.
+    net.ledger().unwrap().pause();
+    net.wait_for_status(member(0), |status| status.obstacle.is_some()).await;
     assert_fails(&folder, &format!("{pay} --timeout 1"), "run the same command again");
     let second = background(&pay.split(' ').collect::<Vec<_>>(), &folder.join("pay.log"));
     wait_for_log(&second, "an earlier run").await;
     assert_fails(&folder, &pay, "another process");
     second.kill();
-    net.member(member(2)).resume();
+    net.ledger().unwrap().resume();
     assert_eq!(run(&folder, &pay)["resumed"], true);
     assert_eq!(paid().await, 10);
 

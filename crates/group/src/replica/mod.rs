@@ -148,7 +148,7 @@ impl Replica {
     fn on_member_event(&mut self, event: head::Event) {
         match event {
             head::Event::Durable { records } => self.out.on_durable(records),
-            head::Event::Submit(transfers) => self.calls.submit(transfers, &mut self.out),
+            head::Event::Submit { transfers, .. } => self.calls.submit(transfers, &mut self.out),
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
             head::Event::LinkUp { link, .. } if !self.stage.is_leading() => {
                 let why = "this node does not lead its group".to_owned();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use headwater_api::LaneRoom;
 use headwater_format::{CheckpointRef, Entry, EntryId, HeadEvent, Header, Page, Part, Round};
-use headwater_state::{Checked, Room, State};
+use headwater_state::{Checked, Objection, OwnLane, Room, State};
 use headwater_store::Record;
 
 use self::checkpoints::CheckpointWriter;
@@ -163,6 +163,16 @@ impl Executor {
     /// The entry with this id, if it is known to be unspent.
     pub fn entry(&self, id: &EntryId) -> Option<Entry> {
         self.state()?.entry(id)
+    }
+
+    /// Whether a transfer would be applied after those in `lane`. None with no state.
+    pub fn judge(
+        &self,
+        lane: &OwnLane,
+        checked: &Checked,
+        final_height: u64,
+    ) -> Option<Result<(), Objection>> {
+        self.state().map(|state| lane.judge(state, checked, final_height))
     }
 
     /// What the newest executed round says to `request`.

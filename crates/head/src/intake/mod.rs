@@ -5,6 +5,8 @@
 mod admission;
 mod outcomes;
 mod queue;
+mod resends;
+mod screen;
 mod verdicts;
 
 use std::sync::Arc;
@@ -17,18 +19,22 @@ use headwater_state::Checked;
 use self::admission::Admission;
 use self::outcomes::Outcomes;
 use self::queue::{CheckQueue, Submission};
+use self::resends::Resends;
+use self::screen::{Candidate, Screen, Screened};
 use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{Lanes, MAX_OPEN_WEIGHT, Ran, weight};
+use crate::lanes::{Lanes, MAX_OPEN_WEIGHT, Ran};
 use crate::links::Links;
-use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::request::Ticket;
 
-/// All lanes together may hold this many times what one member's clients may have waiting.
-const BACKLOG_FACTOR: usize = 2;
+/// A client that keeps within its share may go this far past the limits, which others have filled.
+const SHARE_HEADROOM: usize = 2;
+/// A transfer that waits to be judged again is refused after this many times the wait for `pending`.
+const SCREEN_PATIENCE: u64 = 5;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
 const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
@@ -41,12 +47,22 @@ pub(crate) enum Refusing {
     WhenFull(Refusal),
 }
 
+/// Answers that can be given at once, and those that history must give.
+#[derive(Default)]
+struct Replies {
+    answers: Vec<(Ticket, Answer)>,
+    questions: Vec<(Ticket, Question)>,
+}
+
+/// A transfer passes through these in order.
 pub(crate) struct Intake {
     identity: Arc<Identity>,
     admission: Admission,
     queue: CheckQueue,
-    /// Checked, and not yet streamed.
-    ready: Vec<(Submission, Checked)>,
+    resends: Resends,
+    screen: Screen,
+    /// Not yet packed into chunks.
+    ready: Vec<Candidate>,
     ready_weight: usize,
     ready_since_us: u64,
     outcomes: Outcomes,
@@ -55,14 +71,25 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn new(identity: Arc<Identity>) -> Self {
-        let (admission, queue, ready, outcomes, verdicts) = Default::default();
-        let (ready_weight, ready_since_us) = (0, 0);
-        Self { identity, admission, queue, ready, ready_weight, ready_since_us, outcomes, verdicts }
+        Self {
+            admission: Admission::default(),
+            queue: CheckQueue::default(),
+            resends: Resends::default(),
+            screen: Screen::new(identity.me),
+            ready: Vec::new(),
+            ready_weight: 0,
+            ready_since_us: 0,
+            outcomes: Outcomes::default(),
+            verdicts: Verdicts::default(),
+            identity,
+        }
     }
 
     /// This member's clients' transfers that have no outcome yet.
     pub fn open_transfers(&self) -> usize {
-        self.queue.transfers() + self.ready.len() + self.outcomes.transfers()
+        let before_lane =
+            self.queue.transfers() + self.resends.transfers() + self.screen.transfers();
+        before_lane + self.ready.len() + self.outcomes.transfers() + self.verdicts.transfers()
     }
 
     pub fn has_ready(&self) -> bool {
@@ -86,45 +113,57 @@ impl Intake {
     /// Fills this member's lane again, after it has been cleared.
     pub fn offer_again(&mut self, lanes: &mut Lanes) {
         self.outcomes.offer_again(lanes);
+        self.screen.start_afresh(self.ready.iter().map(|candidate| &candidate.checked));
     }
 
     pub fn on_submit(
         &mut self,
         transfers: Vec<Submission>,
+        is_within_share: bool,
         refusing: Refusing,
-        lanes: &Lanes,
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        let (mut answers, mut questions) = (Vec::new(), Vec::new());
+        let mut replies = Replies::default();
         for (ticket, bytes) in transfers {
             let refusal = match refusing {
                 _ if bytes.len() > MAX_TRANSFER_BYTES => Refusal::Invalid(Invalid::TooLarge),
                 Refusing::All(refusal) => refusal,
-                Refusing::WhenFull(refusal) if self.is_full(lanes, out.now_us()) => refusal,
+                Refusing::WhenFull(why) if self.is_full(is_within_share, out.now_us()) => why,
                 Refusing::WhenFull(_) => {
                     self.queue.push((ticket, bytes));
                     continue;
                 }
             };
-            // Looking into history would only deepen an overload.
-            let is_plain = matches!(refusal, Refusal::Busy | Refusal::Invalid(_));
-            match is_plain || !self.verdicts.has_room(questions.len()) {
-                true => answers.push((ticket, Answer::Refused(refusal))),
-                false => questions.push((ticket, Question::refused(bytes, refusal))),
-            }
+            self.refuse((ticket, bytes), refusal, &mut replies);
         }
-        out.answer(answers);
-        self.verdicts.ask_for_clients(questions, evidence, out);
+        self.reply(replies, evidence, out);
     }
 
-    fn is_full(&mut self, lanes: &Lanes, now_us: u64) -> bool {
-        let (open, limit) = (self.open_transfers(), self.identity.tuning.max_open_transfers);
-        let unstreamed = self.queue.transfers() + self.ready.len();
-        open >= limit
-            || self.admission.refuses(open, now_us)
-            || self.queue.weight() + self.ready_weight + self.outcomes.weight() >= MAX_OPEN_WEIGHT
-            || unstreamed + lanes.parts().backlog() >= limit.saturating_mul(BACKLOG_FACTOR)
+    fn is_full(&mut self, is_within_share: bool, now_us: u64) -> bool {
+        let (open, headroom) =
+            (self.open_transfers(), if is_within_share { SHARE_HEADROOM } else { 1 });
+        let before_lane = self.queue.weight() + self.screen.weight();
+        let weight =
+            before_lane + self.ready_weight + self.outcomes.weight() + self.verdicts.weight();
+        open / headroom >= self.identity.tuning.max_open_transfers
+            || weight / headroom >= MAX_OPEN_WEIGHT
+            || (!is_within_share && self.admission.refuses(open, now_us))
+    }
+
+    /// The refusal stands unless history shows that another copy has ended.
+    fn refuse(&self, (ticket, bytes): Submission, refusal: Refusal, replies: &mut Replies) {
+        // Looking into history would only deepen an overload.
+        let is_plain = matches!(refusal, Refusal::Busy | Refusal::Invalid(Invalid::TooLarge));
+        match is_plain || !self.verdicts.has_room(replies.questions.len()) {
+            true => replies.answers.push((ticket, Answer::Refused(refusal))),
+            false => replies.questions.push((ticket, Question::refused(bytes, refusal))),
+        }
+    }
+
+    fn reply(&mut self, replies: Replies, evidence: Evidence, out: &mut Outbox) {
+        out.answer(replies.answers);
+        self.verdicts.ask_for_clients(replies.questions, evidence, out);
     }
 
     /// Has new submissions checked, and streams those that should not wait for a seal.
@@ -134,8 +173,9 @@ impl Intake {
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.ready_since_us + OVERDUE_TICKS * lanes.pacer().tick_us();
         if self.ready.len() >= batch || (self.has_ready() && out.reached_or_wake(overdue_us)) {
-            self.stream(lanes, links, out);
+            self.pack(lanes);
         }
+        lanes.stream(links, out);
     }
 
     pub fn on_checked(
@@ -145,44 +185,71 @@ impl Intake {
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        if self.ready.is_empty() {
-            self.ready_since_us = out.now_us();
-        }
-        let (mut answers, mut questions) = (Vec::new(), Vec::new());
+        let mut replies = Replies::default();
         for ((ticket, bytes), checked) in self.queue.on_checked(batch, checked) {
             match checked.fault().map(Answer::for_invalid) {
                 None => {
-                    self.ready_weight += weight(bytes.len(), 1);
-                    self.ready.push(((ticket, bytes), checked));
+                    self.screen(Candidate::new(ticket, bytes, checked), evidence, &mut replies, out)
                 }
-                Some(Answer::Refused(refusal)) if self.verdicts.has_room(questions.len()) => {
-                    questions.push((ticket, Question::refused(bytes, refusal)));
-                }
-                Some(answer) => answers.push((ticket, answer)),
+                Some(Answer::Refused(why)) => self.refuse((ticket, bytes), why, &mut replies),
+                Some(answer) => replies.answers.push((ticket, answer)),
             }
         }
-        out.answer(answers);
-        self.verdicts.ask_for_clients(questions, evidence, out);
+        self.reply(replies, evidence, out);
     }
 
-    /// Moves the checked transfers into this member's lane, and sends them to its peers.
-    pub fn stream(&mut self, lanes: &mut Lanes, links: &Links, out: &mut Outbox) {
-        let chunks = Chunk::pack(self.ready.iter().map(|((_, bytes), _)| &bytes[..]));
+    fn screen(
+        &mut self,
+        candidate: Candidate,
+        evidence: Evidence,
+        replies: &mut Replies,
+        out: &mut Outbox,
+    ) {
+        if self.resends.join(candidate.ticket, &candidate.checked.id, out) {
+            return;
+        }
+        let entered = self.outcomes.ended() + (self.outcomes.transfers() + self.ready.len()) as u64;
+        match self.screen.judge(candidate, entered, evidence, out.now_us()) {
+            Screened::Passed { candidate, is_judged } => {
+                if is_judged {
+                    self.resends.add_first_copy(candidate.ticket, candidate.checked.id);
+                }
+                if self.ready.is_empty() {
+                    self.ready_since_us = out.now_us();
+                }
+                self.ready_weight += candidate.weight();
+                self.ready.push(candidate);
+            }
+            Screened::Waiting => {}
+            Screened::Failed(Candidate { ticket, bytes, .. }, Invalid::InputMissing) => {
+                let question = Question::ran(&bytes, Some(Invalid::InputMissing));
+                replies.questions.push((ticket, question));
+            }
+            // Any other reason shows that its inputs are unspent, so history has nothing to add.
+            Screened::Failed(it, reason) => {
+                replies.answers.push((it.ticket, Answer::for_invalid(reason)))
+            }
+            Screened::Contended(it) => self.refuse((it.ticket, it.bytes), Refusal::Busy, replies),
+        }
+    }
+
+    /// Moves the transfers that have passed into this member's lane.
+    pub fn pack(&mut self, lanes: &mut Lanes) {
+        let chunks = Chunk::pack(self.ready.iter().map(|candidate| &candidate.bytes[..]));
         let mut ready = self.ready.drain(..);
         for chunk in chunks {
             let (waiting, transfers) = (ready.by_ref().take(chunk.count()))
-                .map(|((ticket, _), checked)| ((Some(ticket), checked.id), checked))
+                .map(|it| ((Some(it.ticket), it.checked.id), it.checked))
                 .unzip();
             let checked = CheckedChunk { hash: chunk.hash(), transfers };
             let chunk_id = lanes.extend_own(chunk.clone(), Some(checked));
-            links.broadcast(Message::Chunk(chunk.clone()), out);
-            self.outcomes.open(chunk_id, chunk, waiting, self.ready_since_us);
+            self.outcomes.open(chunk_id, chunk, waiting, self.ready_since_us, true);
         }
         self.ready_weight = 0;
     }
 
     pub fn on_executed(&mut self, ran: &Ran) {
-        self.outcomes.place(ran);
+        self.outcomes.place(ran, &mut self.screen);
     }
 
     /// Gives every answer that has become possible. If it `is_over`, no more rounds will be saved.
@@ -203,22 +270,41 @@ impl Intake {
                 now_us,
             );
         };
-        self.outcomes.answer_finished(is_over, evidence, &mut self.verdicts, on_answered, out);
+        let Self { outcomes, verdicts, resends, .. } = self;
+        resends
+            .answer(outcomes.answer_finished(is_over, evidence, verdicts, on_answered, out), out);
+        let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
         if !evidence.horizon.settled {
-            let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
-            self.outcomes.log_if_stalled(saved_us, wait_us, out);
-            self.outcomes.tell_pending(evidence, &mut self.verdicts, out);
+            outcomes.log_if_stalled(saved_us, wait_us, out);
+            resends.answer(outcomes.tell_pending(evidence, verdicts, out), out);
         }
+        self.screen_again(wait_us.saturating_mul(SCREEN_PATIENCE), evidence, out);
+    }
+
+    fn screen_again(&mut self, patience_us: u64, evidence: Evidence, out: &mut Outbox) {
+        let mut replies = Replies::default();
+        for _ in 0..self.screen.transfers() {
+            let next = self.screen.next_to_judge(evidence.horizon.saved, self.outcomes.ended());
+            let Some(candidate) = next else { break };
+            self.screen(candidate, evidence, &mut replies, out);
+            // It may have passed, or have to be judged once more, after this poll's turn for that.
+            out.poll_again();
+        }
+        while let Some(it) = self.screen.next_overdue(patience_us, out) {
+            self.refuse((it.ticket, it.bytes), Refusal::Stalled, &mut replies);
+        }
+        self.reply(replies, evidence, out);
     }
 
     pub fn on_verdicts(&mut self, asker: Asker, verdicts: Vec<Answer>, out: &mut Outbox) {
         self.verdicts.on_answered(&verdicts);
-        out.answer(match asker {
+        let answers = match asker {
             Asker::Clients(tickets) => tickets.into_iter().zip(verdicts).collect(),
             Asker::Pending { chunk_id, offsets } => {
                 self.outcomes.pending_unless_final(chunk_id, offsets.into_iter().zip(verdicts))
             }
-        });
+        };
+        self.resends.answer(answers, out);
     }
 
     pub fn check_invariants(&self) {

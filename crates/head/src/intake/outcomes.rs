@@ -11,6 +11,7 @@ use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
+use super::screen::Screen;
 use super::verdicts::Verdicts;
 use crate::evidence::Evidence;
 use crate::jobs::checks::ChunkId;
@@ -33,6 +34,8 @@ struct Open {
     /// The round that ran it, and its first position there.
     placed: Option<(Arc<Round>, u32)>,
     pending: Pending,
+    /// The screen counts it as part of the lane.
+    is_screened: bool,
 }
 
 /// How far a chunk is on its way to being answered `pending`.
@@ -54,6 +57,8 @@ pub(super) struct Outcomes {
     open: VecDeque<Open>,
     transfers: usize,
     weight: usize,
+    /// How many transfers have ever left.
+    ended: u64,
     /// What look-ups answer `pending` for, with the number of open copies.
     pending: BTreeMap<TransferId, (usize, Bytes)>,
     /// Of the transfers in the log's `pending` records that have had their outcome.
@@ -67,6 +72,10 @@ impl Outcomes {
 
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    pub fn ended(&self) -> u64 {
+        self.ended
     }
 
     pub fn oldest_us(&self) -> Option<u64> {
@@ -83,8 +92,10 @@ impl Outcomes {
         chunk: Chunk,
         waiting: Vec<(Option<Ticket>, TransferId)>,
         since_us: u64,
+        is_screened: bool,
     ) {
-        let open = Open { chunk_id, chunk, waiting, since_us, placed: None, pending: Pending::No };
+        let (placed, pending) = (None, Pending::No);
+        let open = Open { chunk_id, chunk, waiting, since_us, placed, pending, is_screened };
         self.transfers += open.chunk.count();
         self.weight += open.weight();
         self.open.push_back(open);
@@ -94,7 +105,7 @@ impl Outcomes {
     pub fn restore(&mut self, chunk: Chunk, lanes: &mut Lanes, now_us: u64) {
         let id_of = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
         let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
-        self.open(lanes.extend_own(chunk.clone(), None), chunk, waiting, now_us);
+        self.open(lanes.extend_own(chunk.clone(), None), chunk, waiting, now_us, false);
         self.mark_told(self.open.len() - 1);
     }
 
@@ -102,21 +113,26 @@ impl Outcomes {
     pub fn offer_again(&mut self, lanes: &mut Lanes) {
         for open in &mut self.open {
             (open.chunk_id, open.placed) = (lanes.extend_own(open.chunk.clone(), None), None);
+            open.is_screened = false;
         }
     }
 
     /// Notes where a round ran this member's chunks.
-    pub fn place(&mut self, ran: &Ran) {
+    pub fn place(&mut self, ran: &Ran, screen: &mut Screen) {
         let mut position = ran.own_start;
         // A part that was taken back from peers has no open chunks.
         let unplaced = self.open.iter_mut().skip_while(|open| open.placed.is_some());
-        for (open, _) in unplaced.zip(&ran.own_chunks).take_while(|(it, id)| it.chunk_id == **id) {
+        let placed = unplaced.zip(ran.own_chunks()).take_while(|(it, (id, _))| it.chunk_id == *id);
+        for (open, (_, checked)) in placed {
+            if open.is_screened {
+                screen.on_executed(checked.transfers.iter());
+            }
             open.placed = Some((ran.executed.round.clone(), position));
             position += open.chunk.count() as u32;
         }
     }
 
-    /// Answers those whose rounds are saved, or all if no more will be, which is when it `is_over`.
+    /// The answers for those whose rounds are saved, or all if no more will be, which is when it `is_over`.
     /// Tells `on_answered` how many each chunk had, and since when they waited.
     pub fn answer_finished(
         &mut self,
@@ -125,13 +141,14 @@ impl Outcomes {
         verdicts: &mut Verdicts,
         mut on_answered: impl FnMut(usize, u64),
         out: &mut Outbox,
-    ) {
+    ) -> Vec<(Ticket, Answer)> {
         let (mut answers, mut questions) = (Vec::new(), Vec::new());
         let is_saved =
             |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
         let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
         while let Some(open) = self.open.pop_front_if(is_finished) {
             self.transfers -= open.chunk.count();
+            self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
             on_answered(open.chunk.count(), open.since_us);
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
@@ -151,8 +168,8 @@ impl Outcomes {
                 }
             }
         }
-        out.answer(answers);
         verdicts.ask_for_clients(questions, evidence, out);
+        answers
     }
 
     /// Writes the waiting transfers to the log, once nothing has moved for `wait_us`.
@@ -171,14 +188,20 @@ impl Outcomes {
         }
     }
 
-    /// Answers `pending` for those that have reached the disk.
-    pub fn tell_pending(&mut self, evidence: Evidence, verdicts: &mut Verdicts, out: &mut Outbox) {
+    /// The answer `pending` for those that have reached the disk.
+    pub fn tell_pending(
+        &mut self,
+        evidence: Evidence,
+        verdicts: &mut Verdicts,
+        out: &mut Outbox,
+    ) -> Vec<(Ticket, Answer)> {
+        let mut answers = Vec::new();
         let mut next = self.open.partition_point(|open| open.pending == Pending::Told);
         while let Some(open) = self.open.get(next)
             && let Pending::Writing { logged_at } = open.pending
             && (out.is_durable(logged_at) || mutant("pending-before-sync"))
         {
-            let (mut answers, mut offsets, mut questions) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut offsets, mut questions) = (Vec::new(), Vec::new());
             for (offset, bytes) in open.chunk.transfers().enumerate() {
                 if evidence.has_unspent_input(bytes) {
                     answers.extend(open.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
@@ -191,10 +214,10 @@ impl Outcomes {
                 let asker = Asker::Pending { chunk_id: open.chunk_id, offsets };
                 verdicts.ask(asker, questions, evidence, out);
             }
-            out.answer(answers);
             self.mark_told(next);
             next += 1;
         }
+        answers
     }
 
     /// The answers for transfers that were about to be called `pending`, given what history says.

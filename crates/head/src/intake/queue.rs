@@ -56,10 +56,11 @@ impl CheckQueue {
         {
             let count = self.unchecked.len().min(full_batch);
             let submissions: Vec<_> = self.unchecked.drain(..count).collect();
-            let transfers = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
+            let transfers: Vec<_> = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { submissions, checked: None });
-            let is_light = lanes.round_size().is_light(count);
+            let is_light =
+                lanes.round_size().is_light(count, transfers.iter().map(Bytes::len).sum());
             out.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
     }

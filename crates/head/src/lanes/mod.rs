@@ -21,6 +21,7 @@ pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts, weight};
 use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize, good_batch};
 use crate::config::Identity;
 use crate::executor::Executor;
+use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::jobs::checks::{CheckedChunk, ChunkId};
 use crate::jobs::load::Executed;
@@ -34,6 +35,8 @@ use crate::votes::Votes;
 const BACKLOG_WEIGHT: usize = MAX_PART_BYTES / 4;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
+/// A peer with this much under check is not read until half of it is done.
+const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PART_BYTES;
 
 /// What a member's seals say besides their transfers.
 #[derive(Clone, Default)]
@@ -46,10 +49,36 @@ pub(crate) struct Statement {
 pub(crate) struct Ran {
     pub executed: Executed,
     pub logged_at: LogPosition,
-    /// This member's chunks in it, and the position of their first transfer.
-    pub own_chunks: Vec<ChunkId>,
+    /// The position of this member's first transfer.
     pub own_start: u32,
     pub transfers: usize,
+    me: usize,
+    own_chunk_ids: Vec<ChunkId>,
+    checked: Vec<Vec<CheckedChunk>>,
+}
+
+impl Ran {
+    pub fn own_chunks(&self) -> impl Iterator<Item = (ChunkId, &CheckedChunk)> {
+        self.own_chunk_ids.iter().copied().zip(&self.checked[self.me])
+    }
+
+    pub fn finish(self, out: &mut Outbox) -> (Executed, LogPosition) {
+        if self.transfers > HEAVY_ROUND_TRANSFERS {
+            out.run(Task::Free(self.checked));
+        }
+        (self.executed, self.logged_at)
+    }
+}
+
+/// What is known of one member's lane.
+#[derive(Clone, Default)]
+struct Lane {
+    /// What its newest seal said, and for which round.
+    said: Statement,
+    said_round: u64,
+    /// The front of its tail, and since when that has been there.
+    tail_front: Option<(ChunkId, u64)>,
+    is_reading_paused: bool,
 }
 
 pub(crate) struct Lanes {
@@ -59,8 +88,10 @@ pub(crate) struct Lanes {
     round_size: RoundSize,
     /// This member has sealed every round up to here.
     sealed: u64,
-    /// What each member's newest seal said.
-    said: Vec<Statement>,
+    /// The oldest round that has a seal and has not run, and since when it has been that.
+    open_round: Option<(u64, u64)>,
+    /// In the manifest's order.
+    lanes: Vec<Lane>,
 }
 
 impl Lanes {
@@ -71,7 +102,8 @@ impl Lanes {
             pacer: Pacer::new(members, identity.tuning.tick_us),
             round_size: RoundSize::default(),
             sealed: 0,
-            said: vec![Statement::default(); members],
+            open_round: None,
+            lanes: vec![Lane::default(); members],
             identity,
         }
     }
@@ -89,12 +121,57 @@ impl Lanes {
     }
 
     pub fn said_by(&self, member: usize) -> &Statement {
-        &self.said[member]
+        &self.lanes[member].said
+    }
+
+    /// Since when `peer` has had the same transfers streamed, and not sealed.
+    pub fn unsealed_since_us(&self, peer: usize) -> Option<u64> {
+        self.lanes[peer].tail_front.map(|(_, since_us)| since_us)
+    }
+
+    /// When a member first sealed one of the rounds that have yet to run.
+    pub fn open_since_us(&self) -> Option<u64> {
+        self.open_round.map(|(_, since_us)| since_us)
+    }
+
+    pub fn is_reading_paused(&self, peer: usize) -> bool {
+        self.lanes[peer].is_reading_paused
+    }
+
+    /// Notes what has begun to wait, and reads only from peers whose checks are not piling up.
+    pub fn watch(&mut self, links: &Links, out: &mut Outbox) {
+        let now_us = out.now_us();
+        let since =
+            |known: Option<(u64, u64)>, id| known.filter(|it| it.0 == id).unwrap_or((id, now_us));
+        self.open_round = self.parts.lowest_round().map(|round| since(self.open_round, round));
+        for peer in self.identity.peers() {
+            let lane = &mut self.lanes[peer];
+            lane.tail_front = self.parts.tail_front(peer).map(|id| since(lane.tail_front, id));
+            let limit = MAX_WEIGHT_UNDER_CHECK >> usize::from(lane.is_reading_paused);
+            let is_paused = self.parts.weight_under_check(peer) >= limit;
+            if let Some(link) = links.link_to(peer).filter(|_| is_paused != lane.is_reading_paused)
+            {
+                lane.is_reading_paused = is_paused;
+                // What has been waiting for a fuller batch must be checked now.
+                out.poll_again();
+                out.push(Effect::Reading { link, is_paused });
+            }
+        }
+    }
+
+    fn note_seal(&mut self, member: usize, seal: &Seal) {
+        let lane = &mut self.lanes[member];
+        if seal.round >= lane.said_round {
+            lane.said =
+                Statement { final_height: seal.final_height, proposals: seal.proposals.clone() };
+            lane.said_round = seal.round;
+        }
     }
 
     pub fn on_new_link(&mut self, peer: usize) {
         self.parts.drop_tail(peer);
         self.pacer.forget(peer);
+        (self.lanes[peer].said_round, self.lanes[peer].is_reading_paused) = (0, false);
     }
 
     pub fn on_link_lost(&mut self, peer: usize) {
@@ -108,8 +185,8 @@ impl Lanes {
     /// Forgets all that a restart would.
     pub fn clear(&mut self) {
         self.parts.drop_rounds_through(u64::MAX);
-        (0..self.said.len()).for_each(|member| self.parts.drop_tail(member));
-        self.said.fill(Statement::default());
+        (0..self.lanes.len()).for_each(|member| self.parts.drop_tail(member));
+        self.lanes.fill(Lane::default());
         self.sealed = 0;
     }
 
@@ -118,9 +195,16 @@ impl Lanes {
         self.parts.drop_rounds_through(last);
     }
 
-    /// Adds to this member's own lane. Peers get it with their greeting, if not from the caller.
     pub fn extend_own(&mut self, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
         self.parts.extend_tail(self.identity.me, chunk, checked)
+    }
+
+    /// Sends peers as much of this member's tail as they must take. A new link gets the same with
+    /// its greeting.
+    pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
+        while let Some(chunk) = self.parts.stream_next(self.identity.me) {
+            links.broadcast(Message::Chunk(chunk.clone()), out);
+        }
     }
 
     pub fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), Offence> {
@@ -128,6 +212,7 @@ impl Lanes {
             return Err("it streamed too much without sealing");
         }
         self.parts.extend_tail(peer, chunk, None);
+        self.parts.stream_next(peer);
         Ok(())
     }
 
@@ -141,8 +226,7 @@ impl Lanes {
         now_us: u64,
     ) -> Result<(), Offence> {
         check_seal(&seal, votes)?;
-        let proposals = seal.proposals.clone();
-        self.said[peer] = Statement { final_height: seal.final_height, proposals };
+        self.note_seal(peer, &seal);
         self.pacer.on_peer_seal(peer, seal.round, !seal.chunks.is_empty(), now_us);
         self.parts.seal_tail(peer, seal, signature)
     }
@@ -161,6 +245,9 @@ impl Lanes {
         let (round, is_own) = (part.seal.round, author == self.identity.me);
         if author != peer && !is_own {
             return Err("it passed on another member's part");
+        }
+        if !is_own {
+            self.note_seal(peer, &part.seal);
         }
         if round <= executed || self.parts.has_part(round, author) || (is_own && !takes_back) {
             return Ok(None);
@@ -184,15 +271,21 @@ impl Lanes {
     pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
         let waiting = self.parts.unchecked_transfers();
         let usual = self.round_size.share(BATCHES_PER_ROUND);
-        if waiting == 0 || (waiting < usual && self.parts.seals(executed + 1).is_none()) {
+        let is_urgent = || {
+            self.parts.seals(executed + 1).is_some()
+                || self.lanes.iter().any(|it| it.is_reading_paused)
+        };
+        if waiting == 0 || (waiting < usual && !is_urgent()) {
             return;
         }
+        let unchecked = self.parts.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
         let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
-        let is_light = self.round_size.is_light(waiting);
+        let is_light =
+            self.round_size.is_light(waiting, unchecked.iter().map(|it| it.1.byte_len()).sum());
         let batch = waiting / ((waiting + enough / 2) / enough).max(1);
         let (mut chunks, mut transfers) = (Vec::new(), 0);
-        let mut unchecked = self.parts.take_unchecked().into_iter().peekable();
+        let mut unchecked = unchecked.into_iter().peekable();
         while let Some((id, chunk)) = unchecked.next() {
             transfers += chunk.count();
             chunks.push((id, chunk));
@@ -236,7 +329,7 @@ impl Lanes {
 
     /// Whether this member has something to say that none of its seals has carried yet.
     pub fn is_news(&self, statement: &Statement, ledger: &LedgerView) -> bool {
-        let Statement { final_height, proposals: said } = &self.said[self.identity.me];
+        let Statement { final_height, proposals: said } = self.said_by(self.identity.me);
         let new = &statement.proposals;
         ledger.has_event_above(*final_height)
             || (new.end && !said.end)
@@ -247,6 +340,7 @@ impl Lanes {
 
     pub fn seal(&mut self, round: u64, statement: Statement, links: &Links, out: &mut Outbox) {
         assert_eq!(round, self.sealed + 1, "rounds are sealed once, and in order");
+        self.stream(links, out);
         let Identity { head, me, key, .. } = &*self.identity;
         let seal = Seal {
             round,
@@ -258,9 +352,10 @@ impl Lanes {
         };
         let signature = key.sign(Domain::Seal, &seal.digest(*head));
         self.pacer.on_own_seal(round, !seal.chunks.is_empty(), out.now_us());
-        (self.sealed, self.said[*me]) = (round, statement);
+        (self.sealed, self.lanes[*me].said) = (round, statement);
         links.broadcast(Message::Seal { seal: seal.clone(), signature }, out);
         self.parts.seal_tail(*me, seal, signature).expect("its own part fits");
+        self.stream(links, out);
     }
 
     /// Has the next round run, once all of it is in and checked. The error names a member whose
@@ -282,12 +377,10 @@ impl Lanes {
             in_order.extend(checked[member].iter().flat_map(|chunk| &chunk.transfers));
         }
         let (executed, logged_at) = executor.execute(parts, events, &in_order, out);
-        let (transfers, own_chunks) = (in_order.len(), chunk_ids.swap_remove(self.identity.me));
+        let (me, transfers) = (self.identity.me, in_order.len());
         self.round_size.on_executed(transfers);
-        if transfers > HEAVY_ROUND_TRANSFERS {
-            out.run(Task::Free(checked));
-        }
-        Ok(Some(Ran { executed, logged_at, own_chunks, own_start, transfers }))
+        let own_chunk_ids = chunk_ids.swap_remove(me);
+        Ok(Some(Ran { executed, logged_at, own_start, transfers, me, own_chunk_ids, checked }))
     }
 
     /// The next round's number and ledger events, once its seals are in and the events known.

@@ -10,7 +10,8 @@ use crate::message::Offence;
 
 /// The most that a member lets its clients have waiting.
 pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
-const MAX_TAIL_WEIGHT: usize = 2 * MAX_OPEN_WEIGHT;
+/// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
+const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PART_BYTES;
 
 /// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
 pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
@@ -26,10 +27,19 @@ struct Stored {
     checked: Option<CheckedChunk>,
 }
 
+/// A chunk that waits for its check, or is being checked. It may have been discarded since.
+struct UnderCheck {
+    member: usize,
+    weight: usize,
+}
+
 #[derive(Default)]
 struct Tail {
     chunks: VecDeque<ChunkId>,
     weight: usize,
+    /// How many chunks at its front have been streamed, and their weight.
+    streamed: usize,
+    streamed_weight: usize,
 }
 
 struct Sealed {
@@ -51,6 +61,9 @@ pub(crate) struct Parts {
     tails: Vec<Tail>,
     /// By round, then member. Only rounds that are not yet executed.
     rounds: BTreeMap<u64, Vec<Option<Sealed>>>,
+    under_check: BTreeMap<ChunkId, UnderCheck>,
+    /// By member.
+    weight_under_check: Vec<usize>,
     unchecked: Vec<ChunkId>,
     /// Transfers not yet handed out for checking.
     unchecked_transfers: usize,
@@ -65,12 +78,15 @@ impl Parts {
             next_id: 0,
             tails: (0..members).map(|_| Tail::default()).collect(),
             rounds: BTreeMap::new(),
+            under_check: BTreeMap::new(),
+            weight_under_check: vec![0; members],
             unchecked: Vec::new(),
             unchecked_transfers: 0,
             backlog: 0,
         }
     }
 
+    #[cfg(test)]
     pub fn backlog(&self) -> usize {
         self.backlog
     }
@@ -87,7 +103,27 @@ impl Parts {
     }
 
     pub fn tail_has_room(&self, member: usize, chunk: &Chunk) -> bool {
-        self.tails[member].weight + chunk_weight(chunk) <= MAX_TAIL_WEIGHT
+        self.tails[member].streamed_weight + chunk_weight(chunk) <= MAX_STREAMED_WEIGHT
+    }
+
+    pub fn weight_under_check(&self, member: usize) -> usize {
+        self.weight_under_check[member]
+    }
+
+    /// Counts the next chunk of the tail as streamed, if there is one and the limit allows.
+    pub fn stream_next(&mut self, member: usize) -> Option<&Chunk> {
+        let chunk = &self.stored[self.tails[member].chunks.get(self.tails[member].streamed)?].chunk;
+        if !self.tail_has_room(member, chunk) {
+            return None;
+        }
+        self.tails[member].streamed += 1;
+        self.tails[member].streamed_weight += chunk_weight(chunk);
+        Some(chunk)
+    }
+
+    /// Names the oldest chunk that `member` has not sealed.
+    pub fn tail_front(&self, member: usize) -> Option<ChunkId> {
+        self.tails[member].chunks.front().copied()
     }
 
     pub fn extend_tail(
@@ -97,13 +133,17 @@ impl Parts {
         checked: Option<CheckedChunk>,
     ) -> ChunkId {
         self.tails[member].weight += chunk_weight(&chunk);
-        let id = self.store(chunk, checked);
+        let id = self.store(member, chunk, checked);
         self.tails[member].chunks.push_back(id);
         id
     }
 
-    pub fn tail(&self, member: usize) -> impl Iterator<Item = &Chunk> {
-        self.tails[member].chunks.iter().map(|id| &self.stored[id].chunk)
+    pub fn streamed_tail(&self, member: usize) -> impl Iterator<Item = &Chunk> {
+        self.tails[member]
+            .chunks
+            .iter()
+            .take(self.tails[member].streamed)
+            .map(|id| &self.stored[id].chunk)
     }
 
     pub fn tail_weight(&self, member: usize) -> usize {
@@ -134,11 +174,14 @@ impl Parts {
         signature: Signature,
     ) -> Result<(), Offence> {
         let tail = &mut self.tails[member];
-        if seal.chunks.len() > tail.chunks.len() {
+        if seal.chunks.len() > tail.streamed {
             return Err("it sealed chunks that it never sent");
         }
         let chunks: Vec<ChunkId> = tail.chunks.drain(..seal.chunks.len()).collect();
-        tail.weight -= chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum::<usize>();
+        let weight: usize = chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum();
+        tail.streamed -= chunks.len();
+        tail.streamed_weight -= weight;
+        tail.weight -= weight;
         self.place(member, Sealed { seal, signature, chunks })
     }
 
@@ -150,7 +193,7 @@ impl Parts {
         if chunks.len() != seal.chunks.len() {
             return Err("it sent a part that does not match its seal");
         }
-        let chunks = chunks.into_iter().map(|chunk| self.store(chunk, None)).collect();
+        let chunks = chunks.into_iter().map(|chunk| self.store(member, chunk, None)).collect();
         self.place(member, Sealed { seal, signature, chunks })
     }
 
@@ -166,6 +209,10 @@ impl Parts {
         })
     }
 
+    pub fn lowest_round(&self) -> Option<u64> {
+        self.rounds.first_key_value().map(|(round, _)| *round)
+    }
+
     /// The highest round that any member has sealed, among those not yet executed.
     pub fn highest_round(&self) -> u64 {
         self.rounds.last_key_value().map_or(0, |(round, _)| *round)
@@ -179,12 +226,25 @@ impl Parts {
 
     pub fn take_unchecked(&mut self) -> Vec<(ChunkId, Chunk)> {
         self.unchecked_transfers = 0;
-        let ids = self.unchecked.drain(..);
-        ids.filter_map(|id| Some((id, self.stored.get(&id)?.chunk.clone()))).collect()
+        let mut chunks = Vec::new();
+        for id in std::mem::take(&mut self.unchecked) {
+            match self.stored.get(&id) {
+                Some(stored) => chunks.push((id, stored.chunk.clone())),
+                None => self.end_check(id),
+            }
+        }
+        chunks
+    }
+
+    fn end_check(&mut self, id: ChunkId) {
+        let UnderCheck { member, weight } =
+            self.under_check.remove(&id).expect("a check ends once");
+        self.weight_under_check[member] -= weight;
     }
 
     pub fn on_checked(&mut self, chunks: Vec<(ChunkId, CheckedChunk)>) {
         for (id, checked) in chunks {
+            self.end_check(id);
             if let Some(stored) = self.stored.get_mut(&id) {
                 stored.checked = Some(checked);
             }
@@ -240,10 +300,13 @@ impl Parts {
         Ok(())
     }
 
-    fn store(&mut self, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
+    fn store(&mut self, member: usize, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
         self.next_id += 1;
         self.backlog += chunk.count();
         if checked.is_none() {
+            let weight = chunk_weight(&chunk);
+            self.under_check.insert(self.next_id, UnderCheck { member, weight });
+            self.weight_under_check[member] += weight;
             self.unchecked.push(self.next_id);
             self.unchecked_transfers += chunk.count();
         }

@@ -6,6 +6,8 @@ const SMALLEST_BATCH: usize = 24;
 const LARGEST_BATCH: usize = 1024;
 /// A longer check on the member's own thread would hold up the votes of other rounds.
 const LIGHT_TRANSFERS: usize = 12;
+/// Bytes bound the signatures, of which one transfer may have over a hundred.
+const LIGHT_BYTES: usize = 5 * 1024;
 /// With larger rounds, executing them is all that the member's own thread has time for.
 pub(super) const HEAVY_ROUND_TRANSFERS: usize = 512;
 
@@ -24,8 +26,8 @@ impl RoundSize {
     }
 
     /// Whether checking this many transfers is best done without leaving the member's thread.
-    pub fn is_light(self, transfers: usize) -> bool {
-        transfers <= LIGHT_TRANSFERS && self.0 <= HEAVY_ROUND_TRANSFERS
+    pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
+        transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.

@@ -5,6 +5,7 @@ use headwater_ledger::testkit::TestHead;
 use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;
+use crate::JobKind;
 use crate::config::tests::{PROCESS, two_members};
 
 const LINK: LinkId = 1;
@@ -83,4 +84,53 @@ fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
         }
     }
     panic!("it never waited that long");
+}
+
+#[test]
+fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
+    let (mut member, head) = far_behind();
+    let signature = head.members[1].head.sign(Domain::Seal, &Hash::default());
+    let chunk = Chunk::pack(std::iter::repeat_n(&[0; 250][..], 1000)).remove(0);
+    let (mut checks, mut sent, mut is_paused) = (Vec::new(), 0, false);
+    while !is_paused {
+        sent += chunk.byte_len();
+        assert!(sent < 10 << 20, "it is still being read");
+        // A seal for an old round takes the chunk out of every other limit.
+        let (chunks, proposals) = (vec![chunk.hash()], Proposals::default());
+        let seal = Seal { round: 1, salt: None, chunks, clock_ms: 0, final_height: 0, proposals };
+        for message in [Message::Chunk(chunk.clone()), Message::Seal { seal, signature }] {
+            member.handle(at(0), Event::Message { link: LINK, message });
+            for effect in member.poll(at(0)) {
+                match effect {
+                    Effect::Run(job) if job.kind() == JobKind::Compute => checks.push(job),
+                    Effect::Reading { link: LINK, is_paused: true } => is_paused = true,
+                    _ => {}
+                }
+            }
+        }
+    }
+    let opened = headwater_store::open(
+        Arc::new(FakeDisk::new(0)),
+        head.manifest.head_id(),
+        StoreConfig::default(),
+    );
+    let archive = opened.unwrap().1;
+    checks.into_iter().for_each(|job| member.handle(at(0), Event::Done(job.run(&archive))));
+    let is_resumed = |it: &Effect| matches!(it, Effect::Reading { is_paused: false, .. });
+    assert!(member.poll(at(0)).iter().any(is_resumed));
+}
+
+#[test]
+fn a_link_is_kept_for_as_long_as_bytes_arrive_on_it() {
+    let is_dropped_within_a_minute = |is_receiving: bool| {
+        let mut member = Member::new(two_members().0, Summary::default(), at(0));
+        member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: PROCESS });
+        (0..60 * SECOND_US).step_by(250_000).any(|now_us| {
+            if is_receiving {
+                member.handle(at(now_us), Event::Receiving { link: LINK });
+            }
+            member.poll(at(now_us)).iter().any(|it| matches!(it, Effect::Disconnect { .. }))
+        })
+    };
+    assert!(is_dropped_within_a_minute(false) && !is_dropped_within_a_minute(true));
 }

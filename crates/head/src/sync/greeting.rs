@@ -14,7 +14,7 @@ pub(crate) fn greeting(me: usize, peer: usize, votes: &Votes, parts: &Parts) -> 
         let sealed = executed.chain(parts.parts_of(member));
         messages.extend(sealed.map(|part| Message::Part { member: member as u8, part }));
     }
-    messages.extend(parts.tail(me).cloned().map(Message::Chunk));
+    messages.extend(parts.streamed_tail(me).cloned().map(Message::Chunk));
     let signatures = votes.signing().own_signatures();
     messages.extend(signatures.map(|(number, signature)| Message::Signature { number, signature }));
     messages.push(Message::Synced);

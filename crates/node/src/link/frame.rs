@@ -18,20 +18,13 @@ pub async fn read_frame<T: BorshDeserialize>(
     max_bytes: usize,
 ) -> Result<T> {
     let length = read_length(reader, max_bytes).await?;
-    read_value(reader, length).await
+    let mut bytes = vec![0; length];
+    reader.read_exact(&mut bytes).await?;
+    Ok(decode(&bytes)?)
 }
 
 pub async fn read_length(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<usize> {
     let length = reader.read_u32_le().await? as usize;
     ensure!(length <= max_bytes, "it sent a message of {length} bytes; the limit is {max_bytes}");
     Ok(length)
-}
-
-pub async fn read_value<T: BorshDeserialize>(
-    reader: &mut (impl AsyncRead + Unpin),
-    length: usize,
-) -> Result<T> {
-    let mut bytes = vec![0; length];
-    reader.read_exact(&mut bytes).await?;
-    Ok(decode(&bytes)?)
 }

@@ -3,15 +3,16 @@
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use headwater_format::decode;
+use headwater_head::{Event, Incarnation, LinkId, MAX_MESSAGE_BYTES};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-use super::frame::{read_length, read_value};
+use super::frame::read_length;
 use super::secure::Stream;
 use crate::driver::{Input, Inputs};
 
@@ -24,6 +25,7 @@ const MAX_UNREAD_BYTES: usize = 4 << 20;
 const FRAME_OVERHEAD_BYTES: usize = 128;
 /// How much is encrypted ahead of the socket, and so the most that one system call writes.
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
+const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(250);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
@@ -58,10 +60,16 @@ pub struct Outbox {
     staged: Vec<Bytes>,
     batches: mpsc::UnboundedSender<Vec<Bytes>>,
     queued_bytes: Arc<AtomicUsize>,
+    is_paused: watch::Sender<bool>,
     _open: oneshot::Sender<()>,
 }
 
 impl Outbox {
+    /// TCP then slows the peer down.
+    pub fn pause_reading(&self, is_paused: bool) {
+        self.is_paused.send_replace(is_paused);
+    }
+
     pub fn stage(&mut self, frame: Bytes) {
         self.staged.push(frame);
     }
@@ -95,8 +103,9 @@ pub async fn run(link: LinkId, mut stream: Stream, remote: Remote, inputs: &Inpu
     let (batches, outgoing) = mpsc::unbounded_channel();
     let (_open, dropped) = oneshot::channel();
     let queued = Arc::new(AtomicUsize::new(0));
-    let outbox =
-        Outbox { remote, staged: Vec::new(), batches, queued_bytes: queued.clone(), _open };
+    let (is_paused, pauses) = watch::channel(false);
+    let (staged, queued_bytes) = (Vec::new(), queued.clone());
+    let outbox = Outbox { remote, staged, batches, queued_bytes, is_paused, _open };
     if inputs.send(Input::LinkUp { link, outbox }).await.is_err() {
         return;
     }
@@ -108,7 +117,7 @@ pub async fn run(link: LinkId, mut stream: Stream, remote: Remote, inputs: &Inpu
     let result = tokio::select! {
         biased;
         result = write(writer, outgoing, &queued) => result,
-        result = read(reader, link, is_peer, inputs) => result,
+        result = read(reader, link, is_peer, pauses, inputs) => result,
         () = given_up => Ok(()),
     };
     if let Err(error) = result {
@@ -127,27 +136,45 @@ async fn read(
     mut reader: impl AsyncRead + Unpin,
     link: LinkId,
     is_peer: bool,
+    mut pauses: watch::Receiver<bool>,
     inputs: &Inputs,
 ) -> Result<()> {
     let limit = if is_peer { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
     let room = Arc::new(Semaphore::new(MAX_UNREAD_BYTES));
     loop {
+        // An error means that the link is being closed.
+        let _ = pauses.wait_for(|is_paused| !is_paused).await;
         let length = read_length(&mut reader, limit).await?;
         let room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
+        let bytes = read_slowly(&mut reader, length, link, inputs).await?;
         let input = match is_peer {
-            true => Input::Message {
-                link,
-                message: read_value(&mut reader, length).await?,
-                _room: room,
-            },
-            false => Input::FromMate {
-                link,
-                message: read_value(&mut reader, length).await?,
-                _room: room,
-            },
+            true => Input::Message { link, message: decode(&bytes)?, _room: room },
+            false => Input::FromMate { link, message: decode(&bytes)?, _room: room },
         };
         if inputs.send(input).await.is_err() {
             return Ok(());
+        }
+    }
+}
+
+/// On a slow link one message can take longer than a member waits for a sign of life.
+async fn read_slowly(
+    reader: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    link: LinkId,
+    inputs: &Inputs,
+) -> Result<Vec<u8>> {
+    let (mut bytes, mut told) = (Vec::with_capacity(length), None);
+    loop {
+        let rest = (length - bytes.len()) as u64;
+        let read = (&mut *reader).take(rest).read_buf(&mut bytes).await?;
+        if bytes.len() == length {
+            return Ok(bytes);
+        }
+        ensure!(read > 0, "it closed the connection");
+        if told.get_or_insert_with(Instant::now).elapsed() >= SIGN_OF_LIFE_GAP {
+            told = None;
+            let _ = inputs.send(Event::Receiving { link }.into()).await;
         }
     }
 }

@@ -3,10 +3,12 @@
 mod disputes;
 mod endpoints;
 mod funding;
+mod junk;
 mod mass_close;
 mod mutants;
 mod restarts;
 mod rivals;
 mod script;
 mod seeds;
+mod stalls;
 mod transfers;

@@ -1,6 +1,6 @@
 //! Crashes, bad disks, and long runs.
 
-use headwater_format::{Answer, Output, Phase, encode};
+use headwater_format::{Answer, Body, Entry, EntryId, Output, Phase, encode};
 use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
 use headwater_store::{Disk, StoreConfig};
@@ -106,10 +106,8 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     let smallest = wallets.snapshot.entries.iter().min_by_key(|(_, entry)| entry.amount);
     let unsaved = wallets.pay(&smallest.map(|(id, entry)| [(*id, *entry)]).unwrap());
     world.send_transfer(0, &unsaved);
-    let crumbs = |amount| vec![Output::new(amount, world.address(1)); 250];
-    let splits: Vec<_> = (1..=10).map(crumbs).collect();
-    let rivals = splits.into_iter().map(|outputs| encode(&world.spend(outputs))).collect();
-    let tickets = world.submit(1, rivals);
+    let bulk = bulky_chain(&mut world);
+    let tickets = world.submit(1, bulk);
     world.wait_for("the round", |world| {
         world.nodes[0].archive().is_some_and(|it| it.rounds().contains(&round))
     })?;
@@ -312,10 +310,8 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
 
     // A round large enough for a checkpoint is saved, and the peer stops before another can be.
     let round = world.saved() + 1;
-    let crumbs = |amount| vec![Output::new(amount, world.address(1)); 250];
-    let splits: Vec<_> = (1..=10).map(crumbs).collect();
-    let rivals = splits.into_iter().map(|outputs| encode(&world.spend(outputs))).collect();
-    let tickets = world.submit(0, rivals);
+    let bulk = bulky_chain(&mut world);
+    let tickets = world.submit(0, bulk);
     world.await_outcome(tickets[0])?;
     world.inject(Fault::Pause { node: 1 })?;
     world.run_blocks(1)?;
@@ -340,4 +336,23 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
     world.heal_all()?;
     world.trade(2)?;
     world.exit(0)
+}
+
+/// Over 100 KB of valid transfers, which split the largest entry and merge it again in turn.
+fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
+    let mut wallets = world.wallets(0);
+    let largest = wallets.snapshot.entries.iter().max_by_key(|(_, entry)| entry.amount);
+    let mut coins: Vec<_> = largest.map(|(id, entry)| (*id, *entry)).into_iter().collect();
+    let Entry { amount, address } = coins[0].1;
+    let link = |crumbs: u64| {
+        let crumb = Output { reference: vec![0; 36], ..Output::new(1, address) };
+        let mut outputs = vec![crumb; crumbs as usize];
+        outputs.push(Output::new(amount - crumbs, address));
+        let body = Body::new(coins.iter().map(|(id, _)| *id).collect(), outputs);
+        let transfer = wallets.sign(body, &coins);
+        let made = transfer.body.outputs.iter().map(Output::entry).enumerate();
+        coins = made.map(|(at, entry)| (EntryId::of_output(transfer.id(), at), entry)).collect();
+        encode(&transfer)
+    };
+    [120, 0].repeat(8).into_iter().map(link).collect()
 }

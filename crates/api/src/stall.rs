@@ -1,0 +1,72 @@
+//! Who owes what in a stall, as a member sees it and as its peers tell it.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Owed {
+    /// A link, and what it must send on a new one.
+    Greeting,
+    Seal,
+    Signature,
+    Hold,
+    /// A seal that admits that an event on the main ledger is final.
+    FinalHeight,
+    /// The seal for transfers that it has streamed.
+    TailSeal,
+    DepositProposal,
+    CheckpointProposal,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Debt {
+    pub member: usize,
+    pub what: Owed,
+}
+
+impl fmt::Display for Debt {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let what = match self.what {
+            Owed::Greeting => "a link",
+            Owed::Seal => "a seal",
+            Owed::Signature => "a signature",
+            Owed::Hold => "a hold",
+            Owed::FinalHeight => "its word on a final block",
+            Owed::TailSeal => "the seal for its transfers",
+            Owed::DepositProposal => "its approval of a deposit",
+            Owed::CheckpointProposal => "its checkpoint",
+        };
+        write!(f, "member {} owes {what}", self.member)
+    }
+}
+
+/// What a member tells its peers about itself. They cannot check it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    /// Nothing at its own end keeps it from signing and holding.
+    pub can_vote: bool,
+    /// The links that it lacks, and what it has waited for, for over a second.
+    pub owed: Vec<Debt>,
+    /// Until it closes the head, unless the stall ends.
+    pub closes_in_blocks: Option<u64>,
+}
+
+impl Standing {
+    pub fn is_well(&self) -> bool {
+        self.can_vote && self.owed.is_empty() && self.closes_in_blocks.is_none()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct PeerReport {
+    pub member: usize,
+    #[serde(flatten)]
+    pub standing: Standing,
+}

@@ -1,0 +1,59 @@
+//! Confirms that no other process has taken this member's place.
+//!
+//! A successor must replace every link before it signs, and an honest peer answers only on its
+//! newest. But any peer may lie, so all must answer. The member's own machines can vouch alone.
+
+use headwater_mutants::mutant;
+
+use crate::config::Identity;
+use crate::links::Links;
+use crate::message::Message;
+use crate::outbox::Outbox;
+
+/// A ping may have been lost with its link.
+const PING_AGAIN_US: u64 = 100_000;
+
+pub(crate) struct Barrier {
+    me: usize,
+    /// By member, when the newest ping was sent that it has answered.
+    answered_us: Vec<Option<u64>>,
+    pinged_us: Option<u64>,
+    vouched_us: Option<u64>,
+}
+
+impl Barrier {
+    pub fn new(identity: &Identity) -> Self {
+        let answered_us = vec![None; identity.members()];
+        Self { me: identity.me, answered_us, pinged_us: None, vouched_us: None }
+    }
+
+    /// This process was still the member's only one at that time.
+    pub fn confirmed_us(&self) -> Option<u64> {
+        let peers = (0..).zip(&self.answered_us).filter(|(peer, _)| *peer != self.me);
+        let answers = peers.map(|(_, answered_us)| *answered_us);
+        let by_peers = if mutant("trust-one-pong") { answers.max() } else { answers.min() };
+        by_peers.flatten().max(self.vouched_us)
+    }
+
+    pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
+        self.answered_us[peer] = self.answered_us[peer].max(Some(sent_us));
+    }
+
+    pub fn on_vouched(&mut self, asked_us: u64) {
+        self.vouched_us = self.vouched_us.max(Some(asked_us));
+    }
+
+    /// Asks the peers that have not answered since `since_us`, one round of pings at a time.
+    pub fn confirm(&mut self, since_us: u64, links: &Links, out: &mut Outbox) {
+        let unanswered = self.pinged_us.filter(|&at_us| self.confirmed_us() < Some(at_us));
+        if self.confirmed_us() < Some(since_us)
+            && unanswered.is_none_or(|at_us| out.reached_or_wake(at_us + PING_AGAIN_US))
+        {
+            let now_us = out.now_us();
+            let is_needed = |peer: usize| self.answered_us[peer] < Some(since_us);
+            links.broadcast_where(Message::Ping(now_us), is_needed, out);
+            self.pinged_us = Some(now_us);
+            out.wake_by(now_us + PING_AGAIN_US);
+        }
+    }
+}

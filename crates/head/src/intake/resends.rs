@@ -1,0 +1,89 @@
+//! Joins a resend to its first copy, while that waits for its answer, and gives both the same.
+
+use foldhash::HashMap;
+use headwater_format::{Answer, TransferId};
+
+use crate::outbox::Outbox;
+use crate::request::Ticket;
+
+struct FirstCopy {
+    id: TransferId,
+    is_pending: bool,
+    resends: Vec<Ticket>,
+}
+
+#[derive(Default)]
+pub(super) struct Resends {
+    tickets: HashMap<TransferId, Ticket>,
+    first_copies: HashMap<Ticket, FirstCopy>,
+    joined: usize,
+}
+
+impl Resends {
+    pub fn transfers(&self) -> usize {
+        self.joined
+    }
+
+    /// Only for a copy that has passed every rule: another's answer may be about its witnesses.
+    pub fn add_first_copy(&mut self, ticket: Ticket, id: TransferId) {
+        self.tickets.insert(id, ticket);
+        self.first_copies.insert(ticket, FirstCopy { id, is_pending: false, resends: Vec::new() });
+    }
+
+    /// Returns false if there is no first copy to join.
+    pub fn join(&mut self, ticket: Ticket, id: &TransferId, out: &mut Outbox) -> bool {
+        let Some(first) = self.tickets.get(id).and_then(|it| self.first_copies.get_mut(it)) else {
+            return false;
+        };
+        first.resends.push(ticket);
+        self.joined += 1;
+        if first.is_pending {
+            out.answer(vec![(ticket, Answer::Pending)]);
+        }
+        true
+    }
+
+    /// Every answer about a transfer in the lane goes through here.
+    pub fn answer(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+        for at in 0..answers.len() {
+            let (ticket, answer) = answers[at];
+            if answer != Answer::Pending {
+                let Some(first) = self.first_copies.remove(&ticket) else { continue };
+                self.tickets.remove(&first.id);
+                self.joined -= first.resends.len();
+                answers.extend(first.resends.into_iter().map(|resend| (resend, answer)));
+            } else if let Some(first) = self.first_copies.get_mut(&ticket) {
+                first.is_pending = true;
+                answers.extend(first.resends.iter().map(|&resend| (resend, answer)));
+            }
+        }
+        out.answer(answers);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Now;
+    use crate::interface::Effect;
+
+    #[test]
+    fn every_copy_hears_pending_once_and_then_the_outcome() {
+        let (mut resends, mut out) = (Resends::default(), Outbox::new(Now::default()));
+        let (id, pending, saved) =
+            (TransferId([1; 32]), Answer::Pending, Answer::Saved { snapshot: 3 });
+        resends.add_first_copy(0, id);
+        assert!(resends.join(1, &id, &mut out));
+        resends.answer(vec![(0, pending)], &mut out);
+        assert!(resends.join(2, &id, &mut out));
+        resends.answer(vec![(0, saved)], &mut out);
+        assert!(!resends.join(3, &id, &mut out) && resends.transfers() == 0);
+
+        let told = out.take_effects().into_iter().flat_map(|effect| match effect {
+            Effect::Answers(answers) => answers,
+            _ => Vec::new(),
+        });
+        let expected = [pending, saved].map(|answer| [0, 1, 2].map(|ticket| (ticket, answer)));
+        assert_eq!(told.collect::<Vec<_>>(), expected.concat());
+    }
+}

@@ -1,0 +1,155 @@
+//! Keeps out of the lane whatever would be skipped, so that it costs peers nothing.
+//!
+//! Invariant: a transfer is turned away only for a reason that held at a saved snapshot. One that
+//! fails against unsaved work waits until that work is saved, and is judged again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use headwater_format::Invalid;
+use headwater_mutants::mutant;
+use headwater_state::{Checked, Objection, OwnLane};
+
+use crate::evidence::Evidence;
+use crate::lanes::weight;
+use crate::outbox::Outbox;
+use crate::request::Ticket;
+
+/// After this many waits, each for another reason, a transfer is refused as it stands.
+const MAX_WAITS: u8 = 4;
+
+/// A client's transfer whose signatures are valid.
+pub(super) struct Candidate {
+    pub ticket: Ticket,
+    pub bytes: Bytes,
+    pub checked: Checked,
+    waits: u8,
+    /// When it first failed, and why it failed last.
+    failed: Option<(u64, Objection)>,
+}
+
+impl Candidate {
+    pub fn new(ticket: Ticket, bytes: Bytes, checked: Checked) -> Self {
+        Self { ticket, bytes, checked, waits: 0, failed: None }
+    }
+
+    pub fn weight(&self) -> usize {
+        weight(self.bytes.len(), 1)
+    }
+}
+
+pub(super) enum Screened {
+    /// It has entered the lane. A member with no current state cannot judge, and passes all.
+    Passed {
+        candidate: Candidate,
+        is_judged: bool,
+    },
+    Waiting,
+    Failed(Candidate, Invalid),
+    /// What it waits for keeps changing.
+    Contended(Candidate),
+}
+
+struct Waiting {
+    candidate: Candidate,
+    /// It waits until this round is saved, and this many of the lane's transfers have ended.
+    round: u64,
+    behind: u64,
+}
+
+pub(super) struct Screen {
+    me: usize,
+    lane: OwnLane,
+    waiting: VecDeque<Waiting>,
+    weight: usize,
+    /// The final height at which a transfer was last let through to raise the head's.
+    probed_height: u64,
+}
+
+impl Screen {
+    pub fn new(me: usize) -> Self {
+        Self { me, lane: OwnLane::new(me), waiting: VecDeque::new(), weight: 0, probed_height: 0 }
+    }
+
+    pub fn transfers(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// `entered` counts all transfers that have ever entered the lane.
+    pub fn judge(
+        &mut self,
+        mut candidate: Candidate,
+        entered: u64,
+        evidence: Evidence,
+        now_us: u64,
+    ) -> Screened {
+        let judged = evidence.judge(&self.lane, &candidate.checked);
+        let objection = judged.and_then(Result::err).filter(|_| !mutant("stream-junk"));
+        let Some(objection) = objection.filter(|_| !self.should_probe(&candidate, evidence)) else {
+            self.lane.add(&candidate.checked);
+            return Screened::Passed { candidate, is_judged: judged == Some(Ok(())) };
+        };
+        let (since_us, before) = candidate.failed.map_or((now_us, None), |it| (it.0, Some(it.1)));
+        let is_confirmed = before == Some(objection) || mutant("judge-by-unsaved-work");
+        match objection {
+            Objection::Invalid(reason) if is_confirmed => Screened::Failed(candidate, reason),
+            _ if candidate.waits >= MAX_WAITS => Screened::Contended(candidate),
+            _ => {
+                (candidate.waits, candidate.failed) =
+                    (candidate.waits + 1, Some((since_us, objection)));
+                self.weight += candidate.weight();
+                let round = evidence.executor.executed();
+                self.waiting.push_back(Waiting { candidate, round, behind: entered });
+                Screened::Waiting
+            }
+        }
+    }
+
+    /// Only a round can prove that a transfer has expired, and an idle head runs none. So for each
+    /// final block, one transfer that needs that proof goes through, and the rest wait behind it.
+    fn should_probe(&mut self, candidate: &Candidate, evidence: Evidence) -> bool {
+        let height = evidence.executor.header().map_or(0, |header| header.ledger_height);
+        let last = candidate.checked.transfer().and_then(|transfer| transfer.body.valid_until);
+        last.is_some_and(|last| (height..evidence.final_height).contains(&last))
+            && std::mem::replace(&mut self.probed_height, evidence.final_height)
+                < evidence.final_height
+    }
+
+    /// The oldest transfer that can be judged again, now that `ended` of the lane's have ended.
+    pub fn next_to_judge(&mut self, saved: u64, ended: u64) -> Option<Candidate> {
+        self.pop_if(|it| it.round <= saved && it.behind <= ended)
+    }
+
+    /// The oldest transfer, if it has waited for `patience_us`.
+    pub fn next_overdue(&mut self, patience_us: u64, out: &mut Outbox) -> Option<Candidate> {
+        self.pop_if(|it| {
+            let since_us = it.candidate.failed.map_or(0, |(since_us, _)| since_us);
+            out.reached_or_wake(since_us.saturating_add(patience_us))
+        })
+    }
+
+    fn pop_if(&mut self, is_due: impl FnOnce(&mut Waiting) -> bool) -> Option<Candidate> {
+        let candidate = self.waiting.pop_front_if(is_due)?.candidate;
+        self.weight -= candidate.weight();
+        Some(candidate)
+    }
+
+    pub fn on_executed<'a>(&mut self, passed: impl Iterator<Item = &'a Checked>) {
+        passed.for_each(|checked| self.lane.remove(checked));
+    }
+
+    /// Forgets the lane, but for what is `unstreamed`, and every judgement: the rounds that those
+    /// rested on may be replaced.
+    pub fn start_afresh<'a>(&mut self, unstreamed: impl Iterator<Item = &'a Checked>) {
+        self.lane = OwnLane::new(self.me);
+        unstreamed.for_each(|checked| self.lane.add(checked));
+        for Waiting { candidate, .. } in &mut self.waiting {
+            let undecided = Objection::Rival(candidate.checked.id);
+            candidate.failed = candidate.failed.map(|(since_us, _)| (since_us, undecided));
+        }
+    }
+}
