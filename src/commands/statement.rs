@@ -1,24 +1,28 @@
-use std::io::{BufWriter, stdout};
+use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use headwater_format::{Address, PublicKey};
-use headwater_reconcile::{Archive, Bound, Format, Party, Source, Statement};
+use anyhow::{Context, Result, ensure};
+use headwater_files::read_manifest;
+use headwater_format::{HeadAddress, PublicKey};
+use headwater_reconcile::{
+    Archive, Bound, Format, Party, Sheet, Signed, Source, Statement, Totals, Written,
+};
+use serde_json::json;
 
 use super::client::NodeArgs;
 use crate::output::Output;
 
-/// Write a statement: opening balance, movements, closing balance, and their certificates.
+/// Write statements: opening balance, movements, closing balance, and their proofs.
 ///
-/// It is CSV, or JSON with --json.
+/// They are CSV, a workbook if --out ends in .xlsx, or one line of JSON each with --json.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The account, as its exact address.
-    #[arg(required_unless_present = "owner")]
-    address: Option<Address>,
-    /// Instead, all accounts of this public key.
-    #[arg(long, value_name = "PUBLIC_KEY", conflicts_with = "address")]
-    owner: Option<PublicKey>,
+    /// The accounts, as their exact addresses.
+    #[arg(value_name = "ADDRESS", required_unless_present_any = ["owner", "verify"])]
+    addresses: Vec<HeadAddress>,
+    /// All accounts of this public key, as one statement. It can be repeated.
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    owner: Vec<PublicKey>,
     /// Open just after this snapshot, or at this UTC date or RFC 3339 time [default: the oldest].
     #[arg(long, value_name = "SNAPSHOT|TIME")]
     from: Option<Bound>,
@@ -34,39 +38,98 @@ pub struct Args {
     /// Write to this file, whole or not at all [default: standard output].
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Instead, check the statements in this JSON file, offline.
+    #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "owner"])]
+    verify: Option<PathBuf>,
+    /// For --verify: the head's manifest, from a source that you trust.
+    #[arg(long, value_name = "FILE", requires = "verify")]
+    manifest: Option<PathBuf>,
     #[command(flatten)]
     node: NodeArgs,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let party = args.address.map(Party::Address).or(args.owner.map(Party::Owner));
-    let party = party.context("say whose: give an address or --owner")?;
-    let source = match &args.archive {
-        Some(folder) => Source::Archive(Archive::open(folder)?),
-        None => Source::Member(args.node.client()?),
-    };
-    let (given, format) = (args.opening_balance, if out.json { Format::Json } else { Format::Csv });
+    if let (Some(file), Some(manifest)) = (&args.verify, &args.manifest) {
+        return verify(file, manifest, out);
+    }
+    let is_one = args.addresses.len() + args.owner.len() == 1;
+    ensure!(is_one || args.opening_balance.is_none(), "--opening-balance fits only one account");
     super::block_on(async {
-        let statement = Statement::new(source, party, args.from, args.to).await?;
         let Some(path) = &args.out else {
-            return statement.write(given, format, BufWriter::new(stdout())).await.map(drop);
+            let format = if out.json { Format::Json } else { Format::Csv };
+            return write(&args, format, stdout(), out).await.map(drop);
+        };
+        let format = match path.extension() {
+            Some(ending) if ending.eq_ignore_ascii_case("xlsx") => Format::Xlsx,
+            _ if out.json => Format::Json,
+            _ => Format::CsvFile,
         };
         let unwritable = || format!("cannot write {}", path.display());
         let draft = tempfile::NamedTempFile::new_in(Path::new(".").join(path).with_file_name(""));
         let draft = draft.with_context(unwritable)?;
-        let totals = statement.write(given, format, BufWriter::new(draft.as_file())).await?;
+        let all = write(&args, format, draft.as_file(), out).await?;
         draft.as_file().sync_all().with_context(unwritable)?;
         draft.persist(path).with_context(unwritable)?;
-        let text = format!(
-            "wrote {}: {} at snapshot {}, {} movements, {} at snapshot {}",
-            path.display(),
-            totals.opening,
-            totals.from,
-            totals.movements,
-            totals.closing,
-            totals.to
-        );
-        out.result(&totals, text);
+        for totals @ Totals { from, to, opening, closing, movements } in &all {
+            let text = format!(
+                "wrote {}: {opening} at snapshot {from}, {movements} movements, {closing} at \
+                 snapshot {to}",
+                path.display()
+            );
+            out.result(totals, text);
+        }
         Ok(())
     })
+}
+
+async fn write(
+    args: &Args,
+    format: Format,
+    file: impl Write + Send,
+    out: Output,
+) -> Result<Vec<Totals>> {
+    let source = match &args.archive {
+        Some(folder) => Source::Archive(Archive::open(folder)?),
+        None => Source::Member(args.node.client()?),
+    };
+    let statement = Statement::new(source, args.from, args.to).await?;
+    let addresses =
+        args.addresses.iter().map(|it| it.in_head(statement.head()).map(Party::Address));
+    let owners = args.owner.iter().map(|&owner| Ok(Party::Owner(owner)));
+    let parties: Vec<_> = addresses.chain(owners).collect::<Result<_, _>>()?;
+    if let Some(doubtful) = statement.doubtful_times() {
+        out.progress(format_args!(
+            "the members' clocks were wrong within snapshots {} to {}. Those may belong to this \
+             period, so they are in it, and may be in another too. To choose, give snapshot numbers",
+            doubtful.start(),
+            doubtful.end()
+        ));
+    }
+    let (mut sheet, mut all) = (Sheet::new(format, BufWriter::new(file))?, Vec::new());
+    for party in parties {
+        all.push(statement.write(party, args.opening_balance, &mut sheet).await?);
+    }
+    sheet.finish().map(|()| all)
+}
+
+fn verify(file: &Path, manifest: &Path, out: Output) -> Result<()> {
+    let unreadable = || format!("cannot read statements in JSON from {}", file.display());
+    let (manifest, bytes) =
+        (read_manifest(manifest)?, std::fs::read(file).with_context(unreadable)?);
+    let mut all = Vec::new();
+    for written in serde_json::Deserializer::from_slice(&bytes).into_iter::<Written>() {
+        let written = written.with_context(unreadable)?;
+        all.push(written.verify(&manifest).context("the statement is NOT valid")?);
+    }
+    let signed = all.into_iter().min().with_context(unreadable)?;
+    let text = match signed {
+        Signed::Balance => "and every member signed its opening and closing balances",
+        Signed::Snapshot => {
+            "and every member signed its snapshots, which state no account's balance"
+        }
+        Signed::Nothing => "but not both of its snapshots have a proof",
+    };
+    let text = format!("it adds up, {text}. A receipt proves each payment.");
+    out.result(&json!({ "valid": true, "signed": signed }), text);
+    Ok(())
 }

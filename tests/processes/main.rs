@@ -12,6 +12,7 @@ mod links;
 mod reconcile;
 mod restarts;
 mod room;
+mod statements;
 mod support;
 mod upgrade;
 mod wallet;

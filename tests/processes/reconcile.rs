@@ -87,9 +87,6 @@ async fn statements_archives_and_the_payout_agree() {
     assert_eq!(gist(&statement), "1000, received 30, paid -200, 830");
     assert_eq!(statement["movements"][0]["reference"], FORMULA);
     assert_eq!(statement["movements"][1]["counterparties"], json!([peer]));
-    let proof: Certificate =
-        serde_json::from_value(statement["closing"]["proof"]["certificate"].clone()).unwrap();
-    assert_eq!((proof.verify(&net.plan().manifests[0]), proof.number()), (Ok(()), middle));
     let since = text(&statement["movements"][1]["time"]);
     let by_time = run(&at, &format!("statement {desk} --from {since} {node}"));
     assert_eq!(gist(&by_time), "1030, paid -200, withdrawal -5, 825");
@@ -105,8 +102,8 @@ async fn statements_archives_and_the_payout_agree() {
     assert!(written.unwrap().status.success());
     let csv = std::fs::read_to_string(at.join("statement.csv")).unwrap();
     let kinds: Vec<_> = csv.lines().map(|line| line.split(',').next().unwrap()).collect();
-    assert_eq!(kinds, ["kind", "opening", "received", "paid", "closing"]);
-    assert!(csv.contains(r#",30,1030,"'=HYPERLINK(""a"",""b"")",0x3d"#), "{csv}");
+    assert_eq!(kinds, ["\u{feff}kind", "opening", "received", "paid", "closing"]);
+    assert!(csv.contains(",30,1030,\"\u{2060}=HYPERLINK(\"\"a\"\",\"\"b\"\")\",0x3d"), "{csv}");
 
     follower.kill();
     follower.start().unwrap();

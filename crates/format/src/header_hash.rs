@@ -17,7 +17,7 @@ pub struct HeaderSummary {
     pub time_ms: u64,
     pub transfer_count: u32,
     pub transfers_root: Hash,
-    /// The Merkle root over each member's [`total_leaf`].
+    /// The Merkle root over each member's salted total.
     pub totals_root: Hash,
     /// The hash of all other fields.
     pub hidden: Hash,
@@ -35,7 +35,14 @@ pub fn chained_hash(head: HeadId, number: u64, previous: Hash, summary: Hash) ->
     hash_bytes("header", &[&[2], &head.0, &number.to_le_bytes(), &previous.0, &summary.0])
 }
 
-pub fn total_leaf(salt: Hash, total: u64) -> Hash {
+/// Opens one member's total in a [`HeaderSummary`], and no other.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TotalProof {
+    pub salt: Hash,
+    pub proof: Vec<Hash>,
+}
+
+pub(crate) fn total_leaf(salt: Hash, total: u64) -> Hash {
     hash_bytes("total", &[&salt.0, &total.to_le_bytes()])
 }
 
@@ -70,6 +77,12 @@ impl Header {
             return ids;
         }
         merkle::parents(self.transfer_salts(ids.len()).into_iter().zip(ids).map(Into::into))
+    }
+
+    /// None for version 1.
+    pub fn total_proof(&self, member: usize) -> Option<TotalProof> {
+        let proof = || merkle::proof(self.total_leaves(), member);
+        (!self.is_v1()).then(|| TotalProof { salt: self.total_salt(member), proof: proof() })
     }
 
     pub(crate) fn transfer_salt(&self, index: usize) -> Option<Hash> {

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::header_hash::total_leaf;
 use crate::{
     BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header, HeaderSummary,
-    Manifest, Signature, all_true, chained_hash,
+    Manifest, Signature, TotalProof, all_true, chained_hash, merkle,
 };
 
 /// A version 2 header with no amounts in it.
@@ -51,6 +52,14 @@ impl Link {
 
     pub(crate) fn digest(header: &Header) -> Self {
         header.summary().map_or_else(|| Self::public(header), |it| Self::Digest(it.digest()))
+    }
+
+    pub fn time_ms(&self) -> Option<u64> {
+        match self {
+            Self::Whole(header) => Some(header.time_ms),
+            Self::Public(header) => Some(header.summary.time_ms),
+            Self::Digest(_) => None,
+        }
     }
 
     pub(crate) fn is_v1(&self) -> bool {
@@ -115,6 +124,25 @@ impl HeaderProof {
     /// Returns the number of that header.
     pub fn verify(&self, manifest: &Manifest) -> Result<u64, BadReceipt> {
         self.ends(manifest).map(|(proven, _)| proven.number)
+    }
+
+    /// Whether that header gives this total for `member`. Version 1 needs no `opening`.
+    pub fn proves_total(
+        &self,
+        manifest: &Manifest,
+        member: usize,
+        total: u64,
+        opening: Option<&TotalProof>,
+    ) -> bool {
+        match (self.header(), opening) {
+            (Link::Whole(header), _) => header.member_totals.get(member) == Some(&total),
+            (Link::Public(header), Some(TotalProof { salt, proof })) => {
+                let (leaf, members) = (total_leaf(*salt, total), manifest.members.len() as u64);
+                merkle::root_from_proof(leaf, member as u64, members, proof)
+                    == Some(header.summary.totals_root)
+            }
+            _ => false,
+        }
     }
 
     /// Verifies, and gives the places of the proven header and the certified one.

@@ -4,16 +4,20 @@
 mod archive;
 mod archiver;
 mod chain;
+mod edge;
 mod lines;
+mod period;
 mod render;
 mod source;
 mod statement;
+mod table;
 mod verify;
 
 pub use archive::Archive;
 pub use archiver::{Archiver, Saved};
+pub use edge::{Signed, Written};
 pub use headwater_store::Party;
-pub use render::Format;
+pub use render::{Format, Sheet};
 pub use source::Source;
 pub use statement::{Bound, Statement, Totals};
 pub use verify::{Verified, verify};

@@ -1,102 +1,109 @@
-//! A statement as CSV or JSON, written line by line.
+//! Statements as JSON or as a table, written line by line.
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use headwater_format::Header;
+use headwater_format::{Header, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
-use serde::Serialize;
 use serde_json::{json, to_writer};
 
-use crate::{lines::Line, source::Backing, statement::Basis};
+use crate::edge::Edge;
+use crate::lines::Line;
+use crate::statement::Basis;
+use crate::table::{Cell, Table};
+
+const COLUMNS: [&str; 11] = [
+    "kind",
+    "snapshot",
+    "time",
+    "id",
+    "address",
+    "counterparty",
+    "amount",
+    "balance",
+    "reference",
+    "reference_hex",
+    "proof",
+];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Format {
     Csv,
+    /// With a byte order mark, without which Excel does not read UTF-8.
+    CsvFile,
+    Xlsx,
     Json,
 }
 
-/// The opening or closing balance.
-pub struct Edge<'a> {
-    header: &'a Header,
-    balance: i128,
-    backing: Option<&'a Backing>,
-}
+/// One or more statements: in one table, or as one line of JSON each.
+pub struct Sheet<W: Write>(Kind<W>);
 
-pub enum Sheet<W: Write> {
-    Csv { out: Box<csv::Writer<W>>, party: String },
+enum Kind<W: Write> {
+    Table(Table<W>),
     Json { out: W, separator: &'static str },
 }
 
-#[derive(Default, Serialize)]
-struct Row {
-    kind: &'static str,
-    snapshot: u64,
-    time: Option<String>,
-    id: String,
-    address: String,
-    counterparty: String,
-    amount: Option<String>,
-    balance: String,
-    reference: String,
-    reference_hex: String,
-    proof: Option<String>,
-}
-
-impl<W: Write> Sheet<W> {
-    pub fn open(
-        format: Format,
-        mut out: W,
-        party: Party,
-        basis: Basis,
-        edge: Edge,
-    ) -> Result<Self> {
-        let (field, party) = match party {
-            Party::Address(address) => ("address", address.to_string()),
-            Party::Owner(owner) => ("owner", owner.to_string()),
-            Party::Everyone => ("owner", "everyone".into()),
-        };
-        if format == Format::Csv {
-            let mut out = Box::new(csv::Writer::from_writer(out));
-            out.serialize(edge.row("opening", &party)?)?;
-            return Ok(Self::Csv { out, party });
+impl<W: Write + Send> Sheet<W> {
+    pub fn new(format: Format, mut out: W) -> Result<Self> {
+        if format == Format::CsvFile {
+            write!(out, "\u{feff}")?;
         }
-        let (head, basis, opening) = (edge.header.head, json!(basis), edge.json());
-        write!(
-            out,
-            r#"{{"head":"{head}","{field}":"{party}","basis":{basis},"opening":{opening},"movements":["#
-        )?;
-        Ok(Self::Json { out, separator: "" })
+        Ok(Self(match format {
+            Format::Csv | Format::CsvFile => Kind::Table(Table::csv(&COLUMNS, out)?),
+            Format::Xlsx => Kind::Table(Table::xlsx(&COLUMNS, out)?),
+            Format::Json => Kind::Json { out, separator: "" },
+        }))
     }
 
-    pub fn line(&mut self, header: &Header, line: &Line, balance: i128) -> Result<()> {
-        let (text, hex) = (text_of(&line.reference), hex::encode(&line.reference));
-        match self {
-            Self::Csv { out, .. } => out.serialize(Row {
-                kind: line.kind,
-                snapshot: header.number,
-                time: time_of(header),
-                id: line.id.to_string(),
-                address: line.address.to_string(),
-                counterparty: line
-                    .counterparties
-                    .iter()
-                    .map(ToString::to_string)
-                    .collect::<Vec<_>>()
-                    .join(" "),
-                amount: Some(line.amount.to_string()),
-                balance: balance.to_string(),
-                reference: text.map(as_cell).unwrap_or_default(),
-                reference_hex: if hex.is_empty() { hex } else { format!("0x{hex}") },
-                proof: None,
-            })?,
-            Self::Json { out, separator } => {
+    pub(crate) fn open(
+        &mut self,
+        party: Party,
+        basis: Basis,
+        doubtful: &Option<RangeInclusive<u64>>,
+        header: &Header,
+        edge: Edge,
+    ) -> Result<()> {
+        match &mut self.0 {
+            Kind::Table(table) => edge_row(table, "opening", party, header, edge),
+            Kind::Json { out, separator } => {
+                *separator = "";
+                let (head, (field, party)) = (header.head, name_of(party));
+                let doubtful = json!(doubtful.as_ref().map(|it| [it.start(), it.end()]));
+                let (basis, opening) = (json!(basis), json!(edge));
+                write!(out, r#"{{"head":"{head}","{field}":"{party}","basis":{basis},"#)?;
+                Ok(write!(out, r#""doubtful_times":{doubtful},"opening":{opening},"movements":["#)?)
+            }
+        }
+    }
+
+    pub(crate) fn line(&mut self, header: &Header, line: &Line, balance: i128) -> Result<()> {
+        let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
+        match &mut self.0 {
+            Kind::Table(table) => {
+                let counterparties: Vec<_> =
+                    line.counterparties.iter().map(ToString::to_string).collect();
+                table.row(&[
+                    Cell::Text(line.kind.into()),
+                    Cell::Number(header.number.into()),
+                    time_of(header).map_or(Cell::Empty, Cell::Time),
+                    Cell::Text(line.id.to_string()),
+                    Cell::Text(line.address.to_string()),
+                    Cell::Text(counterparties.join(" ")),
+                    Cell::Number(line.amount),
+                    Cell::Number(balance),
+                    text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
+                    if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
+                    Cell::Empty,
+                ])
+            }
+            Kind::Json { out, separator } => {
                 out.write_all(std::mem::replace(separator, ",").as_bytes())?;
                 let movement = json!({
                     "kind": line.kind,
                     "snapshot": header.number,
-                    "time": time_of(header),
+                    "time": time_of(header).map(|time| format!("{time:.3}")),
                     "id": line.id,
                     "address": line.address,
                     "counterparties": line.counterparties,
@@ -105,83 +112,57 @@ impl<W: Write> Sheet<W> {
                     "reference": text,
                     "reference_hex": hex,
                 });
-                to_writer(out, &movement)?;
+                Ok(to_writer(out, &movement)?)
             }
         }
-        Ok(())
     }
 
-    pub fn close(self, edge: Edge) -> Result<()> {
-        match self {
-            Self::Csv { mut out, party } => {
-                out.serialize(edge.row("closing", &party)?)?;
-                Ok(out.flush()?)
-            }
-            Self::Json { mut out, .. } => {
-                writeln!(out, r#"],"closing":{}}}"#, edge.json())?;
-                Ok(out.flush()?)
-            }
+    pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
+        match &mut self.0 {
+            Kind::Table(table) => edge_row(table, "closing", party, header, edge),
+            Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
+        }
+    }
+
+    pub fn finish(self) -> Result<()> {
+        match self.0 {
+            Kind::Table(table) => table.finish(),
+            Kind::Json { mut out, .. } => Ok(out.flush()?),
         }
     }
 }
 
-impl<'a> Edge<'a> {
-    pub fn new(header: &'a Header, balance: i128, backing: &'a Option<Backing>) -> Self {
-        Self { header, balance, backing: backing.as_ref() }
+fn name_of(party: Party) -> (&'static str, String) {
+    match party {
+        Party::Address(address) => ("address", address.to_string()),
+        Party::Owner(owner) => ("owner", owner.to_string()),
+        Party::Everyone => ("owner", "everyone".into()),
     }
+}
 
-    fn json(&self) -> serde_json::Value {
-        json!({
-            "snapshot": self.header.number,
-            "time": time_of(self.header),
-            "balance": self.balance.to_string(),
-            "proof": self.backing,
-        })
-    }
-
-    fn row(&self, kind: &'static str, party: &str) -> Result<Row> {
-        Ok(Row {
-            kind,
-            snapshot: self.header.number,
-            time: time_of(self.header),
-            id: self.header.hash().to_string(),
-            address: party.into(),
-            balance: self.balance.to_string(),
-            proof: self.backing.map(serde_json::to_string).transpose()?,
-            ..Row::default()
-        })
-    }
+fn edge_row(
+    table: &mut Table<impl Write + Send>,
+    kind: &str,
+    party: Party,
+    header: &Header,
+    edge: Edge,
+) -> Result<()> {
+    table.row(&[
+        Cell::Text(kind.into()),
+        Cell::Number(edge.snapshot.into()),
+        time_of(header).map_or(Cell::Empty, Cell::Time),
+        Cell::Text(header.hash().to_string()),
+        Cell::Text(name_of(party).1),
+        Cell::Empty,
+        Cell::Empty,
+        Cell::Number(edge.balance),
+        Cell::Empty,
+        Cell::Empty,
+        edge.proof.map_or(Cell::Empty, |proof| Cell::Text(json!(proof).to_string())),
+    ])
 }
 
 /// None for the empty head, which has no time.
-fn time_of(header: &Header) -> Option<String> {
-    let time = Timestamp::from_millisecond(header.time_ms.try_into().ok()?).ok()?;
-    (header.number > 0).then(|| format!("{time:.3}"))
-}
-
-fn text_of(reference: &[u8]) -> Option<&str> {
-    str::from_utf8(reference)
-        .ok()
-        .filter(|text| !text.is_empty() && !text.contains(char::is_control))
-}
-
-/// A stranger wrote this text. After an apostrophe a spreadsheet takes it for neither a formula
-/// nor a number. Where the list separator is a semicolon, each of those starts a new cell.
-fn as_cell(text: &str) -> String {
-    format!("'{}", text.replace(';', ";'"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_reference_starts_a_cell_with_a_formula() {
-        let cell = |reference: &[u8]| text_of(reference).map(as_cell);
-        assert_eq!(cell(b"=1+1").unwrap(), "'=1+1");
-        assert_eq!(cell(b"007;@SUM(A1)").unwrap(), "'007;'@SUM(A1)");
-        for not_text in [&b"a\t=1"[..], b"a\n=1", b"\xff", b""] {
-            assert_eq!(cell(not_text), None);
-        }
-    }
+pub fn time_of(header: &Header) -> Option<Timestamp> {
+    Timestamp::from_millisecond(header.time_ms.try_into().ok()?).ok().filter(|_| header.number > 0)
 }

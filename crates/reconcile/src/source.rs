@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, FullRound, MAX_LIMIT, SnapshotsQuery, Status};
 use headwater_client::{Client, Error};
 use headwater_format::{Certificate, Header, Manifest, Round};
-use serde::Serialize;
 
 use crate::{Archive, chain::Chain};
 
@@ -19,7 +18,6 @@ pub enum Source {
 }
 
 /// The proof that every member signed a header.
-#[derive(Serialize)]
 pub struct Backing {
     /// Nearly always empty. Otherwise, the headers from that one up to the certificate's.
     pub links: Vec<Header>,

@@ -5,14 +5,16 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_format::{Header, Manifest, MemberCard};
+use headwater_format::{HeadId, Header, Manifest};
 use headwater_store::{Party, movements};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 
+use crate::edge::{Edge, member_of};
 use crate::lines::lines;
-use crate::render::{Edge, Format, Sheet};
+use crate::period::{Cover, Stamp, Timeline};
+use crate::render::Sheet;
 use crate::source::{Backing, Source};
 
 /// One end of a statement: the state just after a snapshot, or just before a time.
@@ -20,6 +22,15 @@ use crate::source::{Backing, Source};
 pub enum Bound {
     Snapshot(u64),
     Time(Timestamp),
+}
+
+impl Bound {
+    fn time(self) -> Option<Timestamp> {
+        match self {
+            Self::Snapshot(_) => None,
+            Self::Time(time) => Some(time),
+        }
+    }
 }
 
 impl FromStr for Bound {
@@ -50,10 +61,11 @@ pub enum Basis {
     Given,
 }
 
+/// The two ends of a period, for which it writes any party's statement.
 pub struct Statement {
     source: Source,
     manifest: Manifest,
-    party: Party,
+    doubtful_times: Option<RangeInclusive<u64>>,
     opening: (Header, Option<Backing>),
     closing: (Header, Option<Backing>),
 }
@@ -72,43 +84,44 @@ pub struct Totals {
 
 impl Statement {
     /// A missing bound is that end of the source's history.
-    pub async fn new(
-        source: Source,
-        party: Party,
-        from: Option<Bound>,
-        to: Option<Bound>,
-    ) -> Result<Self> {
+    pub async fn new(source: Source, from: Option<Bound>, to: Option<Bound>) -> Result<Self> {
         let (manifest, kept) = (source.manifest().await?, source.snapshots().await?);
         ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
-        let first =
-            locate(&source, &manifest, &kept, from.unwrap_or(Bound::Snapshot(*kept.start())))
-                .await?;
-        let last =
-            locate(&source, &manifest, &kept, to.unwrap_or(Bound::Snapshot(*kept.end()))).await?;
+        let (first, last, doubtful_times) = locate(&source, &manifest, &kept, from, to).await?;
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
         let (opening, closing) =
             (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
-        Ok(Self { source, manifest, party, opening, closing })
+        Ok(Self { source, manifest, doubtful_times, opening, closing })
+    }
+
+    pub fn head(&self) -> HeadId {
+        self.manifest.head_id()
+    }
+
+    /// Snapshots that may not belong to the period, as the members' clocks were wrong.
+    pub fn doubtful_times(&self) -> Option<&RangeInclusive<u64>> {
+        self.doubtful_times.as_ref()
     }
 
     /// Streams it, in constant memory. After an error, what was written has no closing balance.
     /// `given` is an opening balance, for when the source cannot tell it.
     pub async fn write(
         &self,
+        party: Party,
         given: Option<u64>,
-        format: Format,
-        out: impl Write,
+        sheet: &mut Sheet<impl Write + Send>,
     ) -> Result<Totals> {
-        let (opening, basis) = self.opening_balance(given).await?;
+        let (opening, basis) = self.opening_balance(party, given).await?;
         if let Some(given) = given {
             ensure!(opening == given.into(), "the opening balance is {opening}, not {given}");
         }
         let ((first, first_backing), (last, last_backing)) = (&self.opening, &self.closing);
-        let mut sheet =
-            Sheet::open(format, out, self.party, basis, Edge::new(first, opening, first_backing))?;
+        let member = member_of(party, &self.manifest);
+        let edge = Edge::new(first, first_backing.as_ref(), member, opening);
+        sheet.open(party, basis, &self.doubtful_times, first, edge)?;
         let (mut balance, mut count) = (opening, 0);
         let walking = self.source.walk(&self.manifest, first, last.number, |round| {
-            for line in lines(round, self.party) {
+            for line in lines(round, party) {
                 (balance, count) = (balance + line.amount, count + 1);
                 sheet.line(&round.header, &line, balance)?;
             }
@@ -117,11 +130,11 @@ impl Statement {
         });
         walking.await?;
         ensure!(
-            self.stated_in(last).is_none_or(|stated| stated == balance),
+            self.stated_in(party, last).is_none_or(|stated| stated == balance),
             "the movements do not add up to the total in snapshot {}",
             last.number
         );
-        sheet.close(Edge::new(last, balance, last_backing))?;
+        sheet.close(party, last, Edge::new(last, last_backing.as_ref(), member, balance))?;
         Ok(Totals {
             from: first.number,
             to: last.number,
@@ -131,19 +144,19 @@ impl Statement {
         })
     }
 
-    async fn opening_balance(&self, given: Option<u64>) -> Result<(i128, Basis)> {
+    async fn opening_balance(&self, party: Party, given: Option<u64>) -> Result<(i128, Basis)> {
         let opening = &self.opening.0;
-        if let Some(stated) = self.stated_in(opening) {
+        if let Some(stated) = self.stated_in(party, opening) {
             return Ok((stated, Basis::Certificate));
         }
         if *self.source.snapshots().await?.start() == 0 {
-            let sum = self.sum(&Header::first(&self.manifest), opening.number).await?;
+            let sum = self.sum(party, &Header::first(&self.manifest), opening.number).await?;
             return Ok((sum, Basis::History));
         }
         if let Some(given) = given {
             return Ok((given.into(), Basis::Given));
         }
-        let (snapshot, amount) = match (&self.source, self.party) {
+        let (snapshot, amount) = match (&self.source, party) {
             (Source::Member(client), Party::Address(address)) => {
                 client.balance(&address).await.map(|now| (now.snapshot, now.amount))?
             }
@@ -156,59 +169,66 @@ impl Statement {
                 opening.number
             ),
         };
-        Ok((i128::from(amount) - self.sum(opening, snapshot).await?, Basis::Member))
+        Ok((i128::from(amount) - self.sum(party, opening, snapshot).await?, Basis::Member))
     }
 
     /// Headers state each member's total, and that the head starts empty.
-    fn stated_in(&self, header: &Header) -> Option<i128> {
-        let is_party = |card: &MemberCard| Party::Owner(card.keys.funds) == self.party;
-        let total = self.manifest.members.iter().position(is_party);
+    fn stated_in(&self, party: Party, header: &Header) -> Option<i128> {
+        let total = member_of(party, &self.manifest);
         let total = total.and_then(|member| header.member_totals.get(member).copied());
         total.or((header.number == 0).then_some(0)).map(i128::from)
     }
 
-    async fn sum(&self, from: &Header, last: u64) -> Result<i128> {
+    async fn sum(&self, party: Party, from: &Header, last: u64) -> Result<i128> {
         let mut sum = 0;
         let adding = self.source.walk(&self.manifest, from, last, |round| {
-            sum += movements(round, self.party, 0).map(|movement| movement.change()).sum::<i128>();
+            sum += movements(round, party, 0).map(|movement| movement.change()).sum::<i128>();
             Ok(())
         });
         adding.await.map(|()| sum)
     }
 }
 
-/// Never narrows a period silently: that would pass for a statement of all of it.
+/// The opening and closing snapshots, and those with doubtful times. It never narrows a period: that
+/// would pass for a statement of all of it.
 async fn locate(
     source: &Source,
     manifest: &Manifest,
     kept: &RangeInclusive<u64>,
-    bound: Bound,
-) -> Result<u64> {
+    from: Option<Bound>,
+    to: Option<Bound>,
+) -> Result<(u64, u64, Option<RangeInclusive<u64>>)> {
     let (first, last) = (*kept.start(), *kept.end());
     let outside = || format!("the history at hand runs only from snapshot {first} to {last}");
-    let time = match bound {
-        Bound::Snapshot(number) => {
-            return kept.contains(&number).then_some(number).with_context(outside);
+    let number = |bound, default| match bound {
+        Some(Bound::Snapshot(number)) => {
+            kept.contains(&number).then_some(number).with_context(outside)
         }
-        Bound::Time(time) => time,
+        _ => Ok(default),
     };
-    let (mut low, mut high) = (first.max(1), last + 1);
-    while low < high {
-        let middle = low + (high - low) / 2;
-        let time_ms = source.header(manifest, middle).await?.0.time_ms;
-        match i128::from(time_ms) * 1_000_000 < time.as_nanosecond() {
-            true => low = middle + 1,
-            false => high = middle,
-        }
-    }
-    ensure!(low > first, "{}, which starts after {time}: use an older archive", outside());
-    let is_over = time <= Timestamp::now() && source.is_current().await?;
-    ensure!(
-        low <= last || is_over,
-        "{}, which ends before {time}: leave out --to to end there",
-        outside()
-    );
-    Ok(low - 1)
+    let (opening, closing) = (number(from, first)?, number(to, last)?);
+    let (from, to) = (from.and_then(Bound::time), to.and_then(Bound::time));
+    let Some(latest) = to.or(from) else { return Ok((opening, closing, None)) };
+    ensure!(from <= Some(latest), "it would end at {latest}, before its start");
+
+    let now = Timestamp::now();
+    let stamp = async |number| Ok(Stamp::from(&source.header(manifest, number).await?.0));
+    let timeline = Timeline::new(first.max(1)..last + 1, ceiling_ms(now), stamp).await?;
+    let is_over = timeline.has_passed(ceiling_ms(latest)).await?
+        || (latest <= now && source.is_current().await?);
+    ensure!(is_over, "{}, which ends before {latest}: leave out --to to end there", outside());
+    let period_ms = from.map_or(0, ceiling_ms)..to.map_or(u64::MAX, ceiling_ms);
+    let Cover { snapshots, doubtful } = timeline.cover(period_ms).await?;
+    let edge = |time: Option<Timestamp>, next: u64, default| {
+        let Some(time) = time else { return Ok(default) };
+        ensure!(next > first, "{}, which starts after {time}: use an older archive", outside());
+        Ok(next - 1)
+    };
+    Ok((edge(from, snapshots.start, opening)?, edge(to, snapshots.end, closing)?, doubtful))
+}
+
+fn ceiling_ms(time: Timestamp) -> u64 {
+    u128::try_from(time.as_nanosecond()).unwrap_or(0).div_ceil(1_000_000) as u64
 }
 
 #[cfg(test)]

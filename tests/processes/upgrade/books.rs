@@ -39,10 +39,16 @@ fn old_configurations_receipts_and_archives_still_hold() -> Result<()> {
     run(root, "archive verify archive --manifest manifest.json");
 
     let old: Value = read_json(&files.path("statement.json"))?;
+    assert_eq!(
+        run(root, "statement --verify statement.json --manifest manifest.json")["valid"],
+        true
+    );
     let (bolt, to) = (files.facts.addresses["bolt"], &old["closing"]["snapshot"]);
     run(root, &format!("statement {bolt} --archive archive --to {to} --out new.json"));
     let new: Value = read_json(&files.path("new.json"))?;
     assert_eq!(lines(&new), lines(&old));
+    let shows_totals = |it: &Value| it.to_string().contains("member_totals");
+    assert!(shows_totals(&old) && !shows_totals(&new));
     assert_eq!(new["closing"]["balance"], old["closing"]["balance"]);
     Ok(())
 }

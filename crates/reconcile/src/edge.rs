@@ -1,0 +1,109 @@
+//! A statement's opening or closing balance, and its proof.
+
+use anyhow::{Result, ensure};
+use headwater_format::{Header, HeaderProof, Manifest, PublicKey, TotalProof};
+use headwater_store::Party;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::render::time_of;
+use crate::source::Backing;
+
+#[serde_as]
+#[derive(Serialize, Deserialize)]
+pub struct Edge {
+    pub snapshot: u64,
+    time: Option<String>,
+    #[serde_as(as = "DisplayFromStr")]
+    pub balance: i128,
+    pub proof: Option<EdgeProof>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EdgeProof {
+    #[serde(flatten)]
+    header: HeaderProof,
+    /// For a member's funds key, under a version 2 header.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    total: Option<TotalProof>,
+}
+
+/// The member whose funds key this party is. Headers state its balance.
+pub fn member_of(party: Party, manifest: &Manifest) -> Option<usize> {
+    manifest.members.iter().position(|card| Party::Owner(card.keys.funds) == party)
+}
+
+impl Edge {
+    pub fn new(
+        header: &Header,
+        backing: Option<&Backing>,
+        member: Option<usize>,
+        balance: i128,
+    ) -> Self {
+        // A version 1 header shows every firm's total, and says nothing about an account.
+        let backing = backing.filter(|_| member.is_some() || !header.is_v1());
+        let proof = backing.map(|Backing { links, certificate }| EdgeProof {
+            header: HeaderProof::new(links, certificate),
+            total: member.and_then(|member| header.total_proof(member)),
+        });
+        let time = time_of(header).map(|time| format!("{time:.3}"));
+        Self { snapshot: header.number, time, balance, proof }
+    }
+
+    fn verify(&self, manifest: &Manifest, member: Option<usize>) -> Result<Signed> {
+        let Some(EdgeProof { header, total }) = &self.proof else {
+            ensure!(self.snapshot > 0 || self.balance == 0, "a head starts empty");
+            ensure!(self.snapshot == 0 || member.is_none(), "it lacks a proof");
+            return Ok(if self.snapshot == 0 { Signed::Balance } else { Signed::Nothing });
+        };
+        ensure!(header.verify(manifest)? == self.snapshot, "its proof is for another snapshot");
+        let time = self.time.as_ref().and_then(|time| time.parse::<Timestamp>().ok());
+        let time_ms = time.and_then(|time| time.as_millisecond().try_into().ok());
+        ensure!(
+            self.time.is_none() || time_ms == header.header().time_ms(),
+            "its time is not the one that was signed"
+        );
+        let Some(member) = member else { return Ok(Signed::Snapshot) };
+        let balance = u64::try_from(self.balance).ok();
+        let is_proven = |it| header.proves_total(manifest, member, it, total.as_ref());
+        ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
+        Ok(Signed::Balance)
+    }
+}
+
+/// How much of an opening or closing balance every member signed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Signed {
+    Nothing,
+    Snapshot,
+    Balance,
+}
+
+/// A statement as it was written in JSON.
+#[derive(Deserialize)]
+pub struct Written {
+    owner: Option<PublicKey>,
+    opening: Edge,
+    movements: Vec<Amount>,
+    closing: Edge,
+}
+
+#[serde_as]
+#[derive(Deserialize)]
+struct Amount {
+    #[serde_as(as = "DisplayFromStr")]
+    amount: i128,
+}
+
+impl Written {
+    /// Returns how much is signed of the end that has less.
+    pub fn verify(&self, manifest: &Manifest) -> Result<Signed> {
+        let Self { owner, opening, movements, closing } = self;
+        let sum = movements.iter().try_fold(opening.balance, |sum, it| sum.checked_add(it.amount));
+        ensure!(sum == Some(closing.balance), "its movements do not add up");
+        let member = owner.and_then(|owner| member_of(Party::Owner(owner), manifest));
+        Ok(opening.verify(manifest, member)?.min(closing.verify(manifest, member)?))
+    }
+}

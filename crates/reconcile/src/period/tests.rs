@@ -1,0 +1,91 @@
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+const BLOCKS_PER_HOUR: u64 = 180;
+const YEAR: i64 = 8760;
+const START: u64 = 500_000;
+
+/// Snapshot n is truly made in hour `START + n`. The clocks are `error` hours off for `wrong`.
+/// Those below `v2_from` have version 1, whose time never falls.
+fn stamps(count: u64, wrong: Range<u64>, error: i64, v2_from: u64) -> Vec<Stamp> {
+    let mut stamps = vec![Stamp { time_ms: 0, height: 0, sorted_from: 0 }];
+    for number in 1..=count {
+        let hour =
+            (START + number).strict_add_signed(if wrong.contains(&number) { error } else { 0 });
+        let (last, clock_ms) = (stamps[stamps.len() - 1], hour * HOUR_MS);
+        let (time_ms, sorted_from) = match number >= v2_from && clock_ms < last.time_ms {
+            true => (clock_ms, number),
+            false => (clock_ms.max(last.time_ms), last.sorted_from),
+        };
+        stamps.push(Stamp { time_ms, height: number * BLOCKS_PER_HOUR, sorted_from });
+    }
+    stamps
+}
+
+/// For the true hours of these snapshots, just after the last one was made.
+async fn cover(stamps: &[Stamp], hours: Range<u64>) -> Cover {
+    let (count, ms) = (stamps.len() as u64, |hour| (START + hour) * HOUR_MS);
+    let stamp = async |number: u64| Ok(stamps[number as usize]);
+    let timeline = Timeline::new(1..count, ms(count), stamp).await.unwrap();
+    timeline.cover(ms(hours.start)..ms(hours.end)).await.unwrap()
+}
+
+fn periods(count: u64) -> impl Iterator<Item = Range<u64>> {
+    (1..=count).flat_map(move |from| (from + 1..=count + 1).map(move |to| from..to))
+}
+
+#[tokio::test]
+async fn sound_clocks_give_exactly_the_period() {
+    let stamps = stamps(20, 0..0, 0, 10);
+    for hours in periods(20).chain([5..5, 21..21]) {
+        assert_eq!(cover(&stamps, hours.clone()).await, Cover { snapshots: hours, doubtful: None });
+    }
+}
+
+#[tokio::test]
+async fn no_clock_error_makes_a_period_miss_a_snapshot() {
+    for (wrong, error, v2_from) in [1..2, 8..9, 8..11, 20..21]
+        .into_iter()
+        .flat_map(|wrong| [YEAR, 6, -6, -YEAR].map(|error| (wrong.clone(), error)))
+        .flat_map(|(wrong, error)| [1, 13, 99].map(|v2_from| (wrong.clone(), error, v2_from)))
+    {
+        // Nothing shows that a head's very first stamp was off, or that version 1 stood still.
+        if (error < 0 && (wrong.start == 1 || wrong.start < v2_from))
+            || (wrong.start, error) == (1, 6)
+        {
+            continue;
+        }
+        let stamps = stamps(20, wrong.clone(), error, v2_from);
+        for hours in periods(20) {
+            let Cover { snapshots, .. } = cover(&stamps, hours.clone()).await;
+            assert!(
+                snapshots.start <= hours.start && hours.end <= snapshots.end,
+                "{hours:?} gave {snapshots:?}, with {wrong:?} off by {error}, and version 2 from {v2_from}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_wrong_round_widens_only_the_periods_next_to_it_and_is_named() {
+    for error in [YEAR, -YEAR] {
+        let stamps = stamps(20, 8..9, error, 1);
+        for hours in [2..6, 11..15] {
+            assert_eq!(
+                cover(&stamps, hours.clone()).await,
+                Cover { snapshots: hours, doubtful: None }
+            );
+        }
+        assert_eq!(cover(&stamps, 5..12).await, Cover { snapshots: 5..12, doubtful: Some(8..=8) });
+    }
+}
+
+#[tokio::test]
+async fn a_stamp_in_the_future_does_not_show_that_a_period_is_over() {
+    let (stamps, ms) = (stamps(9, 8..9, YEAR, 99), |hour| (START + hour) * HOUR_MS);
+    let timeline =
+        Timeline::new(1..10, ms(12), async |at: u64| Ok(stamps[at as usize])).await.unwrap();
+    assert!(
+        timeline.has_passed(ms(7)).await.unwrap() && !timeline.has_passed(ms(11)).await.unwrap()
+    );
+}

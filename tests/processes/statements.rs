@@ -1,0 +1,87 @@
+//! Statements as they leave a firm: what they prove, what they hide, and how spreadsheets read them.
+
+use calamine::{Data, Reader, Xlsx};
+use headwater_format::{Address, HeadId, Output, SecretKey};
+use serde_json::Value;
+
+use crate::support::*;
+
+const REFERENCES: [&str; 3] = ["März", "=1+1", "007"];
+
+fn customer(net: &Net, seed: u8) -> Address {
+    Address { account: Some(SecretKey::from_seed([seed; 32]).public()), ..net.address(member(0)) }
+}
+
+/// Member 1 pays two of member 0's customers, and withdraws to a stranger in between.
+async fn traded() -> (Net, String, Address) {
+    let net = Net::funded(spec(2)).await;
+    let stranger = Address::owner_only(SecretKey::from_seed([3; 32]).public());
+    let withdrawal = Output { to_main_ledger: true, ..Output::new(4321, stranger) };
+    net.pay(member(1), Output::new(55, customer(&net, 2))).await.unwrap();
+    net.pay(member(1), withdrawal).await.unwrap();
+    for reference in REFERENCES {
+        let output = Output { reference: reference.into(), ..Output::new(10, customer(&net, 1)) };
+        net.pay(member(1), output).await.unwrap();
+    }
+    let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
+    (net, node, stranger)
+}
+
+#[tokio::test]
+async fn a_statement_proves_its_own_part_and_shows_nobody_elses() {
+    let (net, node, stranger) = traded().await;
+    let (at, own) = (net.folder(member(0)), net.address(member(0)));
+    let peer_total = format!("\"{}\"", net.balance(member(1)).await.unwrap());
+    let (account, firm) = (customer(&net, 1).to_string(), format!("--owner {}", own.owner));
+    let verify = "statement --verify made.json --manifest manifest.json";
+    let mut made = Value::Null;
+    for (whose, signed) in [(account, "snapshot"), (firm, "balance")] {
+        run(&at, &format!("statement {whose} --out made.json {node}"));
+        assert_eq!(run(&at, verify)["signed"], signed);
+        let text = std::fs::read_to_string(at.join("made.json")).unwrap();
+        for secret in [&peer_total, &stranger.to_string(), "\"4321\"", "member_totals"] {
+            assert!(!text.contains(secret), "{secret} is in {text}");
+        }
+        made = serde_json::from_str(&text).unwrap();
+    }
+    made["closing"]["balance"] = (DEPOSIT + 86).to_string().into();
+    std::fs::write(at.join("made.json"), made.to_string()).unwrap();
+    assert_fails(&at, verify, "do not add up");
+    made["movements"][1]["amount"] = "56".into();
+    std::fs::write(at.join("made.json"), made.to_string()).unwrap();
+    assert_fails(&at, verify, "not the one that was signed");
+}
+
+#[tokio::test]
+async fn one_workbook_has_several_accounts_with_true_texts_numbers_and_times() {
+    let (net, node, _) = traded().await;
+    let (at, head) = (net.folder(member(0)), net.plan().manifests[0].head_id());
+    let (first, second) = (customer(&net, 1).named(head), customer(&net, 2));
+    assert_fails(
+        &at,
+        &format!("statement {} {node}", second.named(HeadId([7; 32]))),
+        "is for head",
+    );
+    let command = format!("statement {first} {second} --out books.xlsx {node}");
+    let made =
+        std::process::Command::new(BINARY).current_dir(&at).args(command.split(' ')).output();
+    assert!(made.unwrap().status.success());
+
+    let mut book: Xlsx<_> = calamine::open_workbook(at.join("books.xlsx")).unwrap();
+    let cells = book.worksheet_range("Sheet1").unwrap();
+    let rows: Vec<_> = cells.rows().collect();
+    let kinds: Vec<_> = rows.iter().map(|row| row[0].to_string()).collect();
+    assert_eq!(
+        kinds.join(" "),
+        "kind opening received received received closing opening received closing"
+    );
+    for (row, reference) in rows[2..].iter().zip(REFERENCES) {
+        assert_eq!((&row[6], &row[8]), (&Data::Float(10.0), &Data::String(reference.into())));
+    }
+    assert_eq!((&rows[5][7], &rows[8][7]), (&Data::Float(30.0), &Data::Float(55.0)));
+    assert!(book.worksheet_formula("Sheet1").unwrap().is_empty());
+    let Data::DateTime(time) = &rows[2][2] else { panic!("{:?} is not a time", rows[2][2]) };
+    let (year, month, day, hour, minute, ..) = time.to_ymd_hms_milli();
+    let exact = &run(&at, &format!("statement {first} {node}"))["movements"][0]["time"];
+    assert!(text(exact).starts_with(&format!("{year}-{month:02}-{day:02}T{hour:02}:{minute:02}")));
+}
