@@ -8,7 +8,7 @@ flooder spreads its cost over all the heads that it robs.
 
 ## What was measured
 
-`cargo run --release -p headwater-ledger --example mass_exit -- floods`, on the real core: 400 heads, 3,000 members, a
+`cargo run --release -p headwater-ledger --example mass_exit -- floods` at commit `f09cd06`, on the real core: 400 heads, 3,000 members, a
 window of 60 blocks and a dispute fee D. All close at once, 200 of them stale. The flood starts right after the stale
 closes. Honest members bid D at every block. The core is deterministic, so one run gives the figures.
 
@@ -56,8 +56,6 @@ can void each other, which is again a bid taken back.
 
 A third way was closed from the start: a `Close` voids its head's queued `Sync`s, so disputes run last in a block.
 
-## What remains
+## What came of it
 
-By reasoning, not measurement: a flooder who holds all the keys of many heads can sign headers that contradict each
-other, so that one paid `Sync` voids up to 128 others of its head. With the default queue of 8,192 that stops the clock
-for about 64 dear fees a block instead of 300. It still takes nothing.
+A third way was then found, and the rule was replaced: see [paid-window.md](paid-window.md).
