@@ -25,10 +25,10 @@ impl Callers {
             self.next
         };
         match calling {
-            Calling::Submit(all) => {
+            Calling::Submit { transfers, is_within_share } => {
                 let transfers =
-                    all.into_iter().map(|(ticket, bytes)| (own(ticket), bytes)).collect();
-                Event::Submit { transfers, is_within_share: false }
+                    transfers.into_iter().map(|(ticket, bytes)| (own(ticket), bytes)).collect();
+                Event::Submit { transfers, is_within_share }
             }
             Calling::Request(ticket, request) => Event::Request { ticket: own(ticket), request },
         }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Answer, Refusal};
 use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket, Tuning};
@@ -29,13 +30,14 @@ pub(crate) enum Route {
 }
 
 /// A run of calls, in the order in which they came.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Calling {
-    Submit(Vec<(Ticket, Bytes)>),
+    Submit { transfers: Vec<(Ticket, Bytes)>, is_within_share: bool },
     Request(Ticket, Request),
 }
 
 enum Open {
-    Transfer { bytes: Bytes, sends: u32, is_pending: bool },
+    Transfer { bytes: Bytes, is_within_share: bool, sends: u32, is_pending: bool },
     Request(Request),
 }
 
@@ -76,17 +78,28 @@ impl Calls {
         self.open.values().filter(|open| matches!(open, Open::Transfer { .. })).count()
     }
 
-    pub fn submit(&mut self, transfers: Vec<(Ticket, Bytes)>, out: &mut Outbox) {
+    pub fn submit(
+        &mut self,
+        transfers: Vec<(Ticket, Bytes)>,
+        is_within_share: bool,
+        out: &mut Outbox,
+    ) {
         let mut refused = Vec::new();
+        // As at the member, one client's flood leaves room for the others.
+        let headroom = if is_within_share { 2 } else { 1 };
         for (ticket, bytes) in transfers {
-            if self.open.len() >= self.tuning.max_open_transfers || self.open_bytes > MAX_OPEN_BYTES
+            if self.open.len() / headroom >= self.tuning.max_open_transfers
+                || self.open_bytes / headroom > MAX_OPEN_BYTES
             {
                 let refusal = if self.route.is_some() { Refusal::Busy } else { Refusal::Stalled };
                 refused.push((ticket, Answer::Refused(refusal)));
                 continue;
             }
             self.open_bytes += bytes.len();
-            self.open.insert(ticket, Open::Transfer { bytes, sends: 0, is_pending: false });
+            self.open.insert(
+                ticket,
+                Open::Transfer { bytes, is_within_share, sends: 0, is_pending: false },
+            );
             self.unsent.push(ticket);
         }
         tell(refused, out);
@@ -119,16 +132,28 @@ impl Calls {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
                 (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
-                (Some(Open::Transfer { bytes, sends, .. }), run) => {
+                (Some(Open::Transfer { bytes, is_within_share, sends, .. }), run) => {
                     *sends = sends.saturating_add(1);
                     match run {
-                        Some(Calling::Submit(run)) => run.push((ticket, bytes.clone())),
-                        _ => runs.push(Calling::Submit(vec![(ticket, bytes.clone())])),
+                        Some(Calling::Submit { transfers, is_within_share: same })
+                            if same == is_within_share =>
+                        {
+                            transfers.push((ticket, bytes.clone()))
+                        }
+                        _ => runs.push(Calling::Submit {
+                            transfers: vec![(ticket, bytes.clone())],
+                            is_within_share: *is_within_share,
+                        }),
                     }
                 }
             }
         }
         Some((route, runs))
+    }
+
+    /// This node's member has dropped its calls, and the route may be the same as before.
+    pub fn on_role_changed(&mut self) {
+        self.route = None;
     }
 
     fn choose_route(&mut self, leader: Option<Route>, out: &mut Outbox) -> Option<Route> {
@@ -146,7 +171,7 @@ impl Calls {
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
         answers.retain(|&(ticket, answer)| {
-            let Some(Open::Transfer { bytes, sends, is_pending }) = self.open.get_mut(&ticket)
+            let Some(Open::Transfer { bytes, sends, is_pending, .. }) = self.open.get_mut(&ticket)
             else {
                 return false;
             };

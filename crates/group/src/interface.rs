@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use headwater_format::{Answer, Certificate};
-use headwater_head::{self as head, Incarnation, LinkId, Reply, Request, Status, Ticket};
+use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Ticket};
 
+use crate::calls::Calling;
 use crate::consensus::{Position, RaftMessage};
 use crate::content::{Batch, Reach};
 use crate::health::Health;
@@ -103,15 +103,10 @@ pub(crate) enum Body {
     Behind {
         best: Option<Arc<Certificate>>,
     },
-    /// For the leader of `term`. Any other node drops these, and the sender soon hears why.
-    Submit {
+    /// For the leader of `term`. Any other node drops it, and the sender soon hears why.
+    Call {
         term: u64,
-        transfers: Vec<(Ticket, Bytes)>,
-    },
-    Request {
-        term: u64,
-        ticket: Ticket,
-        request: Request,
+        calling: Calling,
     },
     Answers(Vec<(Ticket, Answer)>),
     Reply {

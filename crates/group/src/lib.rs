@@ -8,6 +8,7 @@ mod callers;
 mod calls;
 mod consensus;
 mod content;
+mod core;
 mod gate;
 mod handover;
 mod health;
@@ -21,6 +22,7 @@ mod replica;
 mod roster;
 mod start;
 
+pub use self::core::Core;
 pub use consensus::Position;
 pub use interface::{Config, Effect, Event, Message};
 pub use notice::Notice;

@@ -16,6 +16,7 @@ use crate::{Config, Notice};
 const HEALTH_US: u64 = 500_000;
 /// Counting reports, not time, keeps a node that was itself paused from dropping good links.
 const UNANSWERED_REPORTS: u32 = 6;
+const NO_SEAT: &str = "it has no seat in this group";
 
 struct Mate {
     name: String,
@@ -39,6 +40,9 @@ pub(crate) struct Mates {
     settled: Roster,
     roster: Roster,
     seats: [Option<Mate>; 2],
+    /// A node with no seat, until its `Hello` has come. On an old disk, this node may not know
+    /// that both of its own mates have been replaced.
+    visitor: Option<LinkId>,
     /// Whose links have gone since the replica last looked.
     lost: Vec<Seat>,
     report_at_us: u64,
@@ -52,6 +56,7 @@ impl Mates {
             listed: config.nodes,
             roster: Roster::default(),
             seats: [None, None],
+            visitor: None,
             lost: Vec::new(),
             report_at_us: 0,
         };
@@ -109,7 +114,7 @@ impl Mates {
         wanted.retain(|name| *name != self.me && !self.is_retired());
         for seat in Seat::BOTH {
             if self.name(seat).is_some_and(|name| !wanted.remove(name)) {
-                self.disconnect(seat, "it has no seat in this group", out);
+                self.disconnect(seat, NO_SEAT, out);
                 self.seats[seat.index()] = None;
             }
         }
@@ -123,7 +128,9 @@ impl Mates {
     pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Outbox) {
         let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
             out.send(id, Body::Hello { roster: self.roster.clone(), standing });
-            return out.disconnect(id, "it has no seat in this group");
+            let is_retired = self.roster.retired().contains(name);
+            let sent_away = if is_retired { Some(id) } else { self.visitor.replace(id) };
+            return sent_away.into_iter().for_each(|id| out.disconnect(id, NO_SEAT));
         };
         if self.link(seat) > Some(id) {
             return out.disconnect(id, "a newer link exists");
@@ -153,6 +160,13 @@ impl Mates {
             mate.hello = Some((roster, standing));
         }
         retired.iter().for_each(|name| self.retire(name, out));
+    }
+
+    pub fn on_visitor_hello(&mut self, id: LinkId, roster: &Roster, out: &mut Outbox) {
+        if self.visitor.take_if(|visitor| *visitor == id).is_some() {
+            roster.retired().iter().for_each(|name| self.retire(name, out));
+            out.disconnect(id, NO_SEAT);
+        }
     }
 
     pub fn on_health(&mut self, seat: Seat, health: Health) {
@@ -251,5 +265,34 @@ impl Mates {
     fn forget_link(&mut self, seat: Seat) {
         self.seats[seat.index()].iter_mut().for_each(|mate| mate.link = None);
         self.lost.push(seat);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_mutants::with_mutant;
+
+    use super::*;
+
+    fn roster(names: [&str; 3]) -> Roster {
+        let mut roster = Roster::default();
+        roster.fill(&names.map(String::from));
+        roster
+    }
+
+    /// Whether node d has all its answers, while b still names the node that d replaces.
+    fn starts_too_early() -> bool {
+        let out = &mut Outbox::default();
+        let config = Config { name: "d".into(), nodes: roster(["a", "b", "d"]).seated().clone() };
+        let (mut mates, [a, b]) = (Mates::new(config, Roster::default(), out), Seat::BOTH);
+        mates.on_hello(a, roster(["a", "b", "d"]), Standing::default(), out);
+        mates.on_hello(b, roster(["a", "b", "c"]), Standing::default(), out);
+        mates.standings().iter().all(Option::is_some)
+    }
+
+    #[test]
+    fn a_new_node_waits_until_both_others_have_given_up_the_old_one() {
+        assert!(!starts_too_early());
+        assert_eq!(with_mutant("start-among-other-nodes", starts_too_early), Some(true));
     }
 }

@@ -1,20 +1,19 @@
 //! The loop around the core: gathers events, polls once, and carries out the effects.
 
-mod core;
+mod grouped;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use headwater_format::{Transfer, ViewQuery};
-use headwater_group as group;
+use headwater_group::{self as group, Core};
 use headwater_head::{Contact, Effect, Event, Job, JobKind, LinkId, Message};
 use headwater_server::Call;
 use headwater_store::{Archive, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tracing::{debug, info, warn};
 
-pub use self::core::Core;
 use crate::clock::{self, Timer};
 use crate::link::{Outbox, Peers, Remote, frame};
 use crate::storage::LogWriter;
@@ -156,9 +155,9 @@ impl Driver {
             Input::Message { link, message, .. } => self.handle(Event::Message { link, message }),
             Input::Event(event) => self.handle(event),
             Input::FromMate { link, message, .. } => {
-                self.core.handle_in_group(group::Event::Message { link, message });
+                self.handle_in_group(group::Event::Message { link, message });
             }
-            Input::Group(event) => self.core.handle_in_group(event),
+            Input::Group(event) => self.handle_in_group(event),
             Input::LinkUp { link, outbox } => {
                 let remote = outbox.remote.clone();
                 info!(peer = remote.peer(), node = remote.node(), link, "link up");
@@ -168,7 +167,7 @@ impl Driver {
                         self.handle(Event::LinkUp { link, peer, incarnation })
                     }
                     Remote::Mate { node } => {
-                        self.core.handle_in_group(group::Event::LinkUp { link, node })
+                        self.handle_in_group(group::Event::LinkUp { link, node })
                     }
                 }
             }
@@ -182,7 +181,11 @@ impl Driver {
     }
 
     fn handle(&mut self, event: Event) {
-        self.core.handle(event);
+        self.handle_in_group(group::Event::Member(event));
+    }
+
+    fn handle_in_group(&mut self, event: group::Event) {
+        self.core.handle(clock::now(), event);
     }
 
     fn lose(&mut self, link: LinkId, why: &str) {
@@ -190,7 +193,7 @@ impl Driver {
         info!(peer = remote.peer(), node = remote.node(), link, why, "link down");
         match remote {
             Remote::Peer { .. } => self.handle(Event::LinkDown { link }),
-            Remote::Mate { .. } => self.core.handle_in_group(group::Event::LinkDown { link }),
+            Remote::Mate { .. } => self.handle_in_group(group::Event::LinkDown { link }),
         }
     }
 
@@ -210,7 +213,7 @@ impl Driver {
     /// Each peer gets one write.
     fn poll(&mut self) {
         loop {
-            self.poll_core();
+            self.core.poll(clock::now()).into_iter().for_each(|it| self.apply_in_group(it));
             if !self.records.is_empty() {
                 self.outlets.log.append(std::mem::take(&mut self.records));
             }

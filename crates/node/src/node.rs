@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_files::fingerprint;
-use headwater_group::Replica;
+use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
 use headwater_ledger_net::{LedgerClient, Polls, Stamp, start_offering};
@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use crate::driver::{CALL_CAPACITY, Core, Driver, INPUT_CAPACITY, Outlets};
+use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{MateIdentity, Nodes, link_to_mates};
 use crate::link::{Addresses, Identity, Mesh, Peers};
@@ -107,7 +107,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         }
     };
     if let Some(why) = stored.failure {
-        core.handle(Event::LogFailed(why));
+        core.handle(now, headwater_group::Event::Member(Event::LogFailed(why)));
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);

@@ -45,7 +45,8 @@ fn has_certified_checkpoint(archive: &Archive) -> bool {
 impl World {
     /// Whether the node may lose data now. From then until it has recovered, it counts as a liar.
     pub(crate) fn may_lose_data(&self, node: usize) -> bool {
-        !self.nodes[node].is_spared && self.intact(self.nodes[node].head).any(|other| other != node)
+        let has_other = || self.intact(self.nodes[node].head).any(|other| other != node);
+        !self.nodes[node].is_spared && self.may_group_lose_data(node).unwrap_or_else(has_other)
     }
 
     /// For faults that the promises allow only apart from some other.
@@ -64,6 +65,7 @@ impl World {
         if self.nodes[node].has_lost_data && !self.nodes[node].lies {
             self.ask(node, Request::Status);
         }
+        self.tend_replacement(node);
     }
 
     /// A member has recovered once it has a certificate for every round that it ever signed. Until
@@ -72,6 +74,7 @@ impl World {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let same_key = self.nodes.iter().filter(|it| (it.head, it.member) == (head, member));
         let is_alone = same_key.filter(|it| !it.is_gone).count() == 1;
+        let is_alone = self.has_rejoined(node, status).unwrap_or(is_alone);
         let (this, head) = (&mut self.nodes[node], &self.heads[head]);
         if this.has_lost_data
             && is_alone

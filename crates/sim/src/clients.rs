@@ -63,16 +63,14 @@ impl World {
     pub fn ask(&mut self, node: usize, request: Request) -> Option<Ticket> {
         self.nodes[node].process.as_ref()?;
         self.tickets += 1;
+        let signed_before = self.signed_by(node);
         let (ticket, head) = (self.tickets, &mut self.heads[self.nodes[node].head]);
         head.may_close |= matches!(request, Request::Close | Request::End);
         let question = Question {
             node,
             request: request.clone(),
             saved_before: head.model.saved,
-            signed_before: self.nodes[node]
-                .signed
-                .last_key_value()
-                .map_or(0, |(number, _)| *number),
+            signed_before,
             reply: None,
             cut_off: false,
         };
@@ -135,7 +133,8 @@ impl World {
     }
 
     pub(crate) fn any_seat(&mut self, head: usize) -> usize {
-        self.dice.one_of(&self.heads[head].seats)
+        let seat = self.dice.one_of(&self.heads[head].seats);
+        self.any_machine(seat)
     }
 
     /// One thing that some client does: a transfer, a read, or sending an old transfer again.
@@ -191,7 +190,10 @@ impl World {
 
     pub(crate) fn on_reply(&mut self, node: usize, ticket: Ticket, reply: Reply) -> Verdict {
         match &reply {
-            Reply::Status(status) => self.on_status(node, status),
+            Reply::Status(status) => {
+                self.on_status(node, status);
+                self.on_group_status(node, status)?;
+            }
             _ => trace!(self, "node {node}: ticket {ticket} gets {reply:?}"),
         }
         if let Reply::Read { snapshot, .. } | Reply::Lookup(Answer::Saved { snapshot }) = reply {
@@ -205,11 +207,14 @@ impl World {
         node: usize,
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
+        let shared = self.history_of_group(node);
+        let has_lost_data = !self.is_member_intact(node) || self.nodes[node].has_lost_data;
         let node = &self.nodes[node];
         let head = &mut self.heads[node.head];
-        let logged = node.process.as_ref().map_or(0..0, |up| up.archive.rounds());
+        let own = || node.process.as_ref().map_or(0..0, |up| up.archive.rounds());
+        let logged = shared.unwrap_or_else(own);
         // Only long after the end may a member give up on rounds that it lost and never got back.
-        let may_give_up = node.has_lost_data
+        let may_give_up = has_lost_data
             && head.books.settled.is_some()
             && self.agenda.now_us() >= head.books.settled_us + GIVE_UP_AFTER_US;
         let is_short = may_give_up || node.process.is_none();

@@ -19,7 +19,7 @@ impl World {
     }
 
     /// Whether the node is still up after one more send or append.
-    fn survives_step(&mut self, node: usize) -> bool {
+    pub(crate) fn survives_step(&mut self, node: usize) -> bool {
         match &mut self.nodes[node].fuse {
             Some((0, loses_power)) => {
                 let loses_power = *loses_power;
@@ -120,7 +120,7 @@ impl World {
                 self.send_as_liar(node, link, message);
             } else {
                 self.send(link, message);
-                self.on_send(node, message)?;
+                self.on_send(node, link, message)?;
             }
         }
         Ok(())

@@ -47,7 +47,13 @@ impl World {
                 }
             } else {
                 let closer = self.dice.pick(self.intact(head).collect::<Vec<_>>());
-                closer.into_iter().for_each(|node| _ = self.ask(node, Request::Close));
+                match closer {
+                    // A group that has no leader waits a while for one.
+                    Some(node) if self.group_of(node).is_some() => {
+                        _ = self.reply_to(node, Request::Close)?
+                    }
+                    _ => closer.into_iter().for_each(|node| _ = self.ask(node, Request::Close)),
+                }
             }
         }
         self.await_payouts(0)?;
@@ -73,7 +79,12 @@ impl World {
             }
             let survivors: Vec<_> = self
                 .intact(head)
-                .filter(|it| self.nodes[*it].is_up() && !self.nodes[*it].had_rot)
+                .flat_map(|seat| self.machines(seat))
+                .filter(|it| {
+                    self.nodes[*it].is_intact()
+                        && self.nodes[*it].is_up()
+                        && !self.nodes[*it].had_rot
+                })
                 .collect();
             let has_fuel =
                 |node: &usize| self.nodes[*node].member == 0 || self.setup.fuel != Fuel::Meagre;
@@ -139,7 +150,7 @@ impl World {
         if self.heads[head].model.last_saved().entries.is_empty() {
             self.fund();
         }
-        let seats = self.heads[head].seats.clone();
+        let seats = self.all_machines(head);
         for node in seats.into_iter().filter(|node| !self.nodes[*node].lies).collect::<Vec<_>>() {
             loop {
                 let outcome = self.pay(node, 4)?;
@@ -240,12 +251,16 @@ impl World {
             let pause_us = self.dice.up_to(4 * self.setup.delay_us + 4 * self.setup.sync_us);
             self.run_us(pause_us)?;
         }
-        for node in (0..self.nodes.len()).filter(|node| *node != survivor) {
+        let survivors = self.survivors_of(survivor);
+        for node in (0..self.nodes.len()).filter(|node| !survivors.contains(node)) {
             if !self.nodes[node].lies || self.dice.percent(30) {
                 self.vanish(node);
             }
         }
+        let member = self.nodes[survivor].member;
         self.spare(survivor)?;
+        // That may have put another machine in its place.
+        let survivor = self.heads[0].seats[member];
         let extra_blocks = self.begin_lone_exit(survivor)?;
         let mut meddles_left = self.dice.index(4);
         let window_blocks = self.setup.terms.window_blocks;
@@ -284,6 +299,7 @@ impl World {
         }
         if limit < NO_STALL_LIMIT
             && self.setup.liars == 0
+            && self.group_of(survivor).is_none()
             && self.is_stalled_on_a_transfer(survivor)?
         {
             self.paths.reach("ending: one member closes after a stall");

@@ -5,7 +5,7 @@ use headwater_ledger::Flood;
 use crate::node::Node;
 use crate::tower::Tower;
 use crate::world::{Action, World};
-use crate::{BadEndpoint, Lie, NO_STALL_LIMIT, Verdict};
+use crate::{BadEndpoint, GroupFault, Lie, NO_STALL_LIMIT, Verdict};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -89,6 +89,7 @@ pub enum Fault {
         node: usize,
         has_old_copy: bool,
     },
+    Group(GroupFault),
     /// `victims` has a bit for each member that is lied to.
     Lie {
         head: usize,
@@ -102,6 +103,7 @@ impl Fault {
     pub(crate) fn node(self) -> Option<usize> {
         match self {
             Self::Cut { .. } | Self::Lie { .. } => None,
+            Self::Group(fault) => Some(fault.node()),
             Self::Pause { node }
             | Self::ClockJump { node, .. }
             | Self::Crash { node, .. }
@@ -130,11 +132,17 @@ impl World {
 
     /// Does nothing if the fault would break the promises' assumptions.
     pub fn inject(&mut self, fault: Fault) -> Verdict {
-        let loses_data =
-            matches!(fault, Fault::LoseData { .. } | Fault::SilentRot { .. } | Fault::Twin { .. });
+        let loses_data = matches!(
+            fault,
+            Fault::LoseData { .. }
+                | Fault::SilentRot { .. }
+                | Fault::Twin { .. }
+                | Fault::Group(GroupFault::Replace { .. })
+        );
         let is_barred = |node: usize| {
             self.nodes[node].is_spared
                 || self.nodes[node].is_gone
+                || matches!(fault, Fault::Twin { .. }) && self.group_of(node).is_some()
                 || loses_data && !self.may_lose_data(node)
         };
         if self.faults.contains(&fault)
@@ -185,6 +193,7 @@ impl World {
             }
             Fault::TowerDown { node } => self.set_tower_down(node, true),
             Fault::TowerLosesData { node, has_old_copy } => self.damage_tower(node, has_old_copy),
+            Fault::Group(fault) => self.inject_in_group(fault),
             Fault::Lie { head, lie, victims } => {
                 self.heads[head].plot.lies.insert((lie, victims));
                 self.heads[head].may_close |= !lie.is_survivable();
@@ -239,6 +248,7 @@ impl World {
             Fault::TowerDown { node } | Fault::TowerLosesData { node, .. } => {
                 self.set_tower_down(node, false);
             }
+            Fault::Group(fault) => return self.heal_in_group(fault),
             Fault::Lie { head, lie, victims } => self.end_lie(head, lie, victims),
         }
         Ok(())
@@ -270,13 +280,23 @@ impl World {
     pub fn vanish(&mut self, node: usize) {
         self.crash(node, true);
         self.nodes[node].is_gone = true;
-        self.heads[self.nodes[node].head].history.forget(node);
+        if self.machines(node).into_iter().all(|machine| self.nodes[machine].is_gone) {
+            let (machines, head) = (self.machines(node), self.nodes[node].head);
+            machines.into_iter().for_each(|machine| self.heads[head].history.forget(machine));
+        }
     }
 
-    /// Heals the machine and its watchtower, and keeps further faults from them.
+    /// Heals the member's machines and its watchtower, and keeps further faults from them.
     pub(crate) fn spare(&mut self, node: usize) -> Verdict {
-        self.nodes[node].is_spared = true;
-        let own = self.faults.iter().copied().filter(|fault| fault.node() == Some(node));
+        let machines = self.machines(node);
+        machines.iter().for_each(|&machine| self.nodes[machine].is_spared = true);
+        let is_own = |fault: &Fault| match *fault {
+            Fault::Cut { from, to } => {
+                from != to && machines.contains(&from) && machines.contains(&to)
+            }
+            _ => fault.node().is_some_and(|node| machines.contains(&node)),
+        };
+        let own = self.faults.iter().copied().filter(is_own);
         own.collect::<Vec<_>>().into_iter().try_for_each(|fault| self.heal(fault))
     }
 
@@ -289,11 +309,14 @@ impl World {
 
     fn mark_data_lost(&mut self, node: usize) {
         self.nodes[node].has_lost_data = true;
+        if self.group_of(node).is_some() {
+            return;
+        }
         self.heads[self.nodes[node].head].data_losses += 1;
         self.heads[self.nodes[node].head].history.forget(node);
     }
 
-    fn damage(&mut self, node: usize, damage: Damage) {
+    pub(crate) fn damage(&mut self, node: usize, damage: Damage) {
         self.crash(node, true);
         let this = &mut self.nodes[node];
         (this.signed, this.logged) = Default::default();
@@ -348,11 +371,7 @@ impl World {
     fn end_lie(&mut self, head: usize, lie: Lie, victims: u16) {
         self.heads[head].plot.lies.retain(|told| *told != (lie, victims));
         for liar in self.liars(head) {
-            self.heads[head]
-                .seats
-                .clone()
-                .into_iter()
-                .for_each(|peer| self.reset_links(liar, peer));
+            self.all_machines(head).into_iter().for_each(|peer| self.reset_links(liar, peer));
         }
     }
 }

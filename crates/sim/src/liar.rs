@@ -46,9 +46,12 @@ pub enum Lie {
     KeepOldLinks,
     /// Says that it waits for an honest member, and is about to close.
     FalseBlame,
+    /// Gives each machine its own version of each seal, for two nodes of one group to sign both.
+    TwoLeaders,
 }
 
 impl Lie {
+    /// Those that need no group to tell them to.
     pub const ALL: [Self; 15] = [
         Self::HideCertificates,
         Self::WithholdHolds,
@@ -93,6 +96,7 @@ impl Lie {
             Self::InRecovery => "lie: in recovery",
             Self::InStateTransfer => "lie: in state transfer",
             Self::FalseTwin => "lie: false twin",
+            Self::TwoLeaders => "lie: another seal for each machine",
             Self::Babble => "lie: garbled message",
             Self::UnsealedTail => "lie: unsealed tail",
             Self::WithholdProposals => "lie: proposal withheld",
@@ -183,7 +187,7 @@ impl World {
             if !self.nodes[to].lies && victims >> self.nodes[to].member & 1 == 1 {
                 let told: Vec<_> = messages
                     .iter()
-                    .flat_map(|true_one| self.twist(node, lie, true_one.clone()))
+                    .flat_map(|true_one| self.twist((node, to), lie, true_one.clone()))
                     .collect();
                 self.paths.reach_if(told != messages, lie.path());
                 messages = told;
@@ -192,7 +196,7 @@ impl World {
         messages.iter().for_each(|message| self.send(link, message));
     }
 
-    fn twist(&mut self, node: usize, lie: Lie, message: Message) -> Vec<Message> {
+    fn twist(&mut self, (node, to): (usize, usize), lie: Lie, message: Message) -> Vec<Message> {
         let head = self.nodes[node].head;
         match (lie, message) {
             (Lie::HideCertificates, Message::Signature { .. } | Message::Certificates(_))
@@ -216,6 +220,18 @@ impl World {
                 let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
                 (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
                 vec![self.seal_as(node, seal)]
+            }
+            (Lie::TwoLeaders, Message::Seal { mut seal, .. }) => {
+                seal.clock_ms += to as u64;
+                vec![self.seal_as(node, seal)]
+            }
+            (Lie::TwoLeaders, Message::Part { member, mut part })
+                if usize::from(member) == self.nodes[node].member =>
+            {
+                part.seal.clock_ms += to as u64;
+                let digest = part.seal.digest(self.heads[head].id);
+                part.signature = self.head_key(node).sign(Domain::Seal, &digest);
+                vec![Message::Part { member, part }]
             }
             (Lie::InRecovery, Message::Certificates(_)) => {
                 let old = self.dice.pick(self.heads[head].model.certificates.values()).cloned();
@@ -354,7 +370,9 @@ impl World {
         let (head, member) = (self.nodes[signer].head, self.nodes[signer].member);
         let plot = &mut self.heads[head].plot;
         plot.signatures.entry((number, hash)).or_default().insert(member, signature);
-        if ![Lie::TwoLanes, Lie::InflatedHeight, Lie::InRecovery].iter().any(|lie| plot.tells(*lie))
+        if ![Lie::TwoLanes, Lie::TwoLeaders, Lie::InflatedHeight, Lie::InRecovery]
+            .iter()
+            .any(|lie| plot.tells(*lie))
         {
             return;
         }

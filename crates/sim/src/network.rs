@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use headwater_format::{decode, encode};
+use headwater_group::Event as AnyEvent;
 use headwater_head::{Event, Incarnation, LinkId, Message};
 
 use crate::node::Task;
@@ -22,7 +23,9 @@ pub type Socket = (usize, usize);
 struct End {
     node: usize,
     run: u64,
-    incarnation: Incarnation,
+    /// None inside a group.
+    incarnation: Option<Incarnation>,
+    made_us: u64,
     /// What the node's core calls it, from the handshake on.
     link: Option<LinkId>,
     closed: bool,
@@ -52,6 +55,10 @@ impl Network {
         self.connections[index][1 - side].node
     }
 
+    pub fn made_us(&self, link: LinkId) -> Option<u64> {
+        self.sockets.get(&link).map(|&(index, side)| self.connections[index][side].made_us)
+    }
+
     /// The node at the far end of a link that is still open here.
     pub fn peer_on(&self, link: LinkId) -> Option<usize> {
         self.sockets.get(&link).map(|socket| self.far_node(*socket))
@@ -64,14 +71,18 @@ impl World {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let Some(process) = &mut self.nodes[node].process else { return };
         process.will_dial = false;
-        let linked: Vec<usize> =
-            process.links.values().map(|(peer_member, _)| *peer_member).collect();
-        let seats = self.heads[head].seats.clone();
-        for (seat, peer) in seats.into_iter().enumerate() {
-            if seat != member && !linked.contains(&seat) {
-                self.connect(node, peer);
-                self.dial_later(node);
-            }
+        let (linked_members, linked_nodes): (Vec<_>, Vec<_>) =
+            process.links.values().copied().unzip();
+        let (speaks, seats) = (process.incarnation.is_some(), self.heads[head].seats.iter());
+        let is_missing =
+            |(seat, _): &(usize, _)| speaks && *seat != member && !linked_members.contains(seat);
+        let peers = seats.enumerate().filter(is_missing).flat_map(|(_, &peer)| self.machines(peer));
+        // Inside a group, the lower of two dials.
+        let mates = self.nodes[node].listed.into_iter().flatten();
+        let mates = mates.filter(|mate| *mate > node && !linked_nodes.contains(mate));
+        for far in peers.chain(mates).collect::<Vec<_>>() {
+            self.connect(node, far);
+            self.dial_later(node);
         }
     }
 
@@ -83,19 +94,26 @@ impl World {
         }
     }
 
-    fn connect(&mut self, from: usize, to: usize) {
+    pub(crate) fn has_path(&self, from: usize, to: usize) -> bool {
         let cuts = &self.network.cuts;
-        if cuts.contains(&(from, to)) || cuts.contains(&(to, from)) || self.nodes[to].paused {
+        !cuts.contains(&(from, to)) && !cuts.contains(&(to, from)) && !self.nodes[to].paused
+    }
+
+    fn connect(&mut self, from: usize, to: usize) {
+        if !self.has_path(from, to) {
             return;
         }
+        let is_inside = self.nodes[from].member == self.nodes[to].member;
         let ends = [from, to].map(|node| {
-            let incarnation =
-                self.nodes[node].process.as_ref().filter(|it| !it.is_fenced())?.incarnation;
-            let (run, inbound) = (self.nodes[node].run, VecDeque::new());
+            let (this, made_us) = (&self.nodes[node], self.now_us());
+            this.process.as_ref()?;
+            let incarnation = if is_inside { None } else { Some(this.incarnation()?) };
+            let (run, inbound) = (this.run, VecDeque::new());
             Some(End {
                 node,
                 run,
                 incarnation,
+                made_us,
                 link: None,
                 closed: false,
                 inbound,
@@ -116,7 +134,12 @@ impl World {
             let [from, to] =
                 [side, 1 - side].map(|side| self.network.connections[index][side].node);
             trace!(self, "node {from}: to {to} on {link}: {}", crate::describe::message(message));
-            let bytes = encode(message);
+            self.send_bytes(link, encode(message));
+        }
+    }
+
+    pub(crate) fn send_bytes(&mut self, link: LinkId, bytes: Vec<u8>) {
+        if let Some(&(index, side)) = self.network.sockets.get(&link) {
             self.fingerprint.mix((self.agenda.now_us(), link, &bytes));
             self.transmit((index, 1 - side), Packet::Bytes(bytes));
         }
@@ -156,27 +179,47 @@ impl World {
     }
 
     /// What a packet means to the core that reads it.
-    pub(crate) fn receive(&mut self, socket: Socket, packet: Packet) -> Option<Event> {
+    pub(crate) fn receive(&mut self, socket: Socket, packet: Packet) -> Option<AnyEvent> {
         let ends = &mut self.network.connections[socket.0];
         let (from, incarnation) = (ends[1 - socket.1].node, ends[1 - socket.1].incarnation);
         let end = Some(&mut ends[socket.1]).filter(|end| !end.closed)?;
+        let own = self.nodes[end.node].process.as_ref()?.incarnation;
         match packet {
+            // A leader's handshakes end with its term.
+            Packet::Hello if end.incarnation.is_some_and(|shaken| Some(shaken) != own) => {
+                end.closed = true;
+                self.transmit((socket.0, 1 - socket.1), Packet::Closed);
+                None
+            }
             Packet::Hello => {
                 self.network.links_made += 1;
                 let (link, peer) = (self.network.links_made, self.nodes[from].member);
                 end.link = Some(link);
                 self.network.sockets.insert(link, socket);
                 self.nodes[end.node].process.as_mut()?.links.insert(link, (peer, from));
-                Some(Event::LinkUp { link, peer, incarnation })
+                Some(match incarnation {
+                    Some(incarnation) => {
+                        AnyEvent::Member(Event::LinkUp { link, peer, incarnation })
+                    }
+                    None => AnyEvent::LinkUp { link, node: crate::group::name_of(from) },
+                })
             }
             Packet::Bytes(bytes) => {
-                let message = decode(&bytes).expect("a message decodes as it was encoded");
-                Some(Event::Message { link: end.link?, message })
+                let (link, why) = (end.link?, "a message decodes as it was encoded");
+                Some(match incarnation {
+                    Some(_) => AnyEvent::Member(Event::Message {
+                        link,
+                        message: decode(&bytes).expect(why),
+                    }),
+                    None => AnyEvent::Message { link, message: decode(&bytes).expect(why) },
+                })
             }
             Packet::Closed => {
                 let link = end.link?;
                 self.close_link(link, false);
-                Some(Event::LinkDown { link })
+                Some(incarnation.map_or(AnyEvent::LinkDown { link }, |_| {
+                    AnyEvent::Member(Event::LinkDown { link })
+                }))
             }
         }
     }
@@ -191,6 +234,7 @@ impl World {
             process.links.remove(&link);
         }
         self.dial_later(node);
+        self.stir(node);
         if tell_peer {
             self.transmit((index, 1 - side), Packet::Closed);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
+use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
 use headwater_marks::Contact;
 use headwater_store::{Archive, FakeDisk, Log, Record};
@@ -20,6 +21,7 @@ const MAX_IDLE_WAKES: u32 = 10_000;
 
 pub(crate) enum Task {
     Event(Event),
+    Group(group::Event),
     Receive(Socket, Packet),
     Poll,
     Wake { at_us: u64 },
@@ -30,10 +32,11 @@ pub(crate) enum Task {
 }
 
 pub(crate) struct Process {
-    core: Member,
+    core: Core,
     log: Log,
     pub archive: Archive,
-    pub incarnation: Incarnation,
+    /// None while a group's node does not lead.
+    pub incarnation: Option<Incarnation>,
     /// The member and the node at the far end of each.
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub will_dial: bool,
@@ -51,18 +54,13 @@ pub(crate) struct Process {
     backlog: Vec<Task>,
 }
 
-impl Process {
-    /// It then neither dials nor accepts.
-    pub fn is_fenced(&self) -> bool {
-        self.core.is_fenced()
-    }
-}
-
 pub struct Node {
     pub head: usize,
     pub member: usize,
     pub lies: bool,
     pub disk: FakeDisk,
+    /// In a group: the nodes that its own file lists.
+    pub(crate) listed: Option<[usize; 3]>,
     pub(crate) process: Option<Process>,
     /// Counts the starts.
     pub(crate) run: u64,
@@ -107,6 +105,7 @@ impl Node {
             member,
             lies,
             disk: FakeDisk::new(dice.any()),
+            listed: None,
             process: None,
             run: 0,
             clock_skew_ms: dice.within(0..=200) as i64 - 100,
@@ -147,6 +146,11 @@ impl Node {
 
     pub(crate) fn is_cut_from_ledger(&self) -> bool {
         self.ledger_cut || self.false_view.is_some()
+    }
+
+    /// Who it is to its peers. Without that it neither dials nor accepts them.
+    pub(crate) fn incarnation(&self) -> Option<Incarnation> {
+        self.process.as_ref().filter(|process| !process.core.is_fenced())?.incarnation
     }
 
     pub(crate) fn is_running(&self, run: u64) -> bool {
@@ -219,12 +223,24 @@ impl World {
             has_tower: this.member < self.setup.towers,
             tuning: self.setup.tuning,
         };
+        let core = match this.listed {
+            None => Core::Lone(Box::new(Member::new(config, summary, now))),
+            Some(listed) => {
+                // A write that was cut short may have kept more than it was known to.
+                let rounds = archive.certified().map_or(0, |it| it + 1)..archive.rounds().end;
+                let headers = rounds.filter_map(|number| archive.header(number).ok()?);
+                this.logged.extend(headers.map(|header| (header.number, header.hash())));
+                this.promised.extend(summary.pending.iter().cloned());
+                let group = crate::group::config_of(node, listed);
+                Core::Grouped(Box::new(Replica::new(group, config, summary, &archive, now)))
+            }
+        };
         this.run += 1;
         this.process = Some(Process {
-            core: Member::new(config, summary, now),
+            core,
             log,
             archive,
-            incarnation,
+            incarnation: this.listed.is_none().then_some(incarnation),
             links: BTreeMap::new(),
             will_dial: true,
             poll: None,
@@ -287,10 +303,11 @@ impl World {
         match task {
             task if this.paused => process.backlog.push(task),
             Task::Event(event) => self.deliver(node, event),
+            Task::Group(event) => self.deliver_any(node, event),
             Task::Receive(socket, packet) => {
                 self.receive(socket, packet)
                     .into_iter()
-                    .for_each(|event| self.deliver(node, event));
+                    .for_each(|event| self.deliver_any(node, event));
             }
             Task::Poll => return self.poll(node),
             Task::Wake { at_us } if at_us == process.wake_at_us => {
@@ -314,8 +331,14 @@ impl World {
     }
 
     pub(crate) fn deliver(&mut self, node: usize, event: Event) {
+        self.deliver_any(node, group::Event::Member(event));
+    }
+
+    fn deliver_any(&mut self, node: usize, event: group::Event) {
         let now = self.nodes[node].clock(self.agenda.now_us());
-        self.overhear_ping(node, &event);
+        if let group::Event::Member(event) = &event {
+            self.overhear_ping(node, event);
+        }
         let Some(process) = &mut self.nodes[node].process else { return };
         process.core.handle(now, event);
         process.idle_wakes = 0;
@@ -336,7 +359,7 @@ impl World {
             process.wake_at_us = at_us;
             self.schedule(node, at_us - now.mono_us, Task::Wake { at_us });
         }
-        effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
+        effects.into_iter().try_for_each(|effect| self.carry_out_any(node, effect))
     }
 
     fn sync(&mut self, node: usize) {

@@ -1,7 +1,7 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
 use headwater_format::Signature;
-use headwater_head::{Message, Ticket};
+use headwater_head::{LinkId, Message, Ticket};
 use headwater_store::Record;
 
 use crate::Verdict;
@@ -44,9 +44,10 @@ impl World {
         }
     }
 
-    pub(crate) fn on_send(&mut self, node: usize, message: &Message) -> Verdict {
+    pub(crate) fn on_send(&mut self, node: usize, link: LinkId, message: &Message) -> Verdict {
         match *message {
             Message::Signature { number, signature } => self.on_signature(node, number, signature),
+            Message::Synced => self.check_greeting(node, link),
             Message::Hold(hold) => self.on_hold(node, hold.number),
             _ => Ok(()),
         }
@@ -76,6 +77,7 @@ impl World {
         let Some(hash) = logged else {
             broken!(P1, "node {node} signed header {number} before the round was on its disk");
         };
+        self.check_group_signature(node, (number, hash), signature)?;
         if self.setup.liars > 0 {
             self.overhear(node, number, hash, signature);
         }
@@ -86,7 +88,8 @@ impl World {
         let this = &self.nodes[node];
         let head = &self.heads[this.head];
         let kept = this.durable_best;
-        require!(P1, kept >= number, "node {node} held {number} with only {kept} on its disk");
+        let is_kept = self.is_kept(node, |it| it.durable_best >= number);
+        require!(P1, is_kept, "node {node} held {number} with only {kept} on its disk");
         let closed_us = head.closed_since_us.map_or(0, |since_us| self.now_us() - since_us);
         let is_leased = closed_us <= LONGEST_LEASE_BLOCKS * self.setup.block_us();
         require!(P1, is_leased, "node {node} held {number}, {closed_us} us into a close");
@@ -105,7 +108,8 @@ impl World {
         require!(P1, settled.is_none(), "{number} was saved, but the head settled on {settled:?}");
         for other in self.intact(index) {
             let (kept, member) = (self.nodes[other].durable_best, self.nodes[other].member);
-            require!(P1, kept >= number, "{number} was saved, but node {other} has only {kept}");
+            let is_kept = self.is_kept(other, |it| it.durable_best >= number);
+            require!(P1, is_kept, "{number} was saved, but node {other} has only {kept}");
             if let Some(tower) = head.towers.get(member).filter(|it| !it.has_lost_data()) {
                 let kept = tower.number();
                 require!(
@@ -121,8 +125,9 @@ impl World {
     pub(crate) fn check_pending_is_durable(&self, node: usize, ticket: Ticket) -> Verdict {
         let this = &self.nodes[node];
         let bytes = &self.heads[this.head].history.submissions[&ticket].bytes;
-        let is_kept =
-            this.promised.iter().flat_map(|chunk| chunk.transfers()).any(|kept| kept == bytes);
+        let is_kept = self.is_kept(node, |it| {
+            it.promised.iter().flat_map(|chunk| chunk.transfers()).any(|kept| kept == bytes)
+        });
         require!(P4, is_kept, "ticket {ticket} is pending, but not on node {node}'s disk");
         Ok(())
     }
@@ -131,7 +136,10 @@ impl World {
         for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
             let since_us = sent.sent_us.max(self.nodes[sent.node].troubled_until_us);
             let is_overdue = self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US;
-            let is_silent = is_overdue && sent.is_open() && !sent.was_pending;
+            let is_silent = is_overdue
+                && sent.is_open()
+                && !sent.was_pending
+                && self.is_steady_since(sent.node, sent.sent_us);
             require!(P4, !is_silent, "node {} has said nothing about ticket {ticket}", sent.node);
         }
         Ok(())

@@ -46,6 +46,8 @@ pub struct Setup {
     pub liars: usize,
     /// The first this many members of each head have a watchtower.
     pub towers: usize,
+    /// The last this many honest members of each head are groups. None of them has a watchtower.
+    pub groups: usize,
     /// For every member but the first, whose fuel is as planned.
     pub fuel: Fuel,
     pub terms: Terms,
@@ -69,6 +71,7 @@ impl Default for Setup {
             shared_members: false,
             liars: 0,
             towers: 0,
+            groups: 0,
             fuel: Fuel::AsPlanned,
             terms: Terms {
                 window_blocks: MIN_WINDOW_BLOCKS,
@@ -129,6 +132,12 @@ impl Setup {
             sync_us: 50 + dice.up_to(5_000),
             ..usual
         }
+    }
+
+    pub(crate) fn with_groups(self, dice: &mut Dice) -> Self {
+        let honest = self.members - self.liars;
+        let groups = dice.one_of(&[1, 1, 2, 3]).min(honest);
+        Self { groups, towers: self.towers.min(honest - groups), ..self }
     }
 
     pub fn block_us(&self) -> u64 {

@@ -13,9 +13,13 @@ pub struct Outcome {
     pub fingerprint: u64,
 }
 
+/// From here on, each world has groups.
+pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
+    let setup = if seed >= FIRST_GROUP_SEED { setup.with_groups(&mut dice) } else { setup };
     if setup.trace {
         println!("seed {seed}: {setup:#?}");
     }
@@ -45,6 +49,7 @@ enum Trouble {
     Towers,
     Lies,
     Closes,
+    Groups,
 }
 
 impl World {
@@ -100,6 +105,7 @@ impl World {
         let share = self.dice.one_of(&[15, 30, 60, 100]);
         all.retain(|_| self.dice.percent(share));
         all.extend(self.dice.percent(15).then_some(Closes));
+        all.extend(vec![Groups; usize::from(self.setup.groups > 0) * (1 + all.len() / 2)]);
         let lies = if self.setup.liars > 0 { 1 + all.len() / 3 } else { 0 };
         all.extend(vec![Lies; lies]);
         trace!(self, "troubles: {all:?}");
@@ -137,7 +143,7 @@ impl World {
                 _ => Fault::CrashInWrite { node, after: self.dice.up_to(20) },
             },
             Trouble::Blackouts => {
-                for node in self.heads[head].seats.clone() {
+                for node in self.all_machines(head) {
                     let lasts_us = self.dice.up_to(lasts_us);
                     self.inject_for(Fault::Crash { node, loses_power: true }, lasts_us)?;
                 }
@@ -190,6 +196,7 @@ impl World {
                 self.dice.one_of(&[Fault::TowerDown { node }, loss])
             }
             Trouble::Lies => self.draw_lie(head),
+            Trouble::Groups => return self.trouble_a_group(head, lasts_us),
             Trouble::Closes => {
                 self.close_at_random(head, node);
                 return Ok(());

@@ -14,6 +14,7 @@ use crate::chain::Depositor;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::findings::Fingerprint;
+use crate::group::Group;
 use crate::history::History;
 use crate::liar::Plot;
 use crate::model::Model;
@@ -39,8 +40,10 @@ pub(crate) enum Action {
 pub struct Head {
     pub id: HeadId,
     pub cast: Cast,
-    /// The node that peers reach for each member.
+    /// The node that peers reach for each member. For a group, its first.
     pub seats: Vec<usize>,
+    /// By member.
+    pub groups: BTreeMap<usize, Group>,
     pub model: Model,
     pub history: History,
     pub books: Books,
@@ -137,7 +140,9 @@ impl World {
         let first_firm = if shared_members { 0 } else { head * members };
         let firms: Vec<_> = (first_firm..first_firm + members).map(Firm::new).collect();
         let cast = Cast::new(head, firms, terms);
-        let seats = (self.nodes.len()..self.nodes.len() + members).collect();
+        let seats: Vec<_> = (self.nodes.len()..self.nodes.len() + members).collect();
+        let grouped = seats[..members - liars].iter().rev().take(self.setup.groups);
+        let grouped: Vec<_> = grouped.copied().collect();
         for (member, firm) in cast.firms.iter().enumerate() {
             let fuel = if member == 0 { Fuel::AsPlanned } else { self.setup.fuel };
             self.grant(&firm.fuel, &fuel.amounts(&terms));
@@ -150,6 +155,7 @@ impl World {
         self.heads.push(Head {
             id: cast.manifest.head_id(),
             seats,
+            groups: BTreeMap::new(),
             model: Model::new(&cast.manifest),
             history: History::default(),
             books: Books::default(),
@@ -163,6 +169,7 @@ impl World {
             may_close: false,
             cast,
         });
+        grouped.into_iter().for_each(|node| self.add_group(node));
     }
 
     pub fn now_us(&self) -> u64 {
@@ -220,8 +227,8 @@ impl World {
         self.dice.within(usual_us / 2..=usual_us) + hiccup_us
     }
 
-    /// The nodes of a head that neither lie nor have lost data.
+    /// A node of each member of a head that neither lies nor has lost data.
     pub fn intact(&self, head: usize) -> impl Iterator<Item = usize> + '_ {
-        self.heads[head].seats.iter().copied().filter(|node| self.nodes[*node].is_intact())
+        self.heads[head].seats.iter().copied().filter(|node| self.is_member_intact(*node))
     }
 }

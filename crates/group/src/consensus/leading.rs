@@ -123,6 +123,7 @@ impl Consensus {
             self.timers.on_leader_gone(now_us + HEARTBEAT_US);
         }
         if let Some(term) = term.filter(|_| self.leading.is_none()) {
+            self.floor = None;
             self.leading = Some(Leading {
                 term,
                 first: self.position().index,

@@ -5,6 +5,8 @@
 mod leading;
 mod streams;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod wire;
 
@@ -75,7 +77,8 @@ pub struct Progress {
 
 pub struct Consensus {
     raft: RawNode<Terms>,
-    floor: Floor,
+    /// None once its log has been a leader's, and so has all that this node can have forgotten.
+    floor: Option<Floor>,
     stance: Stance,
     timers: Timers,
     wake_at_us: u64,
@@ -91,10 +94,9 @@ pub struct Consensus {
 impl Consensus {
     /// It casts no vote in `term` itself.
     pub fn new(term: u64, position: Position, floor: Floor, now_us: u64) -> Self {
-        let vote = if mutant("vote-in-a-reached-term") { INVALID_ID } else { ME };
         Self {
-            raft: new_raft(term, vote, position),
-            floor,
+            raft: new_raft(term, ME, position),
+            floor: Some(floor),
             stance: Stance::default(),
             timers: Timers::new(0, now_us),
             wake_at_us: now_us,
@@ -130,7 +132,11 @@ impl Consensus {
     }
 
     pub fn set_floor(&mut self, floor: Floor) {
-        self.floor = floor;
+        self.floor = self.floor.and(Some(floor));
+    }
+
+    fn may_vote_for(&self, log: Position) -> bool {
+        self.floor.is_none_or(|floor| floor.admits(log))
     }
 
     pub fn set_stance(&mut self, stance: Stance) {
@@ -184,7 +190,7 @@ impl Consensus {
             // A follower never refuses entries of its own term, so this only tells of a later one.
             Kind::Appended => !message.is_refusal || message.term > self.term(),
             Kind::TakeOver => self.is_joined() && self.stance.will != Will::Never,
-            Kind::AskPreVote | Kind::AskVote if !self.floor.admits(message.position) => false,
+            Kind::AskPreVote | Kind::AskVote if !self.may_vote_for(message.position) => false,
             Kind::AskPreVote | Kind::AskVote if self.leader() == Some(from) => {
                 // Its own leader has stepped down.
                 self.raft.raft.leader_id = INVALID_ID;
@@ -207,7 +213,7 @@ impl Consensus {
         assert_eq!(position.term, self.term(), "an image ends in its leader's term");
         self.raft = new_raft(self.term(), self.raft.raft.vote, position);
         self.writes.iter_mut().for_each(|(_, ready)| *ready = None);
-        (self.joined, self.must_write) = (Some(position.term), true);
+        (self.joined, self.must_write, self.floor) = (Some(position.term), true, None);
         self.step(from, RaftMessage::bare(Kind::Append, position.term, position), now_us);
     }
 
@@ -241,7 +247,7 @@ impl Consensus {
         self.timers.on_tried(now_us);
         // An election that waits for this node's own disk has not failed.
         let is_writing = self.raft.raft.state == StateRole::Candidate && !self.writes.is_empty();
-        if self.stance.will != Will::Never && self.floor.admits(self.position()) && !is_writing {
+        if self.stance.will != Will::Never && self.may_vote_for(self.position()) && !is_writing {
             let _ = self.raft.campaign();
         }
     }

@@ -1,6 +1,5 @@
 //! Any node takes any request: each goes to the node that can answer it, and its answer comes back.
 
-use bytes::Bytes;
 use headwater_format::Answer;
 use headwater_head::{self as head, Failure, LinkId, Reply, Request, Ticket};
 
@@ -15,7 +14,9 @@ impl Replica {
     pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
         let reply = match request {
             Request::Status => Reply::Status(Box::new(self.status())),
-            Request::Certificate => Reply::Certificate(self.member.best().cloned().map(Box::new)),
+            Request::Certificate => {
+                Reply::Certificate(self.member.best().map(|best| Box::new((**best).clone())))
+            }
             Request::Retire { node } => self.retire(&node),
             Request::Postpone { blocks } => {
                 self.member.postpone(blocks);
@@ -63,38 +64,16 @@ impl Replica {
             return;
         };
         for calling in calls {
-            match (route, calling) {
-                (Route::Mate { link, term }, Calling::Submit(transfers)) => {
-                    self.out.send(link, Body::Submit { term, transfers });
-                }
-                (Route::Mate { link, term }, Calling::Request(ticket, request)) => {
-                    self.out.send(link, Body::Request { term, ticket, request });
-                }
-                (_, calling) => self.call_member(None, calling),
+            match route {
+                Route::Mate { link, term } => self.out.send(link, Body::Call { term, calling }),
+                Route::Here { .. } | Route::Alone => self.call_member(None, calling),
             }
         }
     }
 
-    pub(super) fn on_forwarded_transfers(
-        &mut self,
-        from: LinkId,
-        term: u64,
-        all: Vec<(Ticket, Bytes)>,
-    ) {
+    pub(super) fn on_forwarded(&mut self, from: LinkId, term: u64, calling: Calling) {
         if self.health().leads() == Some(term) {
-            self.call_member(Some(from), Calling::Submit(all));
-        }
-    }
-
-    pub(super) fn on_forwarded_request(
-        &mut self,
-        from: LinkId,
-        term: u64,
-        ticket: Ticket,
-        request: Request,
-    ) {
-        if self.health().leads() == Some(term) {
-            self.call_member(Some(from), Calling::Request(ticket, request));
+            self.call_member(Some(from), calling);
         }
     }
 

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
 use headwater_head::{self as head, Found, LinkId, NodeRole};
+use headwater_store::Record;
 
 use super::Replica;
-use crate::consensus::{Position, Seat};
+use crate::consensus::{Consensus, Position, Seat};
 use crate::content::{Admitted, Batch, Reach};
 use crate::interface::Body;
 use crate::notice::Notice;
@@ -140,6 +141,7 @@ impl Replica {
             return;
         }
         self.member.set_source(self.now, self.source());
+        self.log_known_certificate();
         let content = self.log.content();
         if let Some(reached) = self.member.certified().filter(|_| !self.member.is_over()) {
             let last = content.certified().min(content.next_certified(reached + ROUNDS_PER_POLL));
@@ -162,6 +164,18 @@ impl Replica {
         }
         if std::mem::take(&mut self.copying.has_new_facts) {
             self.member.take_facts(self.now, content.facts());
+        }
+    }
+
+    /// With no leader to log it, a certificate from the ledger is all that lets the last rounds run.
+    fn log_known_certificate(&mut self) {
+        let is_new = |best: &&Arc<Certificate>| best.number() > self.log.content().certified();
+        if let Some(best) = self.member.best().filter(is_new).cloned() {
+            let record = Record::Certified(best);
+            match self.consensus.as_ref().is_some_and(Consensus::is_leader) {
+                true => self.log.share(record, &mut self.out),
+                false => self.log.add(record, &mut self.out),
+            };
         }
     }
 

@@ -90,11 +90,13 @@ impl Replica {
                 self.mates.on_link_up(link, &node, standing, &mut self.out);
             }
             Event::LinkDown { link } => self.mates.on_link_down(link),
-            Event::Message { link, message } => {
-                if let Some(seat) = self.mates.hear(link) {
-                    self.on_message(seat, link, message.0);
+            Event::Message { link, message } => match (self.mates.hear(link), message.0) {
+                (Some(seat), body) => self.on_message(seat, link, body),
+                (None, Body::Hello { roster, .. }) => {
+                    self.mates.on_visitor_hello(link, &roster, &mut self.out);
                 }
-            }
+                (None, _) => {}
+            },
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
             Event::Reached { peer } => self.reports.on_reached(peer),
             Event::Stopping => self.is_stopping = true,
@@ -148,7 +150,9 @@ impl Replica {
     fn on_member_event(&mut self, event: head::Event) {
         match event {
             head::Event::Durable { records } => self.out.on_durable(records),
-            head::Event::Submit { transfers, .. } => self.calls.submit(transfers, &mut self.out),
+            head::Event::Submit { transfers, is_within_share } => {
+                self.calls.submit(transfers, is_within_share, &mut self.out)
+            }
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
             head::Event::LinkUp { link, .. } if !self.stage.is_leading() => {
                 let why = "this node does not lead its group".to_owned();
@@ -192,10 +196,7 @@ impl Replica {
             Body::Join { term, reach, best } => self.on_join(seat, term, reach, best),
             Body::Image { position, batch } => self.on_image(seat, position, batch),
             Body::Behind { best } => self.on_behind(seat, best),
-            Body::Submit { term, transfers } => self.on_forwarded_transfers(link, term, transfers),
-            Body::Request { term, ticket, request } => {
-                self.on_forwarded_request(link, term, ticket, request);
-            }
+            Body::Call { term, calling } => self.on_forwarded(link, term, calling),
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
             Body::Member(message) => self.on_fetch_message(link, message),

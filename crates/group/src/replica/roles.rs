@@ -87,6 +87,7 @@ impl Replica {
         self.stage = Stage::Following;
         self.log.on_deposed();
         self.callers.forget_all();
+        self.calls.on_role_changed();
         self.member.follow(self.now, self.log.content().facts().closing);
         self.out.push(Effect::FallSilent);
         self.out.wake_by(0);
@@ -119,6 +120,7 @@ impl Replica {
         self.out.push(Effect::Speak(incarnation));
         self.stage = Stage::Leading { term, gate: Gate::default(), outranked: None };
         self.callers.forget_all();
+        self.calls.on_role_changed();
         self.handover.reset();
     }
 

@@ -136,8 +136,8 @@ impl Member {
         self.executor.is_loaded().then(|| self.votes.certificates().certified())
     }
 
-    pub fn best(&self) -> Option<&Certificate> {
-        self.votes.certificates().best().map(Arc::as_ref)
+    pub fn best(&self) -> Option<&Arc<Certificate>> {
+        self.votes.certificates().best()
     }
 
     /// Whether the state has run every round that the head will ever count.

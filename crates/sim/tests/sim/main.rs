@@ -3,6 +3,7 @@
 mod disputes;
 mod endpoints;
 mod funding;
+mod groups;
 mod junk;
 mod mass_close;
 mod mutants;

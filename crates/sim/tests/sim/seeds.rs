@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use headwater_sim::{Sweep, simulate, sweep};
+use headwater_sim::{FIRST_GROUP_SEED, Sweep, simulate, sweep};
 
 const SEEDS_PER_CORE: u64 = 250;
 const LEAST_SEEDS: u64 = 1_000;
@@ -33,19 +33,40 @@ const PATHS: [&str; 22] = [
     "stopped signing: the log failed",
 ];
 
+const GROUP_PATHS: [&str; 8] = [
+    "ending: a group exits on two nodes",
+    "group: a leader was deposed",
+    "group: a node was replaced",
+    "group: a running node found its log damaged",
+    "group: handed over for the ledger",
+    "group: several leaders failed at once",
+    "group: stood above a term that a peer remembered",
+    "lie: another seal for each machine",
+];
+
 fn assert_clean(found: &Sweep) {
     let replay =
         "HEADWATER_SIM_TRACE=1 cargo run --release --example sweep -p headwater-sim -- SEED";
     assert!(found.failures.is_empty(), "{:#?}\nreplay one with: {replay}", found.failures);
 }
 
+/// A world with groups takes about `cost` times as long as one without.
+fn assert_seeds_pass_and_reach(first: u64, cost: u64, paths: &[&str]) {
+    let cores = available_parallelism().map_or(1, |cores| cores.get() as u64);
+    let found = sweep(first..first + LEAST_SEEDS.max(SEEDS_PER_CORE * cores) / cost, None, 10);
+    assert_clean(&found);
+    let missed: Vec<_> = paths.iter().filter(|path| !found.paths.contains_key(**path)).collect();
+    assert!(missed.is_empty(), "never reached: {missed:?}");
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let cores = available_parallelism().map_or(1, |cores| cores.get() as u64);
-    let found = sweep(0..LEAST_SEEDS.max(SEEDS_PER_CORE * cores), None, 10);
-    assert_clean(&found);
-    let missed: Vec<_> = PATHS.iter().filter(|path| !found.paths.contains_key(**path)).collect();
-    assert!(missed.is_empty(), "never reached: {missed:?}");
+    assert_seeds_pass_and_reach(0, 1, &PATHS);
+}
+
+#[test]
+fn so_do_the_first_seeds_with_groups() {
+    assert_seeds_pass_and_reach(FIRST_GROUP_SEED, 3, &GROUP_PATHS);
 }
 
 #[test]
@@ -58,7 +79,7 @@ fn every_seed_that_once_failed_passes() {
 #[test]
 fn a_seed_replays_exactly() {
     let mut fingerprints = std::collections::BTreeSet::new();
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_GROUP_SEED..FIRST_GROUP_SEED + 10) {
         let elsewhere = std::thread::spawn(move || simulate(seed));
         let (one, other) = (simulate(seed), elsewhere.join().expect("the run ends"));
         assert_eq!((one.fingerprint, &one.paths), (other.fingerprint, &other.paths), "seed {seed}");

@@ -1,0 +1,90 @@
+//! Two nodes, with every message and sync in the test's hands. The third is never heard.
+
+use headwater_mutants::with_mutant;
+
+use super::*;
+use crate::start::{Standing, terms_of_entry};
+
+const OTHER: Seat = Seat(0);
+const START_US: u64 = 1_000_000;
+
+fn fresh() -> Consensus {
+    Consensus::new(1, Position::default(), Floor::default(), 0)
+}
+
+/// Syncs what `from` has written, and gives `to` all that it has to say.
+fn pass(from: &mut Consensus, to: &mut Consensus, now_us: u64) {
+    let progress = from.poll(now_us);
+    progress.write.into_iter().for_each(|write| from.on_written(write));
+    for (_, message, _) in progress.messages.into_iter().filter(|(seat, ..)| *seat == OTHER) {
+        to.step(OTHER, message, now_us);
+    }
+}
+
+fn talk(one: &mut Consensus, other: &mut Consensus, now_us: u64) {
+    for _ in 0..4 {
+        pass(one, other, now_us);
+        pass(other, one, now_us);
+    }
+}
+
+fn leader_and_follower() -> (Consensus, Consensus) {
+    let (mut leader, mut follower) = (fresh(), fresh());
+    talk(&mut leader, &mut follower, START_US);
+    assert_eq!((leader.is_leader(), leader.committed()), (true, None));
+    follower.take_image(OTHER, leader.open_stream(OTHER), START_US);
+    talk(&mut leader, &mut follower, START_US);
+    assert_eq!(leader.committed(), Some(leader.position().index));
+    (leader, follower)
+}
+
+/// Whether an entry commits on the leader's own sync, after the follower that had it has restarted.
+fn commits_on_an_old_acknowledgement() -> bool {
+    let (mut leader, mut follower) = leader_and_follower();
+    let index = leader.propose(vec![1]);
+    let progress = leader.poll(START_US);
+    progress.messages.into_iter().for_each(|(_, it, _)| _ = follower.step(OTHER, it, START_US));
+    pass(&mut follower, &mut leader, START_US);
+    assert_eq!(leader.acknowledged(OTHER), Some(index));
+    leader.on_link_lost(OTHER, START_US);
+    leader.on_written(progress.write.unwrap());
+    leader.committed() == Some(index)
+}
+
+#[test]
+fn a_leader_forgets_what_a_follower_acknowledged_on_an_earlier_link() {
+    assert!(!commits_on_an_old_acknowledgement());
+    let without = with_mutant("remember-acknowledgements", commits_on_an_old_acknowledgement);
+    assert_eq!(without, Some(true));
+}
+
+#[test]
+fn a_confirmation_needs_an_answer_to_a_question_that_was_asked_after_it() {
+    let (mut leader, mut follower) = leader_and_follower();
+    let first = leader.confirm();
+    pass(&mut leader, &mut follower, START_US);
+    let second = leader.confirm();
+    pass(&mut follower, &mut leader, START_US);
+    pass(&mut leader, &mut fresh(), START_US);
+    assert!((first..second).contains(&leader.confirmed()));
+    talk(&mut leader, &mut follower, START_US + timers::HEARTBEAT_US);
+    assert_eq!(leader.confirmed(), second);
+}
+
+#[test]
+fn a_follower_that_has_joined_is_not_held_back_by_what_its_dead_leader_last_said() {
+    let (mut leader, mut follower) = leader_and_follower();
+    leader.propose(vec![1]);
+    let said = Standing { term: leader.term(), position: leader.position() };
+    follower.set_floor(terms_of_entry(Standing::default(), &[Some(said)]).unwrap().1);
+    follower.on_link_lost(OTHER, START_US);
+    talk(&mut follower, &mut fresh(), START_US);
+    assert!(follower.is_leader());
+}
+
+#[test]
+fn a_follower_that_was_held_up_itself_reads_its_news_before_it_stands() {
+    let (_, mut follower) = leader_and_follower();
+    assert!(follower.poll(100 * START_US).messages.is_empty());
+    assert!(!follower.poll(follower.wake_at_us()).messages.is_empty());
+}

@@ -1,0 +1,201 @@
+//! What befalls groups in particular, and how their operators answer it.
+
+use headwater_group::Event;
+use headwater_head::{NodeRole, Request, Status};
+
+use super::name_of;
+use crate::node::{Node, Task};
+use crate::world::World;
+use crate::{Damage, Fault, Lie, Verdict};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum GroupFault {
+    /// As SIGTERM does. Healed by a restart.
+    Stop { node: usize },
+    /// The machine freezes. When this is healed, another has taken its seat, and it wakes.
+    Replace { node: usize },
+}
+
+impl GroupFault {
+    pub(crate) fn node(self) -> usize {
+        let (Self::Stop { node } | Self::Replace { node }) = self;
+        node
+    }
+}
+
+impl World {
+    pub(crate) fn inject_in_group(&mut self, fault: GroupFault) {
+        match fault {
+            GroupFault::Stop { node } => self.schedule(node, 0, Task::Group(Event::Stopping)),
+            GroupFault::Replace { node } => {
+                self.nodes[node].paused = self.nodes[node].is_up();
+            }
+        }
+    }
+
+    pub(crate) fn heal_in_group(&mut self, fault: GroupFault) -> Verdict {
+        match fault {
+            GroupFault::Stop { node } => self.restart(node),
+            GroupFault::Replace { node } => self.replace(node),
+        }
+    }
+
+    fn replace(&mut self, old: usize) -> Verdict {
+        let (Node { head, member, is_spared, .. }, new) = (&self.nodes[old], self.nodes.len());
+        let (head, member, is_spared) = (*head, *member, *is_spared);
+        self.nodes.push(Node::new(head, member, false, &mut self.dice));
+        (self.nodes[new].has_lost_data, self.nodes[new].is_spared) = (true, is_spared);
+        let group = self.group_mut(old).expect("only a group's node is replaced");
+        group.nodes = group.nodes.map(|node| if node == old { new } else { node });
+        group.replacing = Some((old, new));
+        let nodes = group.nodes;
+        self.heads[head].seats[member] = nodes[0];
+        for node in nodes {
+            self.nodes[node].listed = Some(nodes);
+            self.schedule(node, 0, Task::Group(Event::Listed(nodes.map(name_of).into())));
+            self.dial_later(node);
+        }
+        self.start(new)
+    }
+
+    /// In each block, the operator tells a node of the one that is being replaced.
+    pub(crate) fn tend_replacement(&mut self, node: usize) {
+        if let Some((old, _)) = self.group_of(node).and_then(|group| group.replacing)
+            && node != old
+        {
+            self.ask(node, Request::Retire { node: name_of(old) });
+            self.ask(node, Request::Status);
+        }
+    }
+
+    pub(crate) fn on_group_status(&mut self, node: usize, status: &Status) -> Verdict {
+        let Some(((old, new), seen)) =
+            self.group_of(node).and_then(|group| group.replacing).zip(status.group.as_ref())
+        else {
+            return Ok(());
+        };
+        if !self.nodes[new].has_lost_data || (node == new && seen.role == NodeRole::Follower) {
+            self.paths.reach("group: a node was replaced");
+            self.group_mut(node).into_iter().for_each(|group| group.replacing = None);
+            self.vanish(old);
+        } else if seen.retired.contains(&name_of(old)) {
+            return self.resume(old);
+        } else if !self.nodes[old].paused && node != new && node != old {
+            // Some other fault's end has woken it, and a node that runs cannot be retired.
+            self.inject_in_group(GroupFault::Replace { node: old });
+        }
+        Ok(())
+    }
+
+    /// A group is covered while one of its nodes at a time lacks data.
+    pub(crate) fn may_group_lose_data(&self, node: usize) -> Option<bool> {
+        let group = self.group_of(node)?;
+        let is_whole = |&other: &usize| other == node || !self.nodes[other].has_lost_data;
+        let is_replacing = |it: &Fault| matches!(it, Fault::Group(GroupFault::Replace { node }) if group.nodes.contains(node));
+        let is_settled = group.replacing.is_none() && !self.faults.iter().any(is_replacing);
+        Some(is_settled && group.nodes.contains(&node) && group.nodes.iter().all(is_whole))
+    }
+
+    /// Whether this node's disk has a leader's log again.
+    pub(crate) fn has_rejoined(&self, node: usize, status: &Status) -> Option<bool> {
+        let seen = status.group.as_ref()?;
+        let is_sound = seen.nodes.iter().all(|it| it.name != seen.node || it.trouble.is_none());
+        let is_synced = self.nodes[node].process.as_ref().is_some_and(|it| it.unwritten.is_empty());
+        Some(matches!(seen.role, NodeRole::Follower | NodeRole::Leader) && is_sound && is_synced)
+    }
+
+    /// All three machines go down, and two or three of them lose data.
+    pub fn rebuild_group(&mut self, node: usize, damages: &[Damage]) -> Verdict {
+        let (nodes, head) = (self.machines(node), self.nodes[node].head);
+        trace!(self, "FAULT: the group of node {node} is rebuilt: {damages:?}");
+        self.paths.reach("group: rebuilt after losing its data");
+        self.excuse_stall();
+        // A node that is left can hold a seal that its peers were never given.
+        self.heads[head].data_losses += 2;
+        if let Some(group) = self.group_mut(node) {
+            group.has_lost_data = true;
+            group.signed.clear();
+        }
+        for &node in &nodes {
+            self.crash(node, true);
+            self.nodes[node].signed.clear();
+            self.heads[head].history.forget(node);
+        }
+        for (&node, &damage) in nodes.iter().zip(damages) {
+            self.nodes[node].has_lost_data = true;
+            self.damage(node, damage);
+        }
+        nodes.into_iter().try_for_each(|node| self.start(node))
+    }
+
+    pub(crate) fn trouble_a_group(&mut self, head: usize, lasts_us: u64) -> Verdict {
+        let groups: Vec<_> = self.heads[head].groups.values().map(|group| group.nodes).collect();
+        let nodes = self.dice.one_of(&groups);
+        let node = self.leader_of(nodes[0]).unwrap_or(nodes[0]);
+        let (any, mates) = (self.any_machine(node), nodes.into_iter().filter(|&it| it != node));
+        let strangers = (0..self.nodes.len()).filter(|it| !nodes.contains(it));
+        let both_ways =
+            |far| [Fault::Cut { from: node, to: far }, Fault::Cut { from: far, to: node }];
+        let faults: Vec<Fault> = match self.dice.index(12) {
+            // A deposed leader that keeps talking, perhaps to a peer that has forgotten the next.
+            0 | 1 => {
+                let peer = self.any_seat(head);
+                let blink = Fault::Crash { node: peer, loses_power: false };
+                let after_us = self.dice.within(200_000..=900_000);
+                if !nodes.contains(&peer) {
+                    self.inject_for(blink, after_us)?;
+                }
+                mates.flat_map(both_ways).collect()
+            }
+            2 => mates.map(|mate| both_ways(mate)[self.dice.index(2)]).collect(),
+            3 => mates.chain(strangers).flat_map(both_ways).collect(),
+            4 => self.dice.pick(strangers).into_iter().flat_map(both_ways).collect(),
+            5 => nodes.map(|node| Fault::Crash { node, loses_power: true }).into(),
+            6 => {
+                self.paths.reach_if(groups.len() > 1, "group: several leaders failed at once");
+                let leaders = groups.iter().filter_map(|nodes| self.leader_of(nodes[0]));
+                leaders.map(|node| Fault::Crash { node, loses_power: true }).collect()
+            }
+            7 => vec![Fault::Group(GroupFault::Stop { node: any })],
+            8 => vec![Fault::Group(GroupFault::Replace { node: any })],
+            9 if self.setup.liars > 0 => {
+                self.inject_for(
+                    Fault::Lie { head, lie: Lie::TwoLeaders, victims: u16::MAX },
+                    lasts_us,
+                )?;
+                vec![Fault::CrashAtEffect { node, after: self.dice.up_to(30), loses_power: true }]
+            }
+            10 if self.may_rebuild(any) && self.dice.percent(30) => {
+                let damages = [(); 3].map(|()| self.dice.one_of(&[Damage::Wipe, Damage::OldCopy]));
+                let count = self.dice.one_of(&[2, 3]);
+                return self.rebuild_group(node, &damages[..count]);
+            }
+            _ => {
+                self.ask(any, Request::HandOver);
+                Vec::new()
+            }
+        };
+        faults.into_iter().try_for_each(|fault| self.inject_for(fault, lasts_us))
+    }
+
+    fn may_rebuild(&self, node: usize) -> bool {
+        let (this, machines) = (&self.nodes[node], self.machines(node));
+        let is_untroubled = |it: &Fault| it.node().is_none_or(|node| !machines.contains(&node));
+        self.may_lose_data(node)
+            && self.faults.iter().all(is_untroubled)
+            && self.intact(this.head).any(|other| self.nodes[other].member != this.member)
+    }
+
+    /// The machines that stay when all other members have gone: a group may have lost one.
+    pub(crate) fn survivors_of(&mut self, node: usize) -> Vec<usize> {
+        let mut machines = self.machines(node);
+        if machines.len() > 1 {
+            let lost = self.any_machine(node);
+            if lost != node && self.may_lose_data(lost) && self.dice.percent(50) {
+                self.paths.reach("ending: a group exits on two nodes");
+                machines.retain(|&machine| machine != lost);
+            }
+        }
+        machines
+    }
+}

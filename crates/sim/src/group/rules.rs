@@ -1,0 +1,81 @@
+//! What must be true of a group whenever one of its nodes speaks for it.
+
+use headwater_format::{Hash, Signature};
+use headwater_group::Notice;
+use headwater_head::LinkId;
+
+use crate::Verdict;
+use crate::node::Node;
+use crate::world::World;
+
+/// How long a group may hold a transfer for want of a leader, and a little more.
+const LEADERLESS_US: u64 = 6_000_000;
+
+impl World {
+    /// Whether the member that `node` belongs to neither lies nor has lost data.
+    pub(crate) fn is_member_intact(&self, node: usize) -> bool {
+        self.group_of(node).map_or(self.nodes[node].is_intact(), |group| !group.has_lost_data)
+    }
+
+    /// Whether the member has this: a lone one on its disk, and a group on a majority. A node that
+    /// has lost data counts, as it may have had it.
+    pub(crate) fn is_kept(&self, node: usize, has_it: impl Fn(&Node) -> bool) -> bool {
+        let Some(group) = self.group_of(node) else { return has_it(&self.nodes[node]) };
+        let counts =
+            |node: &&usize| self.nodes[**node].has_lost_data || has_it(&self.nodes[**node]);
+        group.has_lost_data || group.nodes.iter().filter(counts).count() >= 2
+    }
+
+    /// The highest header that the member is known to have signed.
+    pub(crate) fn signed_by(&self, node: usize) -> u64 {
+        let signed = self.group_of(node).map_or(&self.nodes[node].signed, |group| &group.signed);
+        signed.last_key_value().map_or(0, |(number, _)| *number)
+    }
+
+    pub(crate) fn check_group_signature(
+        &mut self,
+        node: usize,
+        (number, hash): (u64, Hash),
+        signature: Signature,
+    ) -> Verdict {
+        let Some(group) = self.group_mut(node).filter(|it| !it.has_lost_data) else {
+            return Ok(());
+        };
+        let is_only = group.signed.insert(number, signature).is_none_or(|it| it == signature);
+        require!(P1, is_only, "the group of node {node} signed two headers numbered {number}");
+        let has_it = |it: &Node| it.logged.get(&number) == Some(&hash) || it.durable_best >= number;
+        require!(P1, self.is_kept(node, has_it), "node {node} signed {number} with no majority");
+        Ok(())
+    }
+
+    /// A leader has greeted a peer, so no later one can have begun before that link was made.
+    pub(crate) fn check_greeting(&self, node: usize, link: LinkId) -> Verdict {
+        let Some(group) = self.group_of(node).filter(|it| !it.has_lost_data) else { return Ok(()) };
+        let term = self.nodes[node].incarnation().and_then(|it| it.term).map(|term| term.number);
+        let next = term.and_then(|term| group.led_since_us.range(term + 1..).next());
+        if let Some(((later, since_us), made_us)) = next.zip(self.network.made_us(link)) {
+            require!(P1, made_us <= *since_us, "node {node} greeted a peer in term {later}");
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_group_notice(&mut self, node: usize, notice: &Notice) -> Verdict {
+        let now_us = self.now_us();
+        if let (&Notice::Leads { term }, Some(group)) = (notice, self.group_mut(node)) {
+            let is_first = group.led_since_us.insert(term, now_us).is_none();
+            require!(P1, is_first || group.has_lost_data, "term {term} has had two leaders");
+        }
+        Ok(())
+    }
+
+    /// Whether the member must answer a transfer of that time soon. A group that changes leaders
+    /// under a transfer may have to keep it until its outcome is known.
+    pub(crate) fn is_steady_since(&self, node: usize, sent_us: u64) -> bool {
+        let Some(group) = self.group_of(node) else { return true };
+        let calm_us = |&node: &usize| self.nodes[node].troubled_until_us.max(group.stirred_us);
+        let is_calm = |node: &usize| calm_us(node).saturating_add(LEADERLESS_US) < sent_us;
+        group.nodes.contains(&node)
+            && self.leader_of(node).is_some()
+            && group.nodes.iter().all(is_calm)
+    }
+}
