@@ -49,6 +49,10 @@ pub enum Operation {
 }
 
 impl Operation {
+    pub fn is_dispute(&self) -> bool {
+        matches!(self, Self::Close { .. } | Self::Contest { .. } | Self::Settle { .. })
+    }
+
     /// What the transfer's inputs must cover besides its outputs and fee.
     pub fn locked_value(&self) -> u128 {
         match self {

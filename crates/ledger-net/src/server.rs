@@ -18,6 +18,8 @@ use crate::{Info, RandomRollbacks, routes};
 
 /// Several for each of thousands of followers.
 pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
+/// Open files that are not connections.
+const OTHER_FILES: u64 = 64;
 pub const DEFAULT_OFFERS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 
 #[derive(Debug, Clone)]
@@ -60,6 +62,7 @@ impl ServerOptions {
 pub struct LedgerServer {
     service: Arc<Service>,
     listener: Listener,
+    max_connections: u16,
     admin_token: Token,
     random_rollbacks: Option<RandomRollbacks>,
     offers_per_s: NonZeroU32,
@@ -69,15 +72,20 @@ impl LedgerServer {
     /// Restores or creates the ledger. No block is made until [`Self::run`].
     pub async fn bind(options: ServerOptions) -> anyhow::Result<Self> {
         options.config.check()?;
-        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
             tracing::warn!("cannot raise the limit on open files, which caps followers: {error}");
-        }
+            rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
+        });
+        // A full listener shares its room fairly. One that is out of files accepts nobody.
+        let spare_files = open_files.saturating_sub(OTHER_FILES).max(1);
+        let max_connections = MAX_CONNECTIONS.min(spare_files.try_into().unwrap_or(u16::MAX));
         let listener = Listener::bind(options.listen, options.tls.as_ref()).await?;
         let (random_rollbacks, offers_per_s) = (options.random_rollbacks, options.offers_per_s);
         let (service, admin_token) = tokio::task::spawn_blocking(move || load(&options)).await??;
         Ok(Self {
             service: Arc::new(service),
             listener,
+            max_connections,
             admin_token,
             random_rollbacks,
             offers_per_s,
@@ -98,7 +106,14 @@ impl LedgerServer {
 
     /// Serves and makes blocks until `shutdown`, or until the disk fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        let Self { service, listener, admin_token, random_rollbacks, offers_per_s } = self;
+        let Self {
+            service,
+            listener,
+            max_connections,
+            admin_token,
+            random_rollbacks,
+            offers_per_s,
+        } = self;
         let (to_miner, signals) = mpsc::channel();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let admission = Arc::new(Admission::new(service.clone(), offers_per_s, cores));
@@ -111,7 +126,7 @@ impl LedgerServer {
             tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
             let _ = to_miner.send(Signal::Stop);
         };
-        listener.serve(router, MAX_CONNECTIONS, stop).await;
+        listener.serve(router, max_connections, stop).await;
         let mined = tokio::task::spawn_blocking(|| miner.join()).await?;
         mined.ok().context("the thread that makes blocks panicked")??;
         Ok(service.read(|_| ())?)

@@ -95,12 +95,7 @@ impl Candidate {
 
     /// The head that this closes, contests or settles.
     pub fn disputed_head(&self) -> Option<HeadId> {
-        match self.operation()? {
-            Operation::Close { .. } | Operation::Contest { .. } | Operation::Settle { .. } => {
-                self.head()
-            }
-            _ => None,
-        }
+        self.operation()?.is_dispute().then(|| self.head())?
     }
 
     /// The deposits that a `Sync` absorbs, in order.
