@@ -7,8 +7,8 @@ use crate::index::Index;
 use crate::records::{Link, List, NO_SLOT, Record};
 use crate::slab::Slab;
 
-/// One record in this many has a signpost, so finding a cursor's place takes about as many steps.
-const SIGNPOST_SPACING: u64 = 128;
+/// One record in this many has a signpost, from which its list can be walked.
+const SIGNPOST_SPACING: u64 = 32;
 /// How far ahead a restore prefetches the index.
 const RESTORE_LOOKAHEAD: usize = 16;
 
@@ -22,6 +22,12 @@ pub struct Table<T> {
     last_sequence: u64,
     /// Slots by parent and sequence number, for a sample of the records.
     signposts: BTreeMap<(u32, u64), u32>,
+}
+
+/// A stretch of a list, from its first slot up to the slot after it.
+pub struct Run {
+    next: u32,
+    end: u32,
 }
 
 /// Chosen by the seeded hash, so that nobody can spend just the entries that have one.
@@ -110,13 +116,43 @@ impl<T: Record> Table<T> {
     pub fn between(&self, list: List, range: RangeInclusive<u64>) -> impl Iterator<Item = &T> {
         let (first, last) = range.into_inner();
         let record = |slot| (slot != NO_SLOT).then(|| &self.slots[slot]);
-        let signpost = record(list.first).filter(|it| it.link().sequence < first).and_then(|it| {
-            self.signposts.range((it.parent(), 0)..=(it.parent(), first)).next_back()
-        });
+        let signpost =
+            record(list.first).filter(|it| first > 0 && it.link().sequence < first).and_then(
+                |it| self.signposts.range((it.parent(), 0)..=(it.parent(), first)).next_back(),
+            );
         let start = signpost.map_or(list.first, |(_, &slot)| slot);
         std::iter::successors(record(start), move |it| record(it.link().next))
             .skip_while(move |it| it.link().sequence < first)
             .take_while(move |it| it.link().sequence <= last)
+    }
+
+    /// Cuts about `wanted` of a list's records, from sequence number `first` on, into short runs.
+    /// Returns about how many records those have.
+    pub fn cut(&self, list: List, first: u64, wanted: u64, runs: &mut Vec<Run>) -> u64 {
+        let mut next = if first == 0 { list.first } else { NO_SLOT };
+        let mut records = 0;
+        if u64::from(list.len) > SIGNPOST_SPACING {
+            let parent = self.slots[list.first].parent();
+            for (_, &end) in self.signposts.range((parent, first)..=(parent, u64::MAX)) {
+                runs.push(Run { next: std::mem::replace(&mut next, end), end });
+                records += SIGNPOST_SPACING;
+                if records >= wanted {
+                    return records;
+                }
+            }
+        }
+        runs.push(Run { next, end: NO_SLOT });
+        (records + SIGNPOST_SPACING).min(list.len.into())
+    }
+
+    /// Brings the runs' records into the cache. Each step along a list waits for a cache miss, so
+    /// all runs take their steps together.
+    pub fn prefetch_runs(&self, mut runs: Vec<Run>) {
+        while !runs.is_empty() {
+            runs.retain(|run| run.next != run.end && run.next != NO_SLOT);
+            self.slots.prefetch(runs.iter().map(|run| run.next));
+            runs.iter_mut().for_each(|run| run.next = self.slots[run.next].link().next);
+        }
     }
 
     /// Up to `limit` of a list's records whose sequence numbers are above `after`, and the cursor

@@ -7,8 +7,11 @@ use std::collections::BTreeMap;
 
 use super::Book;
 use super::item::{Contents, Item, PIECE_ITEMS, Place};
+use crate::records::{AccountRecord, OwnerRecord};
 
 const MOST_ITEM_BYTES: usize = 53;
+/// The count is only an estimate, and falling short costs most.
+const PREFETCH_ITEMS: u64 = PIECE_ITEMS * 9 / 8;
 
 pub struct Frozen {
     newest: Place,
@@ -74,6 +77,7 @@ impl Book {
 
     pub fn next_piece(&mut self) -> Option<Vec<u8>> {
         let mut frozen = self.frozen.take()?;
+        self.prefetch_piece(&frozen);
         let bytes = Vec::with_capacity(PIECE_ITEMS as usize * MOST_ITEM_BYTES);
         let next_kept = frozen.kept.keys().next().copied();
         let mut piece = Piece { frozen: &mut frozen, next_kept, bytes, items: 0 };
@@ -85,20 +89,51 @@ impl Book {
         (!bytes.is_empty()).then_some(bytes)
     }
 
+    /// The owners from the cursor's on, each with its accounts from the cursor's on.
+    fn present<'a>(
+        &'a self,
+        &Frozen { cursor, newest, .. }: &Frozen,
+    ) -> impl Iterator<Item = (&'a OwnerRecord, impl Iterator<Item = &'a AccountRecord> + use<'a>)>
+    + use<'a> {
+        self.owners.between(self.all_owners, cursor.owner..=newest.owner).map(move |owner| {
+            let first = if owner.link.sequence == cursor.owner { cursor.account } else { 0 };
+            (owner, self.accounts.between(owner.accounts, first..=newest.account))
+        })
+    }
+
+    fn prefetch_piece(&self, frozen: &Frozen) {
+        let (mut runs, mut wanted) = (Vec::new(), PREFETCH_ITEMS);
+        for account in self.present(frozen).flat_map(|(_, accounts)| accounts) {
+            let first = frozen.cursor.entry_in(account);
+            let entries = self.entries.cut(account.entries, first, wanted, &mut runs);
+            wanted = wanted.saturating_sub(1 + entries);
+            if wanted == 0 {
+                break;
+            }
+        }
+        self.entries.prefetch_runs(runs);
+    }
+
     fn list_present(&self, piece: &mut Piece) -> Option<()> {
         let Frozen { cursor, newest, .. } = *piece.frozen;
-        for owner in self.owners.between(self.all_owners, cursor.owner..=newest.owner) {
+        for (owner, accounts) in self.present(piece.frozen) {
             piece.put(owner.item())?;
-            let first = if owner.link.sequence == cursor.owner { cursor.account } else { 0 };
-            for account in self.accounts.between(owner.accounts, first..=newest.account) {
+            for account in accounts {
                 let (place, item) = account.item(owner);
                 piece.put((place, item))?;
-                let first = if place.account == cursor.account { cursor.entry } else { 0 };
-                for entry in self.entries.between(account.entries, first..=newest.entry) {
+                let sequences = cursor.entry_in(account)..=newest.entry;
+                for entry in self.entries.between(account.entries, sequences) {
                     piece.put(entry.item(place))?;
                 }
             }
         }
         Some(())
+    }
+}
+
+impl Place {
+    /// Where to go on among this account's entries.
+    fn entry_in(self, account: &AccountRecord) -> u64 {
+        if account.link.sequence == self.account { self.entry } else { 0 }
     }
 }
