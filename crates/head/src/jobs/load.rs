@@ -13,7 +13,8 @@ use headwater_store::Archive;
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
 
-const READ_AHEAD_ROUNDS: usize = 4;
+/// Rounds, or pieces of a checkpoint.
+const READ_AHEAD_ITEMS: usize = 16;
 
 /// A round, with the lists that its header names only by their hashes.
 pub(crate) struct Executed {
@@ -134,7 +135,18 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     }
 }
 
-/// The whole head waits for this, so a second thread reads and decodes while the first executes.
+/// The whole head waits for a load, so a second thread reads while the first uses what was read.
+fn read_ahead<T: Send, R>(
+    reads: impl Iterator<Item = T> + Send,
+    use_all: impl FnOnce(mpsc::IntoIter<T>) -> R,
+) -> R {
+    thread::scope(|scope| {
+        let (sender, items) = mpsc::sync_channel(READ_AHEAD_ITEMS);
+        scope.spawn(move || reads.into_iter().try_for_each(|item| sender.send(item)));
+        use_all(items.into_iter())
+    })
+}
+
 fn replay(
     archive: &Archive,
     state: &mut State,
@@ -146,17 +158,9 @@ fn replay(
         let round = archive.round(number)?.ok_or_else(missing)?;
         io::Result::Ok((recall_checks(&round.inputs), round))
     };
-    thread::scope(|scope| {
-        let (sender, rounds) = mpsc::sync_channel(READ_AHEAD_ROUNDS);
-        let reader = scope.spawn(move || {
-            for number in numbers {
-                if sender.send(read(number)?).is_err() {
-                    break;
-                }
-            }
-            Ok(())
-        });
-        for (checked, round) in rounds {
+    read_ahead(numbers.map(read), |rounds| {
+        for read in rounds {
+            let (checked, round) = read?;
             let RoundInputs { number, parts, events, .. } = round.inputs.clone();
             let checked: Vec<_> = checked.iter().collect();
             if state.execute(parts, events, &checked).header != round.header {
@@ -164,7 +168,7 @@ fn replay(
             }
             after_each(state, round);
         }
-        reader.join().expect("reading a round does not panic")
+        Ok(())
     })
 }
 
@@ -194,5 +198,5 @@ fn restore(archive: &Archive, manifest: &Manifest, seed: u64, number: u64) -> io
     let missing = || io::Error::from(io::ErrorKind::NotFound);
     let count = archive.checkpoint_index(number)?.ok_or_else(missing)?.len();
     let pieces = (0..count).map(|index| archive.piece(number, index)?.ok_or_else(missing));
-    State::restore(manifest, seed, pieces)
+    read_ahead(pieces, |pieces| State::restore(manifest, seed, pieces))
 }
