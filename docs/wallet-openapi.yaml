@@ -41,7 +41,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/Order" } } }
       responses:
         "200":
-          description: The withdrawal. Once it is saved, the members see to its payment.
+          description: The withdrawal. It is final only once the main ledger has paid it for good.
           content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/payments/{id}:
@@ -51,6 +51,7 @@ paths:
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/created_at"
         - name: wait_ms
           in: query
           schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
@@ -65,7 +66,10 @@ paths:
       summary: Try to stop a payment, and learn which won
       description: An id that has no payment yet is cancelled too, and never pays.
       x-scope: pay
-      parameters: [{ $ref: "#/components/parameters/id" }, { $ref: "#/components/parameters/wait" }]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/created_at"
+        - $ref: "#/components/parameters/wait"
       responses:
         "200":
           description: The payment. It is `saved` if the cancellation came too late.
@@ -92,7 +96,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Check that the wallet has caught up, and has a member whose head is saving
+      summary: Check that this wallet is the one that pays, has caught up, and has a member whose head is saving
       security: []
       responses:
         "200": { description: It has, content: { text/plain: {} } }
@@ -107,6 +111,11 @@ components:
       in: path
       required: true
       schema: { $ref: "#/components/schemas/PaymentId" }
+    created_at:
+      name: created_at
+      in: query
+      description: The order's. Needed only for an unknown id, where history is gone.
+      schema: { $ref: "#/components/schemas/Time" }
     wait:
       name: wait_ms
       in: query
@@ -121,6 +130,7 @@ components:
     Address: { type: string, pattern: "^hw1[a-z0-9]+$" }
     Amount: { type: string, pattern: "^[0-9]+$" }
     Hash: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Time: { type: string, format: date-time }
     Count: { type: integer, minimum: 0 }
     Order:
       type: object
@@ -132,9 +142,12 @@ components:
         to: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
+        created_at:
+          $ref: "#/components/schemas/Time"
+          description: When the order was first made. A resend must keep it. Needed only where history is gone.
     Payment:
       type: object
-      description: The order's fields are missing if no order came, or if the journal was rebuilt from history without it.
+      description: The order's fields are missing for an unpaid id that this wallet had no order for.
       required: [id, status, final, message]
       properties:
         id: { $ref: "#/components/schemas/PaymentId" }
@@ -142,42 +155,59 @@ components:
         final: { type: boolean }
         from: { $ref: "#/components/schemas/Address" }
         to: { $ref: "#/components/schemas/Address" }
-        amount: { $ref: "#/components/schemas/Amount", description: This and the order's other details are absent if the wallet cannot verify them. }
+        amount: { $ref: "#/components/schemas/Amount" }
         reference: { type: string }
         withdrawal: { type: boolean }
         transfer: { $ref: "#/components/schemas/Hash", description: When saved. }
-        snapshot: { $ref: "#/components/schemas/Count", description: When saved and still in a member's history. }
+        snapshot: { $ref: "#/components/schemas/Count", description: When saved. }
+        payout: { $ref: "#/components/schemas/Payout" }
         code:
           type: string
           description: >-
             When failed, `insufficient_funds` or `head_settled`. When pending, the member's latest
             refusal, with the codes of the client API.
         message: { type: string }
+    Payout:
+      type: object
+      description: A saved withdrawal on the main ledger.
+      required: [final]
+      properties:
+        number: { $ref: "#/components/schemas/Count", description: The withdrawal's number. It follows `saved` within a second. }
+        entry: { $ref: "#/components/schemas/Hash", description: The main-ledger entry that pays it. }
+        final: { type: boolean, description: It is paid in a final block. }
     Status:
       type: object
-      required: [head, member, condition, pending, saved, cancelled, failed, conflicts, merges, accounts]
+      required: [head, role, member, condition, pending, saved, cancelled, failed, conflicts, merges,
+                 history_gone_until, journal_damage, accounts]
       properties:
         head: { $ref: "#/components/schemas/Hash" }
+        role:
+          description: A wallet is `replaced` once another has taken its accounts over.
+          enum: [catching_up, paying, standby, replaced]
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
         pending: { $ref: "#/components/schemas/Count" }
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
         cancelled: { $ref: "#/components/schemas/Count" }
         failed: { $ref: "#/components/schemas/Count" }
-        conflicts: { $ref: "#/components/schemas/Count", description: Transfers that lost an input to another spender. }
+        conflicts: { $ref: "#/components/schemas/Count", description: Times that another spender took the wallet's entries. }
         merges: { $ref: "#/components/schemas/Count" }
+        history_gone_until:
+          type: [string, "null"]
+          format: date-time
+          description: If set, a new id needs a later `created_at`.
+        journal_damage: { type: array, items: { type: string }, description: What was wrong with the journal at the start. }
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
     Account:
       type: object
-      required: [address, available, free_entries, queued, journal]
+      required: [address, head_address, available, free_entries, queued, journal]
       properties:
         address: { $ref: "#/components/schemas/Address" }
+        head_address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
         available: { $ref: "#/components/schemas/Amount", description: What is left once all that is signed is saved. }
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
-        journal:
-          description: Only a `current` account signs payments, and only once every account has been `current` since the start. With a `history_gap`, history cannot show all that it paid, and it needs the operator.
-          enum: [catching_up, history_gap, current]
+        journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
     ErrorBody:
       type: object
       required: [error]
@@ -189,5 +219,6 @@ components:
       properties:
         code:
           enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
-                 conflict, too_large, rate_limited, busy, not_ready, stopping]
+                 conflict, pruned, too_large, rate_limited, busy, not_ready, stopping]
         message: { type: string }
+        history_from_ms: { $ref: "#/components/schemas/Count", description: "With `pruned`: no history that is gone is later than this." }

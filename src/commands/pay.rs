@@ -1,3 +1,4 @@
+use headwater_client::Journal;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
 
@@ -26,9 +27,9 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     let reference = reference.unwrap_or_default().into_bytes();
     let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
     let (payment, journal) = super::block_on(payer.pay(&node.client()?, to, output, out))?;
-    let (saved, id) = (&payment.answer.message, payment.transfer.id());
+    let (saved, id) = (&payment.answer.message, payment.id());
     out.result(&payment, format_args!("paid {amount} to {to}\n{saved}\ntransfer {id}"));
-    journal.finish()
+    journal.map_or(Ok(()), Journal::finish)
 }
 
 fn reference(text: &str) -> Result<String, String> {

@@ -1,10 +1,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress};
+use headwater_client::{Client, Journal};
 use headwater_format::{self as format, Address, HeadAddress};
 use serde::Serialize;
+use serde_json::json;
 use tokio::time::{sleep, timeout_at};
 
 use super::client::{NodeArgs, PayerArgs, Payment, amount};
@@ -17,15 +18,19 @@ const FEED_WAIT_MS: u64 = 1000;
 ///
 /// If it times out or is interrupted, run the same command again: that cannot withdraw twice.
 #[derive(clap::Args)]
+#[command(mut_arg("key", |key| key.required(false).required_unless_present("follow")))]
 pub struct Args {
-    #[arg(value_parser = amount)]
-    amount: u64,
+    #[arg(value_parser = amount, required_unless_present = "follow")]
+    amount: Option<u64>,
     /// The main-ledger address to pay [default: the owner of --from, with no account key].
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
     /// Return once it is saved in the head. The members see to its payment.
     #[arg(long)]
     no_wait: bool,
+    /// Instead, wait for the payment of the withdrawal with this number. It needs no key.
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["amount", "to", "id"])]
+    follow: Option<u64>,
     #[command(flatten)]
     payer: PayerArgs,
     #[command(flatten)]
@@ -40,32 +45,50 @@ struct Report {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    super::block_on(withdraw(args, out))
+    let client = args.node.client()?;
+    super::block_on(async {
+        let Some(number) = args.follow else { return withdraw(&client, &args, out).await };
+        let followed =
+            timeout_at(args.payer.ledger_deadline(), follow(&client, number, args.no_wait, out));
+        let withdrawal =
+            followed.await.context("it is not paid for good yet: run the same command again")??;
+        out.result(&json!({ "withdrawal": withdrawal }), describe(&withdrawal));
+        Ok(())
+    })
 }
 
-async fn withdraw(args: Args, out: Output) -> Result<()> {
-    let (client, amount, from) = (args.node.client()?, args.amount, args.payer.signer()?.1);
+async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
+    let (amount, from) = (args.amount.context("give an amount")?, args.payer.signer()?.1);
     // An account key is hot. It should not be able to spend what has left the head.
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
     let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
-    let (payment, journal) = args.payer.pay(&client, to, output, out).await?;
+    let (mut payment, journal) = args.payer.pay(client, to, output, out).await?;
     out.progress(&payment.answer.message);
     let following = async {
-        let number = number_of(&client, &payment, from).await?;
-        follow(&client, number, args.no_wait, out).await
+        let number = number_of(client, &payment, from).await?;
+        follow(client, number, args.no_wait, out).await
     };
     let followed = timeout_at(args.payer.ledger_deadline(), following).await;
     let withdrawal = followed.context("it is not final yet").flatten().context(
         "the withdrawal is saved, and will be paid; run the same command again to follow it",
     )?;
-    let stage = if withdrawal.is_final { "final on" } else { "on its way to" };
+    payment.answer.is_final = withdrawal.is_final;
     let text = format!(
-        "withdrew {amount} to {to}\nwithdrawal {} is {stage} the main ledger\ntransfer {}",
-        withdrawal.number,
-        payment.transfer.id()
+        "{amount} has left the head for {to}\n{}\ntransfer {}",
+        describe(&withdrawal),
+        payment.id()
     );
     out.result(&Report { payment, withdrawal }, text);
-    journal.finish()
+    journal.map_or(Ok(()), Journal::finish)
+}
+
+fn describe(&WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress) -> String {
+    match is_final {
+        true => format!("withdrawal {number} is final on the main ledger"),
+        false => format!(
+            "withdrawal {number} is not paid for good yet: wait with `headwater withdraw --follow {number}`"
+        ),
+    }
 }
 
 /// Finds the withdrawal in the payer's feed.
@@ -95,7 +118,7 @@ async fn follow(
             Ok(progress) if progress.is_final || no_wait => return Ok(progress),
             Ok(progress) if was_paid.replace(progress.paid) == Some(progress.paid) => {}
             Ok(progress) if progress.paid => {
-                out.progress("paid; waiting until that block is final")
+                out.progress("in a block of the main ledger; waiting until that is final")
             }
             Ok(_) => out.progress("waiting for the main ledger to pay it"),
             Err(error) if error.is_transient() => {}

@@ -82,6 +82,11 @@ impl Journal {
 
     /// Forgets a transfer that can never take effect, so that the next run starts afresh.
     pub fn discard(self) -> Result<()> {
+        self.forget()
+    }
+
+    /// As [`Journal::discard`], for a run that goes on.
+    pub fn forget(&self) -> Result<()> {
         // Synced: a record that came back after a crash would swallow the next such payment.
         remove(&self.path)
     }

@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_format::{Address, HeadId, PublicKey, SecretKey};
+use headwater_format::{Address, HeadId, PublicKey};
 use headwater_http::{ServerConfig, TlsFiles, Token, TokenConfig};
+use headwater_wallet_engine::Signer;
 use serde::Deserialize;
 
 const DEFAULT_PORT: u16 = 7403;
-/// The entries of each are listed every second.
+/// The feed of each is read every second.
 const MAX_ACCOUNTS: usize = 256;
 
 #[derive(Deserialize)]
@@ -49,19 +50,13 @@ struct AccountFiles {
     owner: Option<PublicKey>,
 }
 
-pub(crate) struct Signer {
-    pub name: String,
-    pub key: SecretKey,
-    pub address: Address,
-}
-
 /// A checked configuration, with its keys and tokens read.
 pub struct Setup {
     pub journal: PathBuf,
     pub head: HeadId,
     pub(crate) api: ServerConfig,
     pub(crate) members: Vec<Client>,
-    pub(crate) signers: Vec<Signer>,
+    pub(crate) signers: BTreeMap<String, Signer>,
 }
 
 impl Setup {
@@ -86,7 +81,7 @@ impl Setup {
             (1..=MAX_ACCOUNTS).contains(&file.accounts.len()),
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
-        let (mut signers, mut addresses) = (Vec::new(), BTreeSet::new());
+        let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
         for (name, AccountFiles { key, owner }) in file.accounts {
             let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
@@ -98,14 +93,14 @@ impl Setup {
                 "`accounts.{name}`: anyone could sign for `owner`"
             );
             ensure!(addresses.insert(address), "`accounts.{name}` repeats another account");
-            signers.push(Signer { name, key, address });
+            signers.insert(name, Signer { key, address });
         }
         Ok(Self { journal: folder.join(file.journal), head, api, members, signers })
     }
 
     /// Each account's name and address.
     pub fn addresses(&self) -> BTreeMap<String, Address> {
-        self.signers.iter().map(|signer| (signer.name.clone(), signer.address)).collect()
+        self.signers.iter().map(|(name, signer)| (name.clone(), signer.address)).collect()
     }
 }
 

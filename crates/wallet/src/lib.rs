@@ -1,21 +1,24 @@
-//! A firm's wallet as a service: it pays each payment id exactly once. `docs/wallet.md` is the manual.
+//! The shell around the wallet's engine: its journal, its ways to the members, and its HTTP API.
+//! `docs/wallet.md` is the manual.
 //!
-//! One thread, the engine, makes every decision and owns the journal. It works in batches, and
-//! nothing that it signs or says leaves before the batch is on disk.
+//! One thread, the core, runs the engine and owns the journal. It works in batches, and nothing
+//! leaves before the batch's orders are on disk.
 
+mod command;
 mod config;
-mod engine;
-mod history;
+mod core;
 mod journal;
 mod link;
-mod mark;
-mod paid_list;
-mod payment;
+mod questions;
+mod report;
 mod routes;
 mod service;
-mod tables;
+mod time;
 
+pub use command::Command;
 pub use config::Setup;
+pub use headwater_wallet_engine as engine;
 pub use journal::Journal;
-pub use paid_list::PaidList;
-pub use service::{Service, accept_gap};
+pub use report::explain_refusal;
+pub use service::Service;
+pub use time::Time;

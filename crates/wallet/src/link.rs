@@ -1,138 +1,103 @@
-//! The connection to one member at a time: transfers out; answers, listings and status in.
+//! The connection to one member at a time: transfers out; answers and status in.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, stream};
-use headwater_client::api::{Condition, MAX_LIMIT, PageQuery, ServerFrame, Status};
-use headwater_client::{Client, Error};
-use headwater_format::{Address, Answer, HeadId};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use headwater_client::api::{Condition, ServerFrame};
+use headwater_client::wallet::valid_heights;
+use headwater_http::retry::Backoff;
+use headwater_wallet_engine::{Event, HeadStatus};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use crate::engine::{Event, Link, Listing};
+use crate::core::Handle;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A member that is not saving, or does not know an outcome, is kept this long if there are others.
-const SHORTEST_TURN: Duration = Duration::from_secs(5);
-/// Merging brings an account with more entries than this back within sight.
-const MAX_LISTED_ENTRIES: usize = 16_000;
-const LISTINGS_AT_ONCE: usize = 8;
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A member that is not saving is kept this long if there are others.
+const SHORTEST_TURN: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Default)]
+pub struct LinkState {
+    /// The index of the member in use.
+    pub member: Option<usize>,
+    pub condition: Option<Condition>,
+    /// Why the last member was left, and whether waiting could help.
+    pub complaint: Option<(String, bool)>,
+}
+
+type Outgoing = mpsc::UnboundedReceiver<Vec<(u64, Bytes)>>;
 
 /// Takes the members in turn, for ever.
-pub async fn keep_linked(members: &[Client], head: HeadId, events: mpsc::Sender<Event>) {
-    let mut complaints = vec![String::new(); members.len()];
-    for (index, client) in members.iter().enumerate().cycle() {
-        let turn = Turn { client, head, events: &events, has_others: members.len() > 1 };
-        let Err(why) = turn.run(&mut complaints[index]).await;
-        let why = format!("{why:#}");
+pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sender<LinkState>) {
+    let mut complaints = vec![String::new(); core.members.count()];
+    let mut backoff = Backoff::new(LONGEST_PAUSE);
+    for index in (0..complaints.len()).cycle() {
+        let Err(error) =
+            use_member(&core, index, &mut outgoing, &state, &mut complaints[index]).await;
+        let why = format!("{error:#}");
         if complaints[index] != why {
-            warn!(member = client.url(), why, "cannot use this member now; payments are kept");
-            complaints[index] = why;
+            let member = core.members.client(index).url();
+            warn!(member, why, "cannot use this member now; payments are kept");
+            complaints[index] = why.clone();
         }
-        let _ = events.send(Event::Unlinked).await;
-        sleep(RETRY_PAUSE).await;
+        let may_pass = error.downcast_ref().is_none_or(headwater_client::Error::is_transient);
+        state.send_replace(LinkState { complaint: Some((why, may_pass)), ..Default::default() });
+        backoff.wait().await;
     }
 }
 
-/// Fails unless the member is in `head`.
-pub async fn status_in(head: HeadId, client: &Client) -> Result<Status> {
-    let status = timeout(STATUS_TIMEOUT, client.status()).await;
-    let status = status.context("it does not answer")??.member;
-    ensure!(status.head == head, "it is in head {}, not in the manifest's", status.head);
-    Ok(status)
-}
-
-struct Turn<'a> {
-    client: &'a Client,
-    head: HeadId,
-    events: &'a mpsc::Sender<Event>,
-    has_others: bool,
-}
-
-impl Turn<'_> {
-    async fn run(&self, complaint: &mut String) -> Result<Infallible> {
-        self.status().await?;
-        let (mut sender, mut receiver) = self.client.stream().await?;
-        let (transfers, mut to_send) = mpsc::unbounded_channel();
-        let (listings, mut to_list) = mpsc::unbounded_channel();
-        self.tell(Event::Linked(Link { url: self.client.url().into(), transfers, listings }))
-            .await?;
-        info!(member = self.client.url(), "connected");
-        let (began, is_ignorant) = (Instant::now(), AtomicBool::new(false));
-
+async fn use_member(
+    core: &Handle,
+    index: usize,
+    outgoing: &mut Outgoing,
+    state: &watch::Sender<LinkState>,
+    complaint: &mut String,
+) -> Result<Infallible> {
+    let (client, began) = (core.members.client(index), Instant::now());
+    core.members.status_of(index).await?;
+    let carrying = async {
+        let (mut sender, mut receiver) = client.stream().await?;
+        // The engine sends all that is still open again.
+        while outgoing.try_recv().is_ok() {}
+        core.tell(Event::Linked).await;
+        if complaint.is_empty() {
+            info!(member = client.url(), "connected");
+        }
         let sending = async {
             loop {
-                sender.submit(&to_send.recv().await.context("stopping")?).await?;
+                sender.submit(&outgoing.recv().await.context("stopping")?).await?;
             }
         };
         let receiving = async {
             loop {
                 if let ServerFrame::Answers(answers) = receiver.next().await? {
-                    is_ignorant.fetch_or(answers.iter().any(|it| it.1 == Answer::Unknown), Relaxed);
                     complaint.clear();
-                    self.tell(Event::Answers(answers)).await?;
+                    core.tell(Event::Answers(answers)).await;
                 }
             }
         };
-        let listing = async {
-            let wanted = stream::poll_fn(|context| to_list.poll_recv(context));
-            let list = |(account, address)| self.list(account, address);
-            wanted.for_each_concurrent(LISTINGS_AT_ONCE, list).await;
-            bail!("stopping")
-        };
-        let watching = async {
-            loop {
-                let status = self.status().await?;
-                if self.has_others && began.elapsed() >= SHORTEST_TURN {
-                    let is_sound =
-                        matches!(status.condition, Condition::Saving | Condition::Settled);
-                    ensure!(is_sound, "its condition is {:?}", status.condition);
-                    ensure!(!is_ignorant.load(Relaxed), "its history is too short for a payment");
-                }
-                self.tell(Event::Status(Box::new(status))).await?;
-                sleep(STATUS_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            ended = sending => ended,
-            ended = receiving => ended,
-            ended = listing => ended,
-            ended = watching => ended,
-        }
-    }
-
-    async fn status(&self) -> Result<Status> {
-        status_in(self.head, self.client).await
-    }
-
-    async fn list(&self, account: usize, address: Address) {
-        let listing = self.entries(&address).await.ok();
-        if listing.is_none() {
-            sleep(RETRY_PAUSE).await;
-        }
-        let _ = self.tell(Event::Listed { account, listing }).await;
-    }
-
-    async fn entries(&self, address: &Address) -> Result<Listing, Error> {
-        let (mut entries, mut after) = (Vec::new(), None);
+        tokio::select! { ended = sending => ended, ended = receiving => ended }
+    };
+    let watching = async {
         loop {
-            let page =
-                self.client.entries(address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
-            entries.extend(page.entries);
-            after = page.next;
-            if after.is_none() || entries.len() >= MAX_LISTED_ENTRIES {
-                return Ok(Listing { entries, is_complete: after.is_none() });
-            }
+            let status = core.members.status_of(index).await?;
+            let (condition, (valid_from, valid_until)) = (status.condition, valid_heights(&status));
+            let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
+            let may_stay = is_sound || core.members.count() == 1 || began.elapsed() < SHORTEST_TURN;
+            ensure!(may_stay, "its condition is {condition:?}");
+            state.send_replace(LinkState {
+                member: Some(index),
+                condition: Some(condition),
+                complaint: None,
+            });
+            let is_settled = condition == Condition::Settled;
+            core.tell(Event::Status(HeadStatus { is_settled, valid_from, valid_until })).await;
+            sleep(STATUS_INTERVAL).await;
         }
-    }
-
-    async fn tell(&self, event: Event) -> Result<()> {
-        self.events.send(event).await.ok().context("stopping")
-    }
+    };
+    tokio::select! { ended = carrying => ended, ended = watching => ended }
 }

@@ -1,5 +1,6 @@
 //! What the commands that talk to a member's API have in common.
 
+mod named;
 mod payer;
 
 use std::path::PathBuf;

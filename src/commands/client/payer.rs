@@ -1,7 +1,7 @@
 //! Spending from a key file, at most once for each payment.
 
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,10 +10,13 @@ use headwater_client::{Client, Journal, wallet::Wallet};
 use headwater_files::read_key;
 use headwater_format::{
     self as format, Address, Answer, HeadAddress, HeadId, Rejection, SecretKey, Transfer,
+    TransferId,
 };
+use headwater_wallet::Time;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::named::pay_once;
 use crate::output::Output;
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,14 +27,17 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
 #[command(next_help_heading = "Payer")]
 pub struct PayerArgs {
     /// The secret key that signs.
-    #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
-    key: PathBuf,
+    #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE", required = true)]
+    key: Option<PathBuf>,
     /// The address to spend from [default: the key's own]. Needed with an account key.
     #[arg(long, value_name = "ADDRESS")]
     from: Option<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long)]
     id: Option<String>,
+    /// When a payment with an id was first tried. Needed only if members have dropped old history.
+    #[arg(long, value_name = "TIME")]
+    pub(super) created_at: Option<Time>,
     /// Where signed transfers are kept [default: the key file's name, with .journal added].
     #[arg(long, env = "HEADWATER_JOURNAL", value_name = "FOLDER")]
     journal: Option<PathBuf>,
@@ -47,7 +53,15 @@ pub struct Payment {
     pub answer: TransferAnswer,
     /// An earlier run signed it.
     pub resumed: bool,
-    pub transfer: Transfer,
+    /// None if only history knows the payment, as when another journal made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Transfer>,
+}
+
+impl Payment {
+    pub fn id(&self) -> TransferId {
+        self.answer.id.expect("a payment is a transfer")
+    }
 }
 
 /// Parses an amount on the command line.
@@ -57,106 +71,136 @@ pub fn amount(text: &str) -> Result<u64, String> {
 }
 
 impl PayerArgs {
+    fn key_file(&self) -> Result<&Path> {
+        self.key.as_deref().context("this needs a key: set --key or HEADWATER_KEY_FILE")
+    }
+
     pub fn signer(&self) -> Result<(SecretKey, Address)> {
-        let key = read_key(&self.key)?;
+        let key = read_key(self.key_file()?)?;
         let address = self.from.map_or(Address::owner_only(key.public()), HeadAddress::plain);
         if !address.is_spendable_by(&key.public()) {
-            bail!("{} is neither the owner key nor the account key of --from", self.key.display());
+            let name = self.key_file()?.display();
+            bail!("{name} is neither the owner key nor the account key of --from");
         }
         Ok((key, address))
     }
 
-    pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
+    pub(super) fn journal_folder(&self, head: HeadId) -> Result<PathBuf> {
         self.from.map(|from| from.in_head(head)).transpose().context("--from")?;
-        let folder = match &self.journal {
-            Some(folder) => folder.clone(),
+        match &self.journal {
+            Some(folder) => Ok(folder.clone()),
             // Every link to the key must lead to the one journal.
-            None => self.key.canonicalize()?.with_added_extension("journal"),
-        };
+            None => Ok(self.key_file()?.canonicalize()?.with_added_extension("journal")),
+        }
+    }
+
+    pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
         let details = format!("{what}, from {}, in head {head}", self.signer()?.1);
-        Journal::open(&folder, self.id.clone(), details)
+        Journal::open(&self.journal_folder(head)?, self.id.clone(), details)
     }
 
     pub fn ledger_deadline(&self) -> Instant {
-        self.deadline(LEDGER_TIMEOUT)
+        Instant::now() + self.patience(LEDGER_TIMEOUT)
     }
 
-    fn deadline(&self, default: Duration) -> Instant {
-        Instant::now() + self.timeout.map_or(default, |seconds| Duration::from_secs(seconds.into()))
+    fn patience(&self, default: Duration) -> Duration {
+        self.timeout.map_or(default, |seconds| Duration::from_secs(seconds.into()))
     }
 
-    /// Returns once the `output` for `to` is saved. Otherwise it prints how far it got, and fails. The caller
-    /// finishes the journal, after it has told the user.
+    /// Returns once the `output` for `to` is saved. Otherwise it prints how far it got, and fails.
+    /// The caller finishes the journal, if it gets one, after it has told the user.
     pub async fn pay(
         &self,
         client: &Client,
         to: HeadAddress,
         output: impl FnOnce(Address) -> format::Output,
         out: Output,
-    ) -> Result<(Payment, Journal)> {
-        let ((key, from), deadline) = (self.signer()?, self.deadline(HEAD_TIMEOUT));
+    ) -> Result<(Payment, Option<Journal>)> {
+        let ((key, from), deadline) =
+            (self.signer()?, Instant::now() + self.patience(HEAD_TIMEOUT));
         let head = client.manifest().await?.head_id();
         let output = output(to.in_head(head).context("nothing was paid")?);
         let journal = self.journal(head, &describe(&output))?;
         let wallet = Wallet::new(client.clone(), key, from)?;
+        // Release 0.4.0 left no mark in history, so only its journal knows what it paid.
         let mut earlier = journal.recall()?;
         loop {
             let resumed = earlier.is_some();
-            let (transfer, saved_in) = match earlier.take() {
-                Some(recalled) => {
+            let (transfer, saved_in) = match (earlier.take(), &self.id) {
+                (Some(recalled), _) => {
                     out.progress("an earlier run signed this payment: asking about that one");
                     recalled
                 }
-                None => {
+                (None, Some(id)) => {
+                    let (command, request) = (
+                        self.engine(client, head, deadline, out).await?,
+                        self.request(id, output)?,
+                    );
+                    let patience = deadline.saturating_duration_since(Instant::now());
+                    return Ok((pay_once(command, request, journal, patience, out).await?, None));
+                }
+                (None, None) => {
                     let prepared = wallet.prepare(vec![output.clone()], deadline).await;
                     let transfer = prepared.context("nothing was paid")?;
                     journal.record(&transfer)?;
                     (transfer, None)
                 }
             };
-            let id = transfer.id();
-            let answer = match saved_in {
-                Some(snapshot) => Ok(Answer::Saved { snapshot }),
-                None => client.deliver(&format::encode(&transfer), deadline).await,
-            };
-            let answer = answer.map_err(|cause| still_open(&transfer, cause))?;
-            let payment =
-                Payment { answer: TransferAnswer::new(Some(id), answer), resumed, transfer };
+            let answer = follow_up(client, &journal, &transfer, saved_in, deadline, out).await?;
+            let report = TransferAnswer::new(Some(transfer.id()), answer);
+            let payment = Payment { answer: report, resumed, transfer: Some(transfer) };
             match answer {
-                Answer::Saved { snapshot } => {
-                    // The payment is made either way, and the bytes on disk stop a second one.
-                    if let Err(error) = journal.record_saved(&payment.transfer, snapshot) {
-                        out.progress(format_args!("{error:#}"));
-                    }
-                    return Ok((payment, journal));
-                }
+                Answer::Saved { .. } => return Ok((payment, Some(journal))),
+                // Another transfer may have paid the id, which history will show.
+                Answer::Rejected(_) if self.id.is_some() => journal.forget()?,
                 // Proven dead, so a new transfer cannot pay twice.
                 Answer::Rejected(Rejection::Spent { .. } | Rejection::Expired)
                     if Instant::now() < deadline => {}
-                _ => return Err(give_up(&payment, journal, out)),
+                _ => return Err(give_up(&payment, Some(journal), out)),
             }
         }
     }
 }
 
-fn give_up(payment: &Payment, journal: Journal, out: Output) -> anyhow::Error {
+/// Sends a journal's transfer until it has an outcome, unless the journal has that too.
+async fn follow_up(
+    client: &Client,
+    journal: &Journal,
+    transfer: &Transfer,
+    saved_in: Option<u64>,
+    deadline: Instant,
+    out: Output,
+) -> Result<Answer> {
+    if let Some(snapshot) = saved_in {
+        return Ok(Answer::Saved { snapshot });
+    }
+    let answer = client.deliver(&format::encode(transfer), deadline).await;
+    let answer = answer.map_err(|cause| still_open(transfer.id(), cause))?;
+    // The payment is made either way, and the bytes on disk stop a second one.
+    if let Answer::Saved { snapshot } = answer
+        && let Err(error) = journal.record_saved(transfer, snapshot)
+    {
+        out.progress(format_args!("{error:#}"));
+    }
+    Ok(answer)
+}
+
+pub(super) fn give_up(payment: &Payment, journal: Option<Journal>, out: Output) -> anyhow::Error {
     if out.json {
         out.result(payment, "");
     }
     let why = anyhow::anyhow!(explain(payment.answer.answer()));
-    if payment.answer.is_final {
-        journal.discard().err().unwrap_or(why).context("nothing was paid")
-    } else {
-        still_open(&payment.transfer, why)
+    match journal.filter(|_| payment.answer.is_final) {
+        Some(journal) => journal.discard().err().unwrap_or(why).context("nothing was paid"),
+        None => still_open(payment.id(), why),
     }
 }
 
 /// Even a refused token proves nothing: an earlier try may have got through.
-fn still_open(transfer: &Transfer, cause: impl Display) -> anyhow::Error {
+fn still_open(transfer: TransferId, cause: impl Display) -> anyhow::Error {
     anyhow::anyhow!(
-        "{cause}. Transfer {} may still be saved, so do not pay another way; \
-         run the same command again, which cannot pay twice",
-        transfer.id()
+        "{cause}. Transfer {transfer} may be saved, so do not pay another way; \
+         run the same command again, which cannot pay twice"
     )
 }
 

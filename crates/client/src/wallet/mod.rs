@@ -144,13 +144,16 @@ pub fn payment_body(
     change: Address,
     status: &Status,
 ) -> Result<Body, Invalid> {
+    let (from, until) = valid_heights(status);
+    let body = body_with_change(coins, outputs, 0, change)?;
+    Ok(Body { valid_from: Some(from), valid_until: Some(until), ..body })
+}
+
+/// The first and the last height for a transfer that is signed now.
+pub fn valid_heights(status: &Status) -> (u64, u64) {
     // An idle head's own height may be far behind the ledger's.
     let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
-    Ok(Body {
-        valid_from: Some(status.snapshot_height),
-        valid_until: Some(final_height.max(status.snapshot_height).saturating_add(VALID_BLOCKS)),
-        ..body_with_change(coins, outputs, 0, change)?
-    })
+    (status.snapshot_height, final_height.max(status.snapshot_height).saturating_add(VALID_BLOCKS))
 }
 
 /// `kept_back` is for a fee or a deposit, which the caller adds.

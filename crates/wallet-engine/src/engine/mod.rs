@@ -1,0 +1,227 @@
+//! The engine's state, and the order of its stages.
+
+mod reading;
+mod signing;
+mod sweeping;
+mod tasks;
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io;
+
+use headwater_format::Address;
+
+use crate::flights::Flights;
+use crate::purse::Purse;
+use crate::*;
+use reading::Feed;
+use sweeping::Phase;
+
+/// How often the cache is told how far it has got. A crash costs this much reading.
+const SAVE_INTERVAL_MS: u64 = 5000;
+const PAYOUTS_INTERVAL_MS: u64 = 500;
+
+struct Account {
+    signer: Signer,
+    purse: Purse,
+    /// Ids to pay, oldest first. One that no longer waits is dropped when it gets to the front.
+    queue: VecDeque<IdHash>,
+    feed: Feed,
+    /// The snapshot whose entries the last sweep took.
+    swept_at: u64,
+}
+
+struct Open {
+    task: Task,
+    arrival: u64,
+    /// Of the transfer that pays it, or that writes its verdict.
+    flight: Option<u64>,
+    /// Funds count as too little only after this read of the feed.
+    first_read: u64,
+}
+
+/// A question that is asked again and again, one at a time.
+#[derive(Default)]
+struct Recurring {
+    is_asked: bool,
+    due_ms: u64,
+}
+
+impl Recurring {
+    fn begin(&mut self, now_ms: u64) -> bool {
+        let is_due = !self.is_asked && now_ms >= self.due_ms;
+        self.is_asked |= is_due;
+        is_due
+    }
+
+    fn rest_until(&mut self, due_ms: u64) {
+        *self = Self { is_asked: false, due_ms };
+    }
+}
+
+/// Give it a batch of requests and events, and then poll it. Every error is the cache's, and ends it.
+pub struct Engine<R> {
+    role: Role,
+    seed: [u8; 16],
+    /// Counts the random values drawn from the seed.
+    draws: u64,
+    cache: Cache<R>,
+    memory: Memory,
+    save_due_ms: u64,
+    now_ms: u64,
+    status: Option<HeadStatus>,
+    phase: Phase,
+    attempts: sweeping::Attempts,
+    accounts: Vec<Account>,
+    /// Numbers the reads of all feeds.
+    reads: u64,
+    open: HashMap<IdHash, Open>,
+    arrivals: u64,
+    /// Ids whose verdict is to be written. Like a queue, it may hold some that no longer wait.
+    verdicts: VecDeque<IdHash>,
+    /// By `created_at` and arrival: ids that wait for the head's clock.
+    early: BTreeSet<(u64, u64, IdHash)>,
+    clock: signing::HeadClock,
+    payouts: Recurring,
+    flights: Flights,
+    counts: Counts,
+    effects: Effects,
+}
+
+impl<R: Rows> Engine<R> {
+    /// `memory` is the cache's own, or new. `tasks` are the order log's; those that pay must do so
+    /// from a signer's address.
+    pub fn new(
+        config: Config,
+        cache: Cache<R>,
+        mut memory: Memory,
+        tasks: Vec<Task>,
+    ) -> io::Result<Self> {
+        let account = |signer: Signer| {
+            memory.bookmarks.entry(signer.address).or_default();
+            let (purse, queue, feed) = Default::default();
+            Account { signer, purse, queue, feed, swept_at: 0 }
+        };
+        let mut engine = Self {
+            role: config.role,
+            seed: config.seed,
+            draws: 0,
+            accounts: config.signers.into_iter().map(account).collect(),
+            cache,
+            memory,
+            save_due_ms: 0,
+            now_ms: 0,
+            status: None,
+            phase: Phase::StandingBy { was_replaced: false },
+            attempts: Default::default(),
+            reads: 0,
+            open: HashMap::new(),
+            arrivals: 0,
+            verdicts: VecDeque::new(),
+            early: BTreeSet::new(),
+            clock: Default::default(),
+            payouts: Recurring::default(),
+            flights: Flights::default(),
+            counts: Counts::default(),
+            effects: Effects::default(),
+        };
+        for task in tasks {
+            if engine.named_record(task.key, &task.id)?.is_none() {
+                engine.keep(task);
+            }
+        }
+        if engine.role != Role::Standby {
+            engine.take_over();
+        }
+        Ok(engine)
+    }
+
+    /// `now_ms` is a clock that never goes back.
+    pub fn handle(&mut self, now_ms: u64, event: Event) -> io::Result<()> {
+        self.now_ms = now_ms;
+        match event {
+            Event::Linked => self.flights.send_all_again(),
+            Event::Status(status) => self.on_status(status),
+            Event::Answers(answers) => {
+                answers.into_iter().try_for_each(|(tag, answer)| self.on_answer(tag, answer))?
+            }
+            Event::Entries { account, sweep, snapshot, coins } => {
+                self.on_entries(account, sweep, snapshot, coins)
+            }
+            Event::Feed { account, page } => self.on_page(account, page)?,
+            Event::Gone { account, first, until_ms } => self.on_gone(account, first, until_ms),
+            Event::Clock { time_ms } => self.on_clock(time_ms),
+            Event::Payouts { snapshot, count, final_below } => {
+                self.memory.payouts.advance(snapshot, count, final_below);
+                self.payouts.rest_until(now_ms + PAYOUTS_INTERVAL_MS);
+            }
+            Event::TakeOver => self.take_over(),
+        }
+        Ok(())
+    }
+
+    /// Call it after each batch, and some twenty times a second.
+    pub fn poll(&mut self, now_ms: u64) -> io::Result<Effects> {
+        self.now_ms = now_ms;
+        self.advance();
+        if matches!(self.phase, Phase::Paying) {
+            self.sign_all();
+        }
+        self.ask_feeds();
+        if self.memory.payouts.are_awaited() && self.payouts.begin(now_ms) {
+            self.effects.questions.push(Question::Payouts);
+        }
+        if now_ms >= self.save_due_ms && self.note_memory()? {
+            self.cache.write(true)?;
+        }
+        self.cache.write(false)?;
+        self.effects.transfers = self.flights.take_due(now_ms);
+        Ok(std::mem::take(&mut self.effects))
+    }
+
+    /// Makes the cache durable, and returns all that the order log still needs to hold.
+    pub fn save(&mut self) -> io::Result<Vec<Task>> {
+        self.note_memory()?;
+        self.cache.write(true)?;
+        Ok(self.open_in_order().into_iter().map(|key| self.open[&key].task.clone()).collect())
+    }
+
+    /// False if the cache has it already.
+    fn note_memory(&mut self) -> io::Result<bool> {
+        self.save_due_ms = self.now_ms + SAVE_INTERVAL_MS;
+        self.note_held_entries();
+        let is_news = self.cache.memory()?.as_ref() != Some(&self.memory);
+        if is_news {
+            self.cache.set_memory(&self.memory)?;
+        }
+        Ok(is_news)
+    }
+
+    pub fn summary(&self) -> Summary {
+        let mut accounts: Vec<_> = (self.accounts.iter())
+            .map(|Account { purse, .. }| AccountSummary {
+                available: purse.worth(),
+                free_entries: purse.free_entries(),
+                queued: 0,
+            })
+            .collect();
+        for open in self.open.values().filter(|open| open.flight.is_none()) {
+            self.account_of(&open.task).inspect(|index| accounts[*index].queued += 1);
+        }
+        let (pending, gone_until_ms) = (self.open.len(), self.memory.gone_until_ms);
+        Summary { standing: self.standing(), pending, counts: self.counts, gone_until_ms, accounts }
+    }
+
+    fn account_of(&self, task: &Task) -> Option<usize> {
+        let from = task.order.as_ref()?.from;
+        self.accounts.iter().position(|account| account.signer.address == from)
+    }
+
+    fn bookmark(&mut self, address: Address) -> &mut Bookmark {
+        self.memory.bookmarks.get_mut(&address).expect("every account has a bookmark")
+    }
+
+    fn draw<const BYTES: usize>(&mut self) -> [u8; BYTES] {
+        self.draws += 1;
+        short_hash("wallet draw", &(self.seed, self.draws))
+    }
+}

@@ -1,0 +1,227 @@
+//! Following each account's feed: endings, new money, other spenders, and history that is gone.
+
+use std::collections::HashMap;
+use std::io;
+
+use headwater_format::TransferId;
+use headwater_mutants::mutant;
+
+use super::{Engine, Phase};
+use crate::mark::Spend;
+use crate::*;
+
+/// New money and other spenders are seen within this time, or at once when a payment needs to know.
+const INTERVAL_MS: u64 = 500;
+/// With many accounts the interval grows, so that a member gets one read in this time.
+const INTERVAL_PER_ACCOUNT_MS: u64 = 4;
+/// After a page that got nowhere.
+const STUCK_PAUSE_MS: u64 = 50;
+
+#[derive(Default)]
+pub struct Feed {
+    /// These are numbers of reads: the one under way, the last that reached the end, the last that
+    /// got as far as it could, and the first that is good enough for those who wait.
+    asked: Option<u64>,
+    read: u64,
+    tried: u64,
+    wanted: u64,
+    due_ms: u64,
+    not_before_ms: u64,
+    /// The last snapshot that has been read whole.
+    through: u64,
+    /// The wallet's transfers that were answered before the feed got to them, with the ids that they pay.
+    unread: HashMap<TransferId, Option<IdHash>>,
+    /// The last spend that was read. The items after it may be its outputs.
+    last: Option<LastSpend>,
+}
+
+#[derive(Clone, Copy)]
+struct LastSpend {
+    transfer: TransferId,
+    is_own: bool,
+    pays: Option<IdHash>,
+}
+
+impl Feed {
+    pub fn has_read(&self, read: u64) -> bool {
+        self.read >= read
+    }
+
+    pub fn has_tried(&self, read: u64) -> bool {
+        self.tried >= read
+    }
+
+    pub fn want(&mut self, read: u64) {
+        self.wanted = self.wanted.max(read);
+    }
+
+    pub fn expect(&mut self, transfer: TransferId, pays: Option<IdHash>) {
+        self.unread.insert(transfer, pays);
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    /// Has every feed read to its end. Returns the number that [`Self::has_read_all`] needs.
+    pub fn want_all_read(&mut self) -> u64 {
+        let read = self.reads + 1;
+        self.accounts.iter_mut().for_each(|account| account.feed.want(read));
+        read
+    }
+
+    pub fn has_read_all(&self, read: u64) -> bool {
+        self.accounts.iter().all(|account| account.feed.has_read(read))
+    }
+
+    /// Ended ids from `first` on, as far as no other can still come before them.
+    pub fn list(
+        &self,
+        first: Place,
+        limit: usize,
+    ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
+        let last = self.accounts.iter().map(|account| account.feed.through).min().unwrap_or(0);
+        let found = self.cache.list(first, last, limit)?.into_iter();
+        Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
+    }
+
+    pub(super) fn ask_feeds(&mut self) {
+        if matches!(self.phase, Phase::Listing(_)) {
+            return;
+        }
+        for (index, account) in self.accounts.iter_mut().enumerate() {
+            let feed = &mut account.feed;
+            let is_due = self.now_ms >= feed.due_ms || feed.wanted > feed.tried;
+            if feed.asked.is_none() && is_due && self.now_ms >= feed.not_before_ms {
+                self.reads += 1;
+                feed.asked = Some(self.reads);
+                let from = self.memory.bookmarks[&account.signer.address].cursor.clone();
+                self.effects.questions.push(Question::Feed { account: index, from });
+            }
+        }
+    }
+
+    /// The number of the read that was answered, or None if the answer cannot be used now.
+    fn end_read(&mut self, index: usize) -> Option<u64> {
+        let read = self.accounts[index].feed.asked.take();
+        read.filter(|_| !matches!(self.phase, Phase::Listing(_)))
+    }
+
+    fn rest(&mut self, index: usize, read: u64) {
+        let interval_ms = INTERVAL_MS.max(INTERVAL_PER_ACCOUNT_MS * self.accounts.len() as u64);
+        let feed = &mut self.accounts[index].feed;
+        (feed.tried, feed.due_ms) = (read, self.now_ms + interval_ms);
+    }
+
+    pub(super) fn on_page(&mut self, index: usize, page: Page) -> io::Result<()> {
+        let Some(read) = self.end_read(index) else { return Ok(()) };
+        page.items.into_iter().try_for_each(|item| self.on_item(index, item))?;
+        let cursor = &mut self.bookmark(self.accounts[index].signer.address).cursor;
+        let is_stuck = cursor.replace(page.next) == *cursor;
+        let feed = &mut self.accounts[index].feed;
+        (feed.through, feed.due_ms) = (page.through, 0);
+        if page.is_last || mutant("wallet-reads-one-page") {
+            feed.read = read;
+            self.rest(index, read);
+        } else if is_stuck {
+            feed.not_before_ms = self.now_ms + STUCK_PAUSE_MS;
+        }
+        Ok(())
+    }
+
+    fn on_item(&mut self, index: usize, Item { snapshot, transfer, kind }: Item) -> io::Result<()> {
+        let account = &self.accounts[index];
+        let last = account.feed.last.filter(|last| last.transfer == transfer);
+        match kind {
+            ItemKind::Spent { inputs, outputs } => {
+                let (from, inputs, outputs) = (account.signer.address, &inputs, &outputs);
+                self.on_spend(index, Spend { from, transfer, snapshot, inputs, outputs })?;
+            }
+            ItemKind::Entry(_) if last.is_some_and(|last| last.is_own) => {}
+            ItemKind::Entry(_) if !self.has_swept() || snapshot <= account.swept_at => {}
+            // Another wallet may have swept it, and there is no entry of ours that it had to spend.
+            ItemKind::Entry(coin) if account.purse.own().is_empty() => {
+                match mutant("wallet-takes-first-money-unswept") {
+                    true => self.merge(index, &[coin], None),
+                    false => self.start_again(),
+                }
+            }
+            ItemKind::Entry(coin) if mutant("wallet-spends-arrivals-alone") => {
+                self.accounts[index].purse.exchange(&[], &[], &[coin])
+            }
+            ItemKind::Entry(coin) => self.accounts[index].purse.receive(coin),
+            ItemKind::Withdrawal { number } => {
+                if let Some(key) = last.and_then(|last| last.pays) {
+                    let record = Record::new(Ending::Saved(transfer), Some(snapshot));
+                    self.cache.add(key, Record { withdrawal: Some(number), ..record })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn on_spend(&mut self, index: usize, spend: Spend) -> io::Result<()> {
+        let transfer = spend.transfer;
+        if let Some(tag) = self.flights.tag_of(&transfer) {
+            self.on_saved(tag, spend.snapshot)?;
+        }
+        let own = self.accounts[index].feed.unread.remove(&transfer);
+        let pays = match own {
+            Some(pays) => pays,
+            None => self.on_other_spend(index, spend)?,
+        };
+        self.accounts[index].feed.last = Some(LastSpend { transfer, is_own: own.is_some(), pays });
+        Ok(())
+    }
+
+    /// For one that is not of this sweep. Returns the id that it pays.
+    fn on_other_spend(&mut self, index: usize, spend: Spend) -> io::Result<Option<IdHash>> {
+        let pays = self.learn(spend, false)?;
+        let account = &mut self.accounts[index];
+        let is_later = spend.snapshot > account.swept_at;
+        spend.inputs.iter().for_each(|input| account.purse.forget_arrival(input));
+        if spend.inputs.iter().any(|input| account.purse.own().contains(input))
+            && !mutant("wallet-ignores-other-spenders")
+        {
+            self.on_conflict(index);
+        }
+        let mark = spend.outputs.last().and_then(|output| Mark::on(output, spend.from));
+        if let Some(Mark::Sweep { wallet, is_service }) = mark.filter(|_| is_later) {
+            self.on_later_sweep(wallet, is_service);
+        }
+        Ok(pays)
+    }
+
+    /// Records the endings that a saved transfer shows. Returns the id that it pays.
+    pub(super) fn learn(&mut self, spend: Spend, is_own: bool) -> io::Result<Option<IdHash>> {
+        let mut pays = None;
+        for (key, record) in self.bookmark(spend.from).earmarks.read(spend) {
+            pays = pays.or(record.is_paid().then_some(key));
+            self.end(key, record, is_own)?;
+        }
+        Ok(pays)
+    }
+
+    pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: Option<u64>) {
+        let Some(read) = self.end_read(index) else { return };
+        let (account, last) = (&self.accounts[index], first.saturating_sub(1));
+        let address = account.signer.address;
+        if self.has_swept() && last > account.swept_at {
+            // It has missed what became of its own entries.
+            return self.start_again();
+        }
+        if let Some(until_ms) = until_ms.filter(|_| last > self.bookmark(address).known_through) {
+            if self.has_held_entries() && !matches!(self.phase, Phase::Ended) {
+                // The next listing may show that nothing was paid in that time.
+                return self.rest(index, read);
+            }
+            if self.memory.gone_until_ms < Some(until_ms) {
+                self.memory.gone_until_ms = Some(until_ms);
+                self.effects.notices.push(Notice::HistoryGone { until_ms });
+            }
+        }
+        self.bookmark(address).cursor = Some(first.to_string());
+        self.accounts[index].feed.due_ms = 0;
+        if !self.has_swept() {
+            self.accounts[index].feed.unread.clear();
+        }
+    }
+}

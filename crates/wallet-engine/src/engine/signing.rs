@@ -1,0 +1,271 @@
+//! Turning what is pending into transfers, and hearing what became of them.
+
+use std::io;
+
+use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{Answer, Body, Output, Rejection, Transfer, Witness};
+
+use super::{Engine, Phase, Recurring};
+use crate::flights::Signed;
+use crate::mark::Spend;
+use crate::purse::{MAX_PIECES, Plan, total};
+use crate::*;
+
+const FIRST_NUDGE_PAUSE_MS: u64 = 10;
+const LONGEST_NUDGE_PAUSE_MS: u64 = 1000;
+
+/// The highest time of a saved header, which an idle head does not move by itself.
+#[derive(Default)]
+pub struct HeadClock {
+    time_ms: u64,
+    question: Recurring,
+    needs_nudge: bool,
+    pause_ms: u64,
+}
+
+impl HeadClock {
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn sign_all(&mut self) {
+        for index in 0..self.accounts.len() {
+            self.take_in_arrivals(index);
+            while self.pay_first(index) {}
+        }
+        while self.write_verdicts() {}
+        self.move_head_clock();
+        for index in 0..self.accounts.len() {
+            while let Some(coins) = self.accounts[index].purse.surplus() {
+                self.merge(index, &coins, None);
+            }
+        }
+    }
+
+    fn take_in_arrivals(&mut self, index: usize) {
+        while let purse = &self.accounts[index].purse
+            && purse.has_arrivals()
+            && let Some(own) = { purse.largest().next_back() }
+        {
+            let coins: Vec<_> =
+                [own].into_iter().chain(purse.arrivals()).take(MAX_INPUTS).collect();
+            self.merge(index, &coins, None);
+        }
+    }
+
+    /// Strictly in order, so that a large payment is not starved by small ones. False if it must wait.
+    fn pay_first(&mut self, index: usize) -> bool {
+        let account = &self.accounts[index];
+        let Some(&key) = account.queue.front() else { return false };
+        let open =
+            self.open.get(&key).filter(|it| it.flight.is_none() && it.task.verdict.is_none());
+        let Some((open, Order { from, output })) =
+            open.and_then(|it| Some((it, it.task.order.clone()?)))
+        else {
+            return self.accounts[index].queue.pop_front().is_some();
+        };
+        let (coins, outputs) = match account.purse.plan(output.amount) {
+            Plan::WithChange(coins) => {
+                let change = amount_of(&coins) - output.amount;
+                let mut marks =
+                    vec![None; account.purse.pieces(change, output.amount) as usize - 1];
+                marks.push(Some(Mark::Paid(key)));
+                (coins, [vec![output], self.split(index, change, &marks)].concat())
+            }
+            Plan::Exact(coins) => {
+                let earmarks = &self.memory.bookmarks[&from].earmarks;
+                if !matches!(&coins[..], [only] if earmarks.has(&only.id, key, &output)) {
+                    self.merge(index, &coins, Some(Mark::earmark(key, &output)));
+                    return false;
+                }
+                (coins, vec![output])
+            }
+            Plan::MergeFirst(coins) => {
+                self.merge(index, &coins, None);
+                return true;
+            }
+            Plan::Wait => return false,
+            Plan::TooLittle => return self.judge_too_little(index, key, open.first_read),
+        };
+        let flight = self.launch(index, &coins, outputs, Some(key));
+        self.open.entry(key).and_modify(|open| open.flight = Some(flight));
+        true
+    }
+
+    /// False if it cannot be sure yet, or could not write that down.
+    fn judge_too_little(&mut self, index: usize, key: IdHash, first_read: u64) -> bool {
+        let account = &mut self.accounts[index];
+        if !account.feed.has_read(first_read) {
+            account.feed.want(first_read);
+            return false;
+        }
+        let has = account.purse.worth();
+        if self.role == Role::Command {
+            self.decide(key, Err(Refusal::TooLittle { has }));
+        } else if self.has_own_entry() {
+            self.open.entry(key).and_modify(|open| open.task.verdict = Some(Unpaid::TooLittle));
+            self.enqueue(key);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Writes the oldest verdicts with one transfer. False if there is none, or no free entry.
+    fn write_verdicts(&mut self) -> bool {
+        let Some(first) = self.verdicts.front() else { return false };
+        // In the id's own account if it can be, where a command that lists only that one finds it.
+        let own = self.open.get(first).and_then(|open| self.account_of(&open.task));
+        let has_entries = |index: &usize| !self.accounts[*index].purse.own().is_empty();
+        let Some(index) = own.into_iter().chain(0..self.accounts.len()).find(has_entries) else {
+            return false;
+        };
+        let Some(coin) = self.accounts[index].purse.largest().next() else { return false };
+        let (mut keys, mut marks) = (Vec::new(), Vec::new());
+        while (keys.len() as u64) < coin.amount.min(MAX_PIECES)
+            && let Some(&key) = self.verdicts.front()
+        {
+            let open = self.open.get(&key).filter(|it| it.flight.is_none() && !keys.contains(&key));
+            if let Some((open, why)) = open.and_then(|open| Some((open, open.task.verdict?))) {
+                if self.account_of(&open.task) != own {
+                    break;
+                }
+                keys.push(key);
+                marks.push(Some(Mark::unpaid(key, why)));
+            }
+            self.verdicts.pop_front();
+        }
+        if !keys.is_empty() {
+            let outputs = self.split(index, coin.amount, &marks);
+            let flight = self.launch(index, &[coin], outputs, None);
+            for key in keys {
+                self.open.entry(key).and_modify(|open| open.flight = Some(flight));
+            }
+        }
+        true
+    }
+
+    /// Signs a cancellation of a payment that is on its way. With the same inputs and interval,
+    /// whatever else kills the one kills the other.
+    pub(super) fn race(&mut self, number: u64, key: IdHash) {
+        let flight = self.flights.get(number).expect("a pending id's flight is open");
+        let (index, body) = (flight.account, flight.first.transfer.body.clone());
+        let all = body.outputs.iter().map(|output| output.amount).sum();
+        let outputs = self.split(index, all, &[Some(Mark::Cancelled(key))]);
+        self.flights.cancel(number, self.sign(index, Body { outputs, ..body }));
+    }
+
+    fn move_head_clock(&mut self) {
+        if self.early.is_empty() {
+            return;
+        }
+        let free =
+            |(index, it): (usize, &super::Account)| Some((index, it.purse.largest().next_back()?));
+        if self.clock.needs_nudge
+            && let Some((index, coin)) = self.accounts.iter().enumerate().find_map(free)
+        {
+            self.clock.needs_nudge = false;
+            self.merge(index, &[coin], None);
+        }
+        if self.clock.question.begin(self.now_ms) {
+            self.effects.questions.push(Question::Clock);
+        }
+    }
+
+    pub(super) fn on_clock(&mut self, time_ms: u64) {
+        let clock = &mut self.clock;
+        clock.time_ms = clock.time_ms.max(time_ms);
+        let later = self.early.split_off(&(clock.time_ms.saturating_add(1), 0, IdHash([0; 16])));
+        let due = std::mem::replace(&mut self.early, later);
+        let pause_ms = if due.is_empty() { 2 * clock.pause_ms } else { 0 };
+        clock.pause_ms = pause_ms.clamp(FIRST_NUDGE_PAUSE_MS, LONGEST_NUDGE_PAUSE_MS);
+        clock.needs_nudge = !self.early.is_empty();
+        clock.question.rest_until(if clock.needs_nudge { self.now_ms + clock.pause_ms } else { 0 });
+        due.into_iter().for_each(|(.., key)| self.enqueue(key));
+    }
+
+    pub(super) fn merge(&mut self, index: usize, coins: &[Coin], mark: Option<Mark>) {
+        let outputs = self.split(index, amount_of(coins), &[mark]);
+        self.launch(index, coins, outputs, None);
+        self.counts.merges += 1;
+    }
+
+    /// Returns `amount` to the account, in one even piece for each of `marks`.
+    fn split(&mut self, index: usize, amount: u64, marks: &[Option<Mark>]) -> Vec<Output> {
+        let (address, count) = (self.accounts[index].signer.address, marks.len() as u64);
+        let piece = |(mark, number): (&Option<Mark>, u64)| Output {
+            reference: mark.map_or_else(Vec::new, |mark| mark.reference(self.draw())),
+            ..Output::new(amount / count + u64::from(number < amount % count), address)
+        };
+        marks.iter().zip(0..).map(piece).collect()
+    }
+
+    /// Returns the flight's number.
+    fn launch(
+        &mut self,
+        index: usize,
+        coins: &[Coin],
+        outputs: Vec<Output>,
+        pays: Option<IdHash>,
+    ) -> u64 {
+        assert!(pays.is_none() || matches!(self.phase, Phase::Paying), "paying before catching up");
+        let status = self.status.expect("a sweep waits for the head's status");
+        let body = Body {
+            valid_from: Some(status.valid_from),
+            valid_until: Some(status.valid_until),
+            ..Body::new(coins.iter().map(|coin| coin.id).collect(), outputs)
+        };
+        let signed = self.sign(index, body);
+        if pays.is_some() && self.role == Role::Command {
+            self.effects.signed.push(signed.transfer.clone());
+        }
+        let account = &mut self.accounts[index];
+        account.purse.reserve(coins, &signed.change(account.signer.address));
+        self.flights.launch(index, signed)
+    }
+
+    fn sign(&self, index: usize, body: Body) -> Signed {
+        let id = body.id();
+        let witnesses = vec![Witness::new(&self.accounts[index].signer.key, id)];
+        Signed { id, transfer: Transfer { body, witnesses } }
+    }
+
+    pub(super) fn on_answer(&mut self, tag: u64, answer: Answer) -> io::Result<()> {
+        let Some(account) = self.flights.get(tag / 2).map(|flight| flight.account) else {
+            return Ok(());
+        };
+        match answer {
+            Answer::Saved { snapshot } => self.on_saved(tag, snapshot)?,
+            Answer::Rejected(Rejection::Spent { by }) if self.flights.lose_to(tag, &by) => {}
+            Answer::Rejected(Rejection::Spent { .. }) => self.on_conflict(account),
+            Answer::Rejected(_) => self.start_again(),
+            // The feed will show it if it is saved, or if an input went elsewhere.
+            _ => self.flights.delay(tag, answer, self.now_ms),
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_saved(&mut self, tag: u64, snapshot: u64) -> io::Result<()> {
+        let Some((flight, cancellation)) = self.flights.land(tag) else { return Ok(()) };
+        let account = &mut self.accounts[flight.account];
+        let (from, saved) =
+            (account.signer.address, cancellation.as_ref().unwrap_or(&flight.first));
+        let Body { inputs, outputs, .. } = &saved.transfer.body;
+        account.purse.exchange(inputs, &flight.first.change(from), &saved.change(from));
+        let pays =
+            self.learn(Spend { from, transfer: saved.id, snapshot, inputs, outputs }, true)?;
+        self.accounts[flight.account].feed.expect(saved.id, pays);
+        if self.clock.pause_ms == FIRST_NUDGE_PAUSE_MS {
+            // The head's time has moved, and there is no sign yet that it lags.
+            self.clock.question.due_ms = 0;
+        }
+        Ok(())
+    }
+}
+
+/// All the entries of a head add up to less than the main ledger holds, which fits.
+fn amount_of(coins: &[Coin]) -> u64 {
+    total(coins).try_into().expect("an account's entries add up to more than 64 bits hold")
+}

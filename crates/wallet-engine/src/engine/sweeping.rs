@@ -1,0 +1,237 @@
+//! How a wallet becomes the only one that can pay, and what ends that.
+
+use std::collections::HashSet;
+
+use headwater_format::limits::MAX_INPUTS;
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::*;
+
+const FIRST_PAUSE_MS: u64 = 20;
+const LONGEST_PAUSE_MS: u64 = 1000;
+
+pub enum Phase {
+    StandingBy {
+        was_replaced: bool,
+    },
+    /// Reads history first. That shows whether to give way, and leaves little to read after the sweep.
+    Looking {
+        read: u64,
+    },
+    /// Each account's snapshot and entries. No feed is read meanwhile, or money could arrive unseen
+    /// between the two.
+    Listing(Vec<Option<(u64, Vec<Coin>)>>),
+    Sweeping,
+    /// Only reads that began after the last account was swept count: until then, others could pay.
+    Reading {
+        read: u64,
+    },
+    Paying,
+    /// The head has settled, and all of history is read.
+    Ended,
+}
+
+#[derive(Default)]
+pub struct Attempts {
+    /// Numbers the listings.
+    sweeps: u64,
+    /// Since an id last ended. Wallets that compete pause for longer and longer.
+    failed: u32,
+    not_before_ms: u64,
+    /// Since it last took over.
+    has_caught_up: bool,
+}
+
+impl Attempts {
+    pub fn note_progress(&mut self) {
+        self.failed = 0;
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    pub fn standing(&self) -> Standing {
+        match self.phase {
+            Phase::StandingBy { was_replaced } => Standing::StandingBy { was_replaced },
+            Phase::Paying | Phase::Ended => Standing::Current,
+            _ => Standing::CatchingUp,
+        }
+    }
+
+    /// Whether the purses hold what a sweep took.
+    pub(super) fn has_swept(&self) -> bool {
+        matches!(self.phase, Phase::Sweeping | Phase::Reading { .. } | Phase::Paying)
+    }
+
+    pub(super) fn take_over(&mut self) {
+        if matches!(self.phase, Phase::StandingBy { .. }) {
+            self.attempts = Attempts { sweeps: self.attempts.sweeps, ..Attempts::default() };
+            self.start_again();
+        }
+    }
+
+    pub(super) fn on_status(&mut self, status: HeadStatus) {
+        let was_settled = self.is_settled();
+        self.status = Some(HeadStatus { is_settled: status.is_settled || was_settled, ..status });
+        if status.is_settled && !was_settled && self.has_swept() {
+            self.start_again();
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.status.is_some_and(|status| status.is_settled)
+    }
+
+    /// The one answer to every surprise. What is signed so far may yet be saved, until the next
+    /// sweep kills it. History then tells.
+    pub(super) fn start_again(&mut self) {
+        let longest_ms = FIRST_PAUSE_MS * ((1 << self.attempts.failed.min(8)) - 1);
+        let pause_ms = u64::from_le_bytes(self.draw()) % (longest_ms.min(LONGEST_PAUSE_MS) + 1);
+        self.attempts.failed = self.attempts.failed.saturating_add(1);
+        self.pause_for(pause_ms);
+        let read = self.want_all_read();
+        self.lay_down(Phase::Looking { read });
+    }
+
+    fn pause_for(&mut self, pause_ms: u64) {
+        self.attempts.not_before_ms = self.attempts.not_before_ms.max(self.now_ms + pause_ms);
+    }
+
+    fn lay_down(&mut self, phase: Phase) {
+        self.phase = phase;
+        self.flights.forget_all();
+        self.open.values_mut().for_each(|open| open.flight = None);
+        (self.verdicts, self.early) = Default::default();
+        for account in &mut self.accounts {
+            (account.purse, account.queue) = Default::default();
+        }
+    }
+
+    /// Another key or wallet has spent what this one meant to.
+    pub(super) fn on_conflict(&mut self, account: usize) {
+        if matches!(self.phase, Phase::Paying) {
+            self.counts.conflicts += 1;
+            self.effects.notices.push(Notice::OtherSpender { account });
+        }
+        self.start_again();
+    }
+
+    /// History shows a sweep that is later than this wallet's last.
+    pub(super) fn on_later_sweep(&mut self, wallet: [u8; 8], is_service: bool) {
+        if wallet == self.name() || !self.attempts.has_caught_up || self.role == Role::Command {
+            return;
+        }
+        if !is_service {
+            self.pause_for(LONGEST_PAUSE_MS);
+        } else if !mutant("wallet-never-gives-way") {
+            self.attempts.has_caught_up = false;
+            self.effects.notices.push(Notice::Replaced);
+            self.lay_down(Phase::StandingBy { was_replaced: true });
+        }
+    }
+
+    fn name(&self) -> [u8; 8] {
+        short_hash("wallet name", &self.seed)
+    }
+
+    pub(super) fn on_entries(
+        &mut self,
+        account: usize,
+        sweep: u64,
+        snapshot: u64,
+        coins: Vec<Coin>,
+    ) {
+        if let Phase::Listing(listings) = &mut self.phase
+            && sweep == self.attempts.sweeps
+        {
+            listings[account] = Some((snapshot, coins));
+        }
+    }
+
+    /// Moves on to the next phase, if this one is done.
+    pub(super) fn advance(&mut self) {
+        if matches!(self.phase, Phase::Paying) && self.has_stranded_money() {
+            self.start_again();
+        }
+        if let Phase::Looking { read } = self.phase
+            && self.accounts.iter().all(|account| account.feed.has_tried(read))
+            && self.now_ms >= self.attempts.not_before_ms
+            && self.status.is_some()
+        {
+            self.attempts.sweeps += 1;
+            let (sweep, accounts) = (self.attempts.sweeps, 0..self.accounts.len());
+            self.effects
+                .questions
+                .extend(accounts.map(|account| Question::Entries { account, sweep }));
+            self.phase = Phase::Listing(vec![None; self.accounts.len()]);
+        }
+        if let Phase::Listing(listings) = &mut self.phase
+            && listings.iter().all(Option::is_some)
+        {
+            let listings = listings.drain(..).flatten().collect();
+            self.sweep(listings);
+        }
+        if matches!(self.phase, Phase::Sweeping) && self.flights.is_empty() {
+            let read =
+                if mutant("wallet-reads-only-before-sweep") { 0 } else { self.want_all_read() };
+            self.phase = Phase::Reading { read };
+        }
+        if let Phase::Reading { read } = self.phase
+            && self.accounts.iter().all(|account| account.feed.has_read(read))
+        {
+            self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
+            self.attempts.has_caught_up = true;
+            self.effects.notices.push(Notice::CaughtUp);
+            self.take_up_tasks();
+        }
+    }
+
+    /// Whether an account has paid out its last own entry, and has new money that only a sweep can take in.
+    fn has_stranded_money(&self) -> bool {
+        self.accounts.iter().any(|it| it.purse.own().is_empty() && it.purse.has_arrivals())
+    }
+
+    fn sweep(&mut self, listings: Vec<(u64, Vec<Coin>)>) {
+        self.check_held_entries(&listings);
+        self.phase = Phase::Sweeping;
+        let mark = Mark::Sweep { wallet: self.name(), is_service: self.role != Role::Command };
+        let accounts = if mutant("wallet-sweeps-one-account") { 1 } else { usize::MAX };
+        for (index, (snapshot, coins)) in listings.into_iter().enumerate() {
+            self.accounts[index].swept_at = snapshot;
+            if mutant("wallet-does-not-sweep") || index >= accounts {
+                self.accounts[index].purse.exchange(&[], &[], &coins);
+            } else if !self.is_settled() {
+                coins.chunks(MAX_INPUTS).for_each(|coins| self.merge(index, coins, Some(mark)));
+            }
+        }
+    }
+
+    /// See [`Bookmark::held`].
+    pub(super) fn note_held_entries(&mut self) {
+        if matches!(self.phase, Phase::Paying) && self.flights.is_empty() {
+            for (address, bookmark) in &mut self.memory.bookmarks {
+                let account = self.accounts.iter().find(|it| it.signer.address == *address);
+                bookmark.held = account.map(|it| it.purse.own().iter().copied().collect());
+            }
+        }
+    }
+
+    pub(super) fn has_held_entries(&self) -> bool {
+        self.memory.bookmarks.values().flat_map(|it| &it.held).any(|held| !held.is_empty())
+    }
+
+    fn check_held_entries(&mut self, listings: &[(u64, Vec<Coin>)]) {
+        let listed: HashSet<_> = listings.iter().flat_map(|it| &it.1).map(|coin| coin.id).collect();
+        let mut held = self.memory.bookmarks.values().flat_map(|it| &it.held).flatten();
+        let is_intact = self.has_held_entries()
+            && (held.all(|entry| listed.contains(entry)) || mutant("wallet-assumes-no-spender"));
+        let snapshot = listings.iter().map(|it| it.0).min().filter(|_| is_intact).unwrap_or(0);
+        for bookmark in self.memory.bookmarks.values_mut() {
+            if bookmark.held.take().is_some() {
+                bookmark.known_through = bookmark.known_through.max(snapshot);
+                // The sweep spends the evidence, so what it showed must be durable first.
+                self.save_due_ms = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! An id's life, from a caller's request to the ending that history shows.
+
+use std::io;
+
+use headwater_format::Rejection;
+use headwater_mutants::mutant;
+
+use super::{Engine, Open, Phase};
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    /// A payment must be from a signer's address.
+    pub fn request(&mut self, request: Request) -> io::Result<Reply> {
+        let key = IdHash::of(&request.id);
+        let reply = if self.open.contains_key(&key) {
+            Ok(self.amend(key, &request.action))
+        } else if let Some(record) = self.named_record(key, &request.id)? {
+            // A crash can keep a record, and lose the memory that it is to be followed.
+            self.memory.follow(&record);
+            Ok(self.report_record(record))
+        } else {
+            self.take(key, &request)
+        };
+        Ok(request.action.checked(reply))
+    }
+
+    /// History has only the hash, so the cache learns the id from whoever names it.
+    pub(super) fn named_record(&mut self, key: IdHash, id: &str) -> io::Result<Option<Record>> {
+        match self.cache.record(key)? {
+            Some(record) if record.id.is_none() => {
+                Ok(Some(self.cache.add(key, Record { id: Some(id.into()), ..record })?.0))
+            }
+            known => Ok(known),
+        }
+    }
+
+    /// For an id that is neither pending nor known to have ended.
+    fn take(&mut self, key: IdHash, request: &Request) -> Reply {
+        let (order, verdict) = match &request.action {
+            Action::Pay(order) => (Some(order.clone()), None),
+            Action::Cancel => (None, Some(Unpaid::Cancelled)),
+            Action::Look => (None, None),
+        };
+        let (id, created_at_ms) = (request.id.clone(), request.created_at_ms);
+        let task = Task { key, id, order, created_at_ms, verdict };
+        let (is_look, doubt) = (request.action == Action::Look, self.doubt(&task));
+        match self.standing() {
+            Standing::StandingBy { .. } => return Err(Refusal::StandingBy),
+            Standing::CatchingUp if is_look || doubt.is_some() => return Err(Refusal::CatchingUp),
+            Standing::CatchingUp | Standing::Current => doubt.map_or(Ok(()), Err)?,
+        }
+        match self.phase {
+            _ if is_look => return Err(Refusal::NotFound),
+            Phase::Ended => return Ok(settled(task.order)),
+            Phase::Paying if self.role != Role::Command && !self.has_own_entry() => {
+                self.want_all_read();
+                return Err(Refusal::NoMoney);
+            }
+            _ if self.open.len() >= MAX_PENDING => return Err(Refusal::Busy),
+            _ => {}
+        }
+        self.effects.tasks.push(task.clone());
+        self.keep(task);
+        if matches!(self.phase, Phase::Paying) {
+            self.enqueue(key);
+        }
+        Ok(self.report_open(key))
+    }
+
+    pub(super) fn has_own_entry(&self) -> bool {
+        self.accounts.iter().any(|account| !account.purse.own().is_empty())
+    }
+
+    /// An id ends only once a header's time has reached its `created_at`. So one that was created
+    /// after the last header that is gone cannot have ended in one.
+    fn doubt(&self, task: &Task) -> Option<Refusal> {
+        let until_ms =
+            self.memory.gone_until_ms.filter(|_| !mutant("wallet-ignores-gone-history"))?;
+        (task.created_at_ms <= Some(until_ms)).then_some(Refusal::HistoryGone { until_ms })
+    }
+
+    pub(super) fn keep(&mut self, task: Task) {
+        self.arrivals += 1;
+        let arrival = self.open.get(&task.key).map_or(self.arrivals, |open| open.arrival);
+        let first_read = self.reads + 1;
+        self.open.insert(task.key, Open { task, arrival, flight: None, first_read });
+    }
+
+    fn amend(&mut self, key: IdHash, action: &Action) -> Report {
+        let open = self.open.get_mut(&key).expect("only a pending id is amended");
+        if *action == Action::Cancel && open.task.verdict.is_none() {
+            open.task.verdict = Some(Unpaid::Cancelled);
+            self.effects.tasks.push(open.task.clone());
+            match open.flight {
+                Some(flight) => self.race(flight, key),
+                None if matches!(self.phase, Phase::Paying) => self.enqueue(key),
+                None => {}
+            }
+        }
+        self.report_open(key)
+    }
+
+    /// Puts a pending id in line for what it needs next.
+    pub(super) fn enqueue(&mut self, key: IdHash) {
+        let Some(Open { task, arrival, .. }) = self.open.get(&key) else { return };
+        if let Some(created_at_ms) = task.created_at_ms.filter(|_| self.is_early(task)) {
+            self.early.insert((created_at_ms, *arrival, key));
+        } else if task.verdict.is_some() {
+            self.verdicts.push_back(key);
+        } else {
+            let account = self.account_of(task).expect("an order is from a listed account");
+            self.accounts[account].queue.push_back(key);
+        }
+    }
+
+    fn is_early(&self, task: &Task) -> bool {
+        task.created_at_ms > Some(self.clock.time_ms()) && !mutant("wallet-signs-early")
+    }
+
+    pub(super) fn open_in_order(&self) -> Vec<IdHash> {
+        let mut keys: Vec<_> = self.open.iter().map(|(key, open)| (open.arrival, *key)).collect();
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// The wallet has caught up, so no id that is still pending is in the history that is left.
+    pub(super) fn take_up_tasks(&mut self) {
+        for key in self.open_in_order() {
+            let task = &self.open[&key].task;
+            if let Some(doubt) = self.doubt(task) {
+                self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
+                self.decide(key, Err(doubt));
+            } else if matches!(self.phase, Phase::Ended) {
+                self.counts.failed += 1;
+                self.decide(key, Ok(settled(task.order.clone())));
+            } else {
+                self.enqueue(key);
+            }
+        }
+    }
+
+    pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {
+        self.open.remove(&key);
+        self.effects.decided.push((key, reply));
+    }
+
+    /// History shows this ending. Another wallet may have written it for another order.
+    pub(super) fn end(&mut self, key: IdHash, mut record: Record, is_own: bool) -> io::Result<()> {
+        let task = self.open.get(&key).map(|open| &open.task);
+        record.id = task.map(|task| task.id.clone());
+        if is_own && !record.is_paid() {
+            record.order = task.and_then(|task| task.order.clone());
+        }
+        let is_pending = task.is_some();
+        let (record, is_new) = self.cache.add(key, record)?;
+        assert!(is_new || !is_own, "the wallet has ended an id that had ended before");
+        self.memory.follow(&record);
+        if is_pending {
+            match record.ending {
+                Ending::Saved(_) => self.counts.saved += 1,
+                Ending::Unpaid(Unpaid::Cancelled) => self.counts.cancelled += 1,
+                Ending::Unpaid(Unpaid::TooLittle) | Ending::Rejected(_) => self.counts.failed += 1,
+            }
+            self.attempts.note_progress();
+            self.decide(key, Ok(self.report_record(record)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn report_record(&self, record: Record) -> Report {
+        let (ending, snapshot) = (record.ending, record.snapshot);
+        let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
+        Report { order: record.order, state }
+    }
+
+    /// The oldest pending ids.
+    pub fn list_pending(&self, limit: usize) -> Vec<(Task, Report)> {
+        let keys = self.open_in_order().into_iter().take(limit);
+        keys.map(|key| (self.open[&key].task.clone(), self.report_open(key))).collect()
+    }
+
+    fn report_open(&self, key: IdHash) -> Report {
+        let Open { task, flight, .. } = &self.open[&key];
+        let delay = match (self.standing(), flight.and_then(|it| self.flights.get(it))) {
+            (Standing::StandingBy { .. }, _) => Delay::StandingBy,
+            (Standing::CatchingUp, _) => Delay::CatchingUp,
+            (_, Some(flight)) => {
+                Delay::Head { answer: flight.answer, is_ending_unpaid: task.verdict.is_some() }
+            }
+            _ if self.is_early(task) => Delay::Clock,
+            _ => Delay::Entries,
+        };
+        let state = match task.verdict.filter(|_| mutant("wallet-tells-verdicts-unwritten")) {
+            Some(why) => State::Ended { ending: Ending::Unpaid(why), snapshot: None, payout: None },
+            None => State::Pending(delay),
+        };
+        Report { order: task.order.clone(), state }
+    }
+}
+
+/// History has ended without the id, which shows as much as a mark would.
+fn settled(order: Option<Order>) -> Report {
+    let ending = Ending::Rejected(Rejection::Settled);
+    Report { order, state: State::Ended { ending, snapshot: None, payout: None } }
+}

@@ -1,0 +1,129 @@
+//! Signed transfers, from their first sending until they are saved or the wallet sweeps again.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use bytes::Bytes;
+use headwater_format::{Address, Answer, EntryId, Transfer, TransferId, encode};
+
+use crate::Coin;
+use crate::mark::returns_to;
+
+const FIRST_PAUSE_MS: u64 = 50;
+const LONGEST_PAUSE_MS: u64 = 2000;
+
+pub struct Signed {
+    pub id: TransferId,
+    pub transfer: Transfer,
+}
+
+impl Signed {
+    pub fn change(&self, account: Address) -> Vec<Coin> {
+        let outputs = self.transfer.body.outputs.iter().enumerate();
+        let own = outputs.filter(|(_, output)| returns_to(account, output));
+        own.map(|(at, it)| Coin { id: EntryId::of_output(self.id, at), amount: it.amount })
+            .collect()
+    }
+}
+
+pub struct Flight {
+    pub account: usize,
+    pub first: Signed,
+    /// Spends the same inputs, so at most one of the two is saved. It is sent in place of the first.
+    pub cancellation: Option<Signed>,
+    /// The latest that was not final.
+    pub answer: Option<Answer>,
+    pause_ms: u64,
+}
+
+/// A transfer's tag is its flight's number, doubled, plus one for a cancellation.
+#[derive(Default)]
+pub struct Flights {
+    open: BTreeMap<u64, Flight>,
+    tags: HashMap<TransferId, u64>,
+    /// When to send which flight. The member owes an answer for all others.
+    due: BTreeSet<(u64, u64)>,
+    /// Never reset, so that a late answer finds nothing.
+    launched: u64,
+}
+
+impl Flights {
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Flight> {
+        self.open.get(&number)
+    }
+
+    pub fn tag_of(&self, transfer: &TransferId) -> Option<u64> {
+        self.tags.get(transfer).copied()
+    }
+
+    /// Returns the flight's number.
+    pub fn launch(&mut self, account: usize, first: Signed) -> u64 {
+        self.launched += 1;
+        let (number, pause_ms) = (self.launched, FIRST_PAUSE_MS);
+        self.tags.insert(first.id, 2 * number);
+        let flight = Flight { account, first, cancellation: None, answer: None, pause_ms };
+        self.open.insert(number, flight);
+        self.due.insert((0, number));
+        number
+    }
+
+    pub fn cancel(&mut self, number: u64, cancellation: Signed) {
+        let flight = self.open.get_mut(&number).expect("only an open flight is cancelled");
+        self.tags.insert(cancellation.id, 2 * number + 1);
+        flight.cancellation = Some(cancellation);
+        self.due.insert((0, number));
+    }
+
+    /// Returns the flight, and its cancellation if that is what was saved.
+    pub fn land(&mut self, tag: u64) -> Option<(Flight, Option<Signed>)> {
+        let mut flight = self.open.remove(&(tag / 2))?;
+        self.tags.remove(&flight.first.id);
+        let cancellation = flight.cancellation.take().inspect(|it| _ = self.tags.remove(&it.id));
+        Some((flight, cancellation.filter(|_| tag % 2 == 1)))
+    }
+
+    /// Whether `winner`, which took this tag's inputs, is the same flight's. It is then sent again,
+    /// as its answer names the snapshot.
+    pub fn lose_to(&mut self, tag: u64, winner: &TransferId) -> bool {
+        let number = tag / 2;
+        let Some(winning) = self.tag_of(winner).filter(|it| it / 2 == number) else { return false };
+        let flight = self.open.get_mut(&number).filter(|_| winning % 2 == 0);
+        if let Some(lost) = flight.and_then(|flight| flight.cancellation.take()) {
+            self.tags.remove(&lost.id);
+            self.due.insert((0, number));
+        }
+        true
+    }
+
+    /// No such answer says that the transfer failed: a copy may be saved already, or yet be.
+    pub fn delay(&mut self, tag: u64, answer: Answer, now_ms: u64) {
+        let Some(flight) = self.open.get_mut(&(tag / 2)) else { return };
+        flight.answer = Some(answer);
+        if answer != Answer::Pending {
+            self.due.insert((now_ms + flight.pause_ms, tag / 2));
+            flight.pause_ms = LONGEST_PAUSE_MS.min(flight.pause_ms * 2);
+        }
+    }
+
+    pub fn send_all_again(&mut self) {
+        self.due = self.open.keys().map(|number| (0, *number)).collect();
+    }
+
+    pub fn take_due(&mut self, now_ms: u64) -> Vec<(u64, Bytes)> {
+        let later = self.due.split_off(&(now_ms + 1, 0));
+        let due = std::mem::replace(&mut self.due, later).into_iter();
+        let tagged = due.filter_map(|(_, number)| {
+            let Flight { first, cancellation, .. } = self.open.get(&number)?;
+            let bytes = encode(&cancellation.as_ref().unwrap_or(first).transfer);
+            Some((2 * number + u64::from(cancellation.is_some()), bytes.into()))
+        });
+        tagged.collect()
+    }
+
+    pub fn forget_all(&mut self) {
+        *self = Self { launched: self.launched, ..Self::default() };
+    }
+}

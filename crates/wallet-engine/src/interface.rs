@@ -1,0 +1,294 @@
+//! What goes into an engine, and what comes out.
+
+use bytes::Bytes;
+use headwater_format::{Address, Answer, EntryId, Output, SecretKey, Transfer, TransferId};
+
+use crate::{Ending, IdHash, Order, Task};
+
+/// With this many ids pending, a new one is refused.
+pub const MAX_PENDING: usize = 65_536;
+
+#[derive(Clone)]
+pub struct Signer {
+    pub key: SecretKey,
+    pub address: Address,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Takes over at its start, and stands by once another service has.
+    Service,
+    /// A service that waits for [`Event::TakeOver`].
+    Standby,
+    /// Never gives way, as it soon ends. It refuses what it cannot afford, and the id stays free.
+    Command,
+}
+
+pub struct Config {
+    pub role: Role,
+    pub signers: Vec<Signer>,
+    /// Random, and new at every start.
+    pub seed: [u8; 16],
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Coin {
+    pub id: EntryId,
+    pub amount: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Request {
+    pub id: String,
+    pub action: Action,
+    /// When the caller first sent anything for this id.
+    pub created_at_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    Pay(Order),
+    Cancel,
+    Look,
+}
+
+pub type Reply = Result<Report, Refusal>;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    pub order: Option<Order>,
+    pub state: State,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Pending(Delay),
+    Ended { ending: Ending, snapshot: Option<u64>, payout: Option<Payout> },
+}
+
+/// What a pending id waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Delay {
+    CatchingUp,
+    StandingBy,
+    /// A saved header's time has yet to reach its `created_at`.
+    Clock,
+    /// A free entry, to pay with or to write its ending with.
+    Entries,
+    /// With the member's latest answer.
+    Head {
+        answer: Option<Answer>,
+        is_ending_unpaid: bool,
+    },
+}
+
+/// A saved withdrawal on the main ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payout {
+    pub number: Option<u64>,
+    pub is_final: bool,
+}
+
+/// None of these ends an id.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Refusal {
+    /// The id belongs to this other order.
+    Conflict(Box<Order>),
+    NotFound,
+    Busy,
+    CatchingUp,
+    StandingBy,
+    /// There is no entry to write an ending with.
+    NoMoney,
+    /// The id may have ended in history that is gone, which reaches up to this time.
+    HistoryGone {
+        until_ms: u64,
+    },
+    /// Only for a command: the account has only this much.
+    TooLittle {
+        has: u128,
+    },
+}
+
+impl Action {
+    /// Refuses a report whose id belongs to another order.
+    pub fn checked(&self, reply: Reply) -> Reply {
+        match (self, reply?) {
+            (Self::Pay(order), Report { order: Some(first), .. }) if *order != first => {
+                Err(Refusal::Conflict(first.into()))
+            }
+            (_, report) => Ok(report),
+        }
+    }
+}
+
+impl State {
+    /// A withdrawal is final only once the main ledger has paid it for good.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Ended { payout, .. } if payout.is_none_or(|it| it.is_final))
+    }
+}
+
+/// What the member in use says of the head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeadStatus {
+    /// For good, so that nothing more can be saved.
+    pub is_settled: bool,
+    /// The interval for a transfer that is signed now.
+    pub valid_from: u64,
+    pub valid_until: u64,
+}
+
+/// The shell asks members until it can give the event of the same name. Every read is behind the
+/// read barrier. `account` is an index into [`Config::signers`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Question {
+    Entries {
+        account: usize,
+        sweep: u64,
+    },
+    /// [`Event::Gone`] answers it too.
+    Feed {
+        account: usize,
+        from: Option<String>,
+    },
+    Clock,
+    Payouts,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// There is a new connection for transfers, and the old one owes no more answers.
+    Linked,
+    Status(HeadStatus),
+    Answers(Vec<(u64, Answer)>),
+    /// At least all that the account has in `snapshot`.
+    Entries {
+        account: usize,
+        sweep: u64,
+        snapshot: u64,
+        coins: Vec<Coin>,
+    },
+    Feed {
+        account: usize,
+        page: Page,
+    },
+    /// History starts at the snapshot `first`, and no header before it is later than `until_ms`.
+    /// None if what is gone cannot hold any of this wallet's ids.
+    Gone {
+        account: usize,
+        first: u64,
+        until_ms: Option<u64>,
+    },
+    /// The highest time of a saved header.
+    Clock {
+        time_ms: u64,
+    },
+    /// A saved snapshot, its count of withdrawals, and how many of the head's are paid for good.
+    Payouts {
+        snapshot: u64,
+        count: u64,
+        final_below: u64,
+    },
+    TakeOver,
+}
+
+#[derive(Debug, Clone)]
+pub struct Page {
+    pub items: Vec<Item>,
+    pub next: String,
+    /// The last snapshot that is wholly before `next`.
+    pub through: u64,
+    /// Nothing that was saved before the question is left to read.
+    pub is_last: bool,
+}
+
+/// A transfer's `Spent` comes before its other items.
+#[derive(Debug, Clone)]
+pub struct Item {
+    pub snapshot: u64,
+    pub transfer: TransferId,
+    pub kind: ItemKind,
+}
+
+#[derive(Debug, Clone)]
+pub enum ItemKind {
+    Spent {
+        inputs: Vec<EntryId>,
+        outputs: Vec<Output>,
+    },
+    /// A new entry: a deposit, a payment or change.
+    Entry(Coin),
+    Withdrawal {
+        number: u64,
+    },
+}
+
+/// `tasks` must be durable before anything else here, or any [`Reply`], leaves.
+#[derive(Default)]
+pub struct Effects {
+    pub tasks: Vec<Task>,
+    /// Each with the tag that its answers carry.
+    pub transfers: Vec<(u64, Bytes)>,
+    pub questions: Vec<Question>,
+    /// Ids that are no longer pending.
+    pub decided: Vec<(IdHash, Reply)>,
+    /// Only for a command: the payments among `transfers` that are new.
+    pub signed: Vec<Transfer>,
+    pub notices: Vec<Notice>,
+}
+
+/// What an operator should hear of.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Notice {
+    CaughtUp,
+    /// Something that the wallet did not sign spent this account's entries.
+    OtherSpender {
+        account: usize,
+    },
+    Replaced,
+    HistoryGone {
+        until_ms: u64,
+    },
+    /// A pending id was given up, as it may have ended in history that is gone.
+    Dropped {
+        id: String,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    CatchingUp,
+    Current,
+    /// It follows history and signs nothing.
+    StandingBy {
+        was_replaced: bool,
+    },
+}
+
+/// Since the start.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counts {
+    pub saved: u64,
+    pub cancelled: u64,
+    pub failed: u64,
+    /// Times that another spender took the wallet's entries.
+    pub conflicts: u64,
+    pub merges: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Summary {
+    pub standing: Standing,
+    pub pending: usize,
+    pub counts: Counts,
+    pub gone_until_ms: Option<u64>,
+    pub accounts: Vec<AccountSummary>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct AccountSummary {
+    pub available: u128,
+    pub free_entries: usize,
+    pub queued: usize,
+}

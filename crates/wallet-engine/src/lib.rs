@@ -1,0 +1,29 @@
+//! Pays each payment id at most once, whatever its journal holds and however many copies run.
+//!
+//! The head's history is the record of what was paid: each transfer carries a mark of its id.
+//!
+//! 1. An engine first *sweeps*: it merges every entry of every account, which kills whatever was
+//!    signed before, here or elsewhere.
+//! 2. It then reads every account's feed to its end. Only now does it know all that was paid.
+//! 3. It spends only descendants of its sweep, so another wallet's sweep leaves it nothing to sign with.
+//! 4. At any surprise it starts again at 1.
+//!
+//! No signed transfer is therefore ever stored. The journal is a [`Cache`] of history, and an
+//! [order log](order_log) of what is yet to be done.
+
+mod cache;
+mod engine;
+mod flights;
+mod interface;
+mod mark;
+mod memory;
+pub mod order_log;
+mod payment;
+mod purse;
+
+pub use cache::{Cache, Place, Rows};
+pub use engine::Engine;
+pub use interface::*;
+pub use mark::{IdHash, Mark, short_hash};
+pub use memory::{Bookmark, Memory};
+pub use payment::*;

@@ -1,0 +1,140 @@
+//! What a wallet writes into the head, which makes history the record of its ids.
+//!
+//! A mark is the reference of an output that returns to the account. It counts only in a transfer
+//! that spends from that account, so only a holder of its keys can make one.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, EntryId, Output, TransferId, decode, encode, hash_of};
+use headwater_mutants::mutant;
+
+use crate::{Ending, Order, Record, Unpaid};
+
+/// Not UTF-8, so no caller's reference passes for a mark.
+const MAGIC: &[u8] = b"\xffw";
+
+/// Keeps apart the transfers of two wallets that list the same entries.
+pub(crate) type Nonce = [u8; 7];
+
+/// Stands for a payment id, which is too long for a reference.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct IdHash(pub [u8; 16]);
+
+impl IdHash {
+    pub fn of(id: &str) -> Self {
+        Self(short_hash("wallet id", &id.as_bytes()))
+    }
+}
+
+/// Histories store these by position, so new ones go last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Mark {
+    /// This transfer's first output is the payment.
+    Paid(IdHash),
+    /// A payment with no change has no room for a mark. It spends this entry into that output.
+    Earmarked {
+        id: IdHash,
+        output: [u8; 10],
+    },
+    Cancelled(IdHash),
+    TooLittle(IdHash),
+    /// A wallet takes the account over. A command will soon be gone again, and a service will not.
+    Sweep {
+        wallet: [u8; 8],
+        is_service: bool,
+    },
+}
+
+impl Mark {
+    pub(crate) fn earmark(id: IdHash, output: &Output) -> Self {
+        Self::Earmarked { id, output: output_hash(output) }
+    }
+
+    pub(crate) fn unpaid(id: IdHash, why: Unpaid) -> Self {
+        match why {
+            Unpaid::Cancelled => Self::Cancelled(id),
+            Unpaid::TooLittle => Self::TooLittle(id),
+        }
+    }
+
+    pub(crate) fn reference(self, nonce: Nonce) -> Vec<u8> {
+        [MAGIC, &encode(&(self, nonce))].concat()
+    }
+
+    /// The mark on an output of a transfer that spends from `account`.
+    pub fn on(output: &Output, account: Address) -> Option<Self> {
+        let bytes = output.reference.strip_prefix(MAGIC).filter(|_| returns_to(account, output))?;
+        decode::<(Self, Nonce)>(bytes).ok().map(|(mark, _)| mark)
+    }
+}
+
+pub(crate) fn returns_to(account: Address, output: &Output) -> bool {
+    output.address == account && !output.to_main_ledger
+}
+
+/// A saved transfer that took entries from an account.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Spend<'a> {
+    pub from: Address,
+    pub transfer: TransferId,
+    pub snapshot: u64,
+    pub inputs: &'a [EntryId],
+    pub outputs: &'a [Output],
+}
+
+/// One account's unspent earmarked entries.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Earmarks(BTreeMap<EntryId, (IdHash, [u8; 10])>);
+
+impl Earmarks {
+    pub fn insert(&mut self, entry: EntryId, id: IdHash, output: &Output) {
+        self.0.insert(entry, (id, output_hash(output)));
+    }
+
+    pub fn has(&self, entry: &EntryId, id: IdHash, output: &Output) -> bool {
+        self.0.get(entry) == Some(&(id, output_hash(output)))
+    }
+
+    /// The ids that `spend` ended. It needs to have read the spends that made its inputs.
+    pub fn read(&mut self, spend: Spend) -> Vec<(IdHash, Record)> {
+        let Spend { from, transfer, snapshot, inputs, outputs } = spend;
+        let record = |ending| Record::new(ending, Some(snapshot));
+        let paid = || Record {
+            order: outputs.first().map(|output| Order { from, output: output.clone() }),
+            ..record(Ending::Saved(transfer))
+        };
+        let spent: Vec<_> = inputs.iter().filter_map(|input| self.0.remove(input)).collect();
+        if let ([(id, earmarked)], [only]) = (&spent[..], outputs)
+            && *earmarked == output_hash(only)
+            && !mutant("wallet-ignores-earmarks")
+        {
+            return vec![(*id, paid())];
+        }
+        let mut ended = Vec::new();
+        for (index, output) in outputs.iter().enumerate() {
+            ended.extend(match Mark::on(output, from) {
+                Some(Mark::Paid(id)) => Some((id, paid())),
+                Some(Mark::Cancelled(id)) => Some((id, record(Ending::Unpaid(Unpaid::Cancelled)))),
+                Some(Mark::TooLittle(id)) => Some((id, record(Ending::Unpaid(Unpaid::TooLittle)))),
+                Some(Mark::Earmarked { id, output }) => {
+                    self.0.insert(EntryId::of_output(transfer, index), (id, output));
+                    None
+                }
+                Some(Mark::Sweep { .. }) | None => None,
+            });
+        }
+        ended
+    }
+}
+
+fn output_hash(output: &Output) -> [u8; 10] {
+    short_hash("wallet output", output)
+}
+
+pub fn short_hash<const BYTES: usize>(domain: &str, value: &impl BorshSerialize) -> [u8; BYTES] {
+    let hash = hash_of(domain, value);
+    std::array::from_fn(|at| hash.0[at])
+}

@@ -1,0 +1,91 @@
+//! How much of history the cache covers. It is one row, so it is never ahead of the records.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, EntryId, HeadId, Output};
+use headwater_mutants::mutant;
+
+use crate::mark::Earmarks;
+use crate::{IdHash, Payout, Record};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Memory {
+    pub head: HeadId,
+    /// Also of accounts that are no longer listed, in case they come back.
+    pub bookmarks: BTreeMap<Address, Bookmark>,
+    /// The cache lacks a part of history that is gone. No header of that part is later than this.
+    pub(crate) gone_until_ms: Option<u64>,
+    pub(crate) payouts: Payouts,
+}
+
+impl Memory {
+    pub fn new(head: HeadId) -> Self {
+        Self { head, bookmarks: BTreeMap::new(), gone_until_ms: None, payouts: Payouts::default() }
+    }
+
+    /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
+    pub fn follow(&mut self, record: &Record) {
+        if record.is_withdrawn() {
+            let awaited = &mut self.payouts.awaited_through;
+            *awaited = record.snapshot.unwrap_or(1).max(*awaited);
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bookmark {
+    /// Where the account's feed goes on. None for its start.
+    pub(crate) cursor: Option<String>,
+    pub(crate) earmarks: Earmarks,
+    /// The cache is known to lack nothing through this snapshot, even if the cursor is before it.
+    pub known_through: u64,
+    /// All the entries that the wallet could spend, noted for all accounts at one quiet moment.
+    /// While they are all unspent, no wallet has swept or paid since. That needs no history to see.
+    pub held: Option<Vec<EntryId>>,
+}
+
+impl Bookmark {
+    /// Says that spending `entry` into `output` alone pays `id`.
+    pub fn earmark(&mut self, entry: EntryId, id: IdHash, output: &Output) {
+        self.earmarks.insert(entry, id, output);
+    }
+}
+
+/// How far the main ledger has paid the head's withdrawals for good. It pays them in order.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payouts {
+    final_below: u64,
+    /// The same by snapshot, for a withdrawal whose number history no longer shows.
+    final_through: u64,
+    /// The next step of `final_through`: a snapshot, and the number of withdrawals up to it.
+    sample: Option<(u64, u64)>,
+    /// The snapshot of the wallet's newest withdrawal.
+    awaited_through: u64,
+}
+
+impl Payouts {
+    pub fn are_awaited(&self) -> bool {
+        self.awaited_through > self.final_through
+    }
+
+    pub fn advance(&mut self, snapshot: u64, count: u64, final_below: u64) {
+        self.final_below = self.final_below.max(final_below);
+        let samples = self.sample.take().into_iter().chain([(snapshot, count)]);
+        for (snapshot, count) in samples {
+            if count <= self.final_below {
+                self.final_through = self.final_through.max(snapshot);
+            } else {
+                self.sample.get_or_insert((snapshot, count));
+            }
+        }
+    }
+
+    /// A record with no snapshot is older than every sample.
+    pub fn of(&self, record: &Record) -> Option<Payout> {
+        let is_final = record.withdrawal.is_some_and(|number| number < self.final_below)
+            || record.snapshot.unwrap_or(1) <= self.final_through
+            || mutant("wallet-calls-withdrawals-final");
+        record.is_withdrawn().then_some(Payout { number: record.withdrawal, is_final })
+    }
+}

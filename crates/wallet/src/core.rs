@@ -1,0 +1,207 @@
+//! The thread that runs the engine, and the handle by which everything else reaches it.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use headwater_client::Client;
+use headwater_format::{Address, HeadId};
+use headwater_wallet_engine::*;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tracing::{error, info, warn};
+
+use crate::Time;
+use crate::journal::{Contents, Store};
+use crate::link::{self, LinkState};
+use crate::questions::Members;
+
+const QUEUED_MESSAGES: usize = 4096;
+const BATCH_MESSAGES: usize = 1024;
+const TICK: Duration = Duration::from_millis(50);
+/// Stopping is safe at any moment, so a tidy close is not worth a long wait.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
+pub type Wallet = Engine<Store>;
+
+/// Where the orders or the signed transfers of one batch go, before anything of it leaves.
+pub type Keeper = Box<dyn FnMut(&mut Wallet, &Effects) -> Result<()> + Send>;
+
+enum Message {
+    Event(Event),
+    Requests(Vec<Request>, oneshot::Sender<Vec<Ticket>>),
+    Inspect(Box<dyn FnOnce(&mut Wallet) + Send>),
+    Tick,
+    Stop,
+}
+
+pub struct Ticket {
+    pub reply: Reply,
+    /// If the reply is that it is pending: the one that follows.
+    pub decided: Option<oneshot::Receiver<Reply>>,
+}
+
+/// Each call gives None once the core has stopped.
+#[derive(Clone)]
+pub struct Handle {
+    messages: mpsc::Sender<Message>,
+    pub members: Members,
+}
+
+impl Handle {
+    pub async fn tell(&self, event: Event) {
+        let _ = self.messages.send(Message::Event(event)).await;
+    }
+
+    pub async fn request(&self, requests: Vec<Request>) -> Option<Vec<Ticket>> {
+        let (reply, replied) = oneshot::channel();
+        self.messages.send(Message::Requests(requests, reply)).await.ok()?;
+        replied.await.ok()
+    }
+
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Wallet) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, replied) = oneshot::channel();
+        let look = Box::new(|wallet: &mut Wallet| _ = reply.send(look(wallet)));
+        self.messages.send(Message::Inspect(look)).await.ok()?;
+        replied.await.ok()
+    }
+}
+
+pub struct Core {
+    wallet: Wallet,
+    role: Role,
+    accounts: Vec<Address>,
+    keeper: Keeper,
+    waiting: HashMap<IdHash, Vec<oneshot::Sender<Reply>>>,
+}
+
+struct Outlets {
+    transfers: mpsc::UnboundedSender<Vec<(u64, Bytes)>>,
+    questions: mpsc::UnboundedSender<Question>,
+}
+
+impl Core {
+    pub fn new(
+        role: Role,
+        signers: Vec<Signer>,
+        contents: Contents,
+        keeper: Keeper,
+    ) -> Result<Self> {
+        let accounts = signers.iter().map(|signer| signer.address).collect();
+        let config = Config { role, signers, seed: rand::random() };
+        let wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
+        Ok(Self { wallet, role, accounts, keeper, waiting: HashMap::new() })
+    }
+
+    /// Until `work` ends, or the journal fails.
+    pub async fn run<T>(
+        self,
+        clients: Vec<Client>,
+        head: HeadId,
+        work: impl AsyncFnOnce(Handle) -> Result<T>,
+    ) -> Result<T> {
+        let (messages, inbox) = mpsc::channel(QUEUED_MESSAGES);
+        let (transfers, to_send) = mpsc::unbounded_channel();
+        let (questions, to_ask) = mpsc::unbounded_channel();
+        let (state, watched) = watch::channel(LinkState::default());
+        let handle = Handle { messages, members: Members::new(clients, head, watched) };
+        let (role, accounts) = (self.role, self.accounts.clone());
+        let mut thread = spawn_blocking(move || self.work(inbox, Outlets { transfers, questions }));
+        let ticking = async {
+            while handle.messages.send(Message::Tick).await.is_ok() {
+                sleep(TICK).await;
+            }
+        };
+        // As tasks of their own, so that reading a long page does not hold up the answers.
+        let mut tasks = tokio::task::JoinSet::new();
+        tasks.spawn(link::keep_linked(handle.clone(), to_send, state));
+        tasks.spawn(crate::questions::answer_all(handle.clone(), role, accounts, to_ask));
+        let outcome = tokio::select! {
+            biased;
+            () = ticking => None,
+            outcome = work(handle.clone()) => Some(outcome),
+        };
+        let stopping = async {
+            let _ = handle.messages.send(Message::Stop).await;
+            (&mut thread).await?
+        };
+        let stopped = timeout(STOP_PATIENCE, stopping).await.unwrap_or(Ok(()));
+        stopped.context("the wallet cannot use its journal, and has sent nothing unrecorded: check the disk, and start it again")?;
+        outcome.context("the wallet stopped")?
+    }
+
+    fn work(mut self, mut inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
+        let (began, mut batch) = (Instant::now(), Vec::new());
+        while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
+            let now_ms = began.elapsed().as_millis() as u64;
+            let (mut replies, mut looks) = (Vec::new(), Vec::new());
+            for message in batch.drain(..) {
+                match message {
+                    Message::Event(event) => self.wallet.handle(now_ms, event)?,
+                    Message::Requests(requests, caller) => {
+                        let tickets = requests.into_iter().map(|request| self.take(request));
+                        replies.push((caller, tickets.collect::<Result<_>>()?));
+                    }
+                    Message::Inspect(look) => looks.push(look),
+                    Message::Tick => {}
+                    Message::Stop => return Ok(self.wallet.save().map(drop)?),
+                }
+            }
+            let effects = self.wallet.poll(now_ms)?;
+            (self.keeper)(&mut self.wallet, &effects)?;
+            self.release(effects, &outlets);
+            replies.into_iter().for_each(|(caller, tickets)| _ = caller.send(tickets));
+            looks.into_iter().for_each(|look| look(&mut self.wallet));
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, request: Request) -> Result<Ticket> {
+        let key = IdHash::of(&request.id);
+        let reply = self.wallet.request(request)?;
+        let decided = matches!(reply, Ok(Report { state: State::Pending(_), .. })).then(|| {
+            let (waiters, (waiter, decided)) =
+                (self.waiting.entry(key).or_default(), oneshot::channel());
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(waiter);
+            decided
+        });
+        Ok(Ticket { reply, decided })
+    }
+
+    fn release(&mut self, effects: Effects, outlets: &Outlets) {
+        if !effects.transfers.is_empty() {
+            let _ = outlets.transfers.send(effects.transfers);
+        }
+        effects.questions.into_iter().for_each(|question| _ = outlets.questions.send(question));
+        for (key, reply) in effects.decided {
+            let waiters = self.waiting.remove(&key).into_iter().flatten();
+            waiters.for_each(|waiter| _ = waiter.send(reply.clone()));
+        }
+        effects.notices.into_iter().for_each(|notice| self.log(notice));
+    }
+
+    fn log(&self, notice: Notice) {
+        match notice {
+            Notice::CaughtUp => info!("caught up with the head"),
+            Notice::OtherSpender { account } => {
+                warn!(account = %self.accounts[account], "another spender took entries; catching up again")
+            }
+            Notice::Replaced => error!(
+                "another wallet has taken these accounts over, so this one has stopped paying"
+            ),
+            Notice::HistoryGone { until_ms } => warn!(
+                until = %Time(until_ms),
+                "history that the journal lacks is gone: an order now needs a later `created_at`"
+            ),
+            Notice::Dropped { id } => {
+                error!(id, "a pending order is given up, as history that is gone may have paid it")
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The embedded store under the cache.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::{error::Error, fs};
+
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use headwater_wallet_engine::Rows;
+use xxhash_rust::xxh3::xxh3_128;
+
+const CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+/// The least that the store allows. It bounds what a start must replay.
+const LOG_BYTES: u64 = 64 << 20;
+
+/// A note of damage that a start would not come across, as in a filter.
+const DAMAGE_FILE: &str = "damage";
+
+/// Damage gives an error of the kind `InvalidData`, and the folder then never opens again.
+pub struct Store {
+    folder: PathBuf,
+    database: Database,
+    table: Keyspace,
+}
+
+impl Store {
+    pub fn open(folder: &Path, table: &str) -> io::Result<Self> {
+        if let Ok(damage) = fs::read_to_string(folder.join(DAMAGE_FILE)) {
+            return Err(io::Error::new(ErrorKind::InvalidData, damage));
+        }
+        check_manifests(&folder.join("keyspaces")).map_err(classified)?;
+        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
+        let database = builder.max_journaling_size(LOG_BYTES).worker_threads(2).open();
+        Self::table_of(folder.into(), database.map_err(classified)?, table)
+    }
+
+    /// Another table in the same folder.
+    pub fn sibling(&self, table: &str) -> io::Result<Self> {
+        Self::table_of(self.folder.clone(), self.database.clone(), table)
+    }
+
+    /// Moves all rows from the store's log into its tables.
+    #[cfg(test)]
+    pub fn flush(&self) {
+        self.table.rotate_memtable_and_wait().unwrap();
+    }
+
+    fn table_of(folder: PathBuf, database: Database, name: &str) -> io::Result<Self> {
+        // Filters and indexes go through the cache, so that memory does not grow with the ids.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+                .index_block_pinning_policy(PinningPolicy::new([true, false]))
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        };
+        Ok(Self { table: database.keyspace(name, options).map_err(classified)?, database, folder })
+    }
+
+    fn noted(&self, error: fjall::Error) -> io::Error {
+        let error = classified(error);
+        if error.kind() == ErrorKind::InvalidData {
+            let _ = fs::write(self.folder.join(DAMAGE_FILE), error.to_string());
+        }
+        error
+    }
+}
+
+impl Rows for Store {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.table.get(key).map_err(|it| self.noted(it))?.map(|value| value.to_vec()))
+    }
+
+    fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+        for row in self.table.range(first..) {
+            let (key, value) = row.into_inner().map_err(|it| self.noted(it))?;
+            if !visit(&key, &value) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()> {
+        let mode = if is_durable { PersistMode::SyncData } else { PersistMode::Buffer };
+        let mut batch = self.database.batch().durability(Some(mode));
+        rows.into_iter().for_each(|(key, value)| batch.insert(&self.table, key, value));
+        batch.commit().map_err(classified)
+    }
+}
+
+/// Tells what the system refused, such as room or permission, from what is wrong with the files.
+fn classified(error: impl Error + Send + Sync + 'static) -> io::Error {
+    let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+    let mut system = causes.filter_map(|it| it.downcast_ref::<io::Error>());
+    let is_damage = |kind| {
+        matches!(kind, ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput)
+    };
+    match system.find(|it| it.raw_os_error().is_some() && !is_damage(it.kind())) {
+        Some(refusal) => io::Error::new(refusal.kind(), refusal.to_string()),
+        None => io::Error::new(ErrorKind::InvalidData, error),
+    }
+}
+
+/// The store keeps a checksum of each table's manifest but never compares it, and panics on some
+/// damage there.
+fn check_manifests(keyspaces: &Path) -> io::Result<()> {
+    if !keyspaces.exists() {
+        return Ok(());
+    }
+    for folder in fs::read_dir(keyspaces)? {
+        let folder = folder?.path();
+        let current = folder.join("current");
+        if !current.exists() {
+            continue;
+        }
+        let pointer = fs::read(&current)?;
+        let (version, checksum) = (pointer.split_first_chunk())
+            .and_then(|(version, rest)| Some((*version, *rest.first_chunk()?)))
+            .ok_or_else(|| io::Error::other(format!("{} is cut short", current.display())))?;
+        let manifest = folder.join(format!("v{}", u64::from_le_bytes(version)));
+        if xxh3_128(&fs::read(&manifest)?) != u128::from_le_bytes(checksum) {
+            return Err(io::Error::other(format!("{} fails its checksum", manifest.display())));
+        }
+    }
+    Ok(())
+}

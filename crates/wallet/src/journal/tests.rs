@@ -1,0 +1,134 @@
+use std::process::Command;
+
+use headwater_format::TransferId;
+use headwater_wallet_engine::{Ending, IdHash, Record};
+
+use super::*;
+
+const HEAD: HeadId = HeadId([1; 32]);
+const IDS: [&str; 3] = ["a", "b", "c"];
+
+fn open(folder: &Path) -> Result<(Journal, Contents)> {
+    Journal::open(folder, HEAD, &[])
+}
+
+fn task(id: &str) -> Task {
+    Task { key: IdHash::of(id), id: id.into(), order: None, created_at_ms: None, verdict: None }
+}
+
+/// Each id is paid in a commit of its own, which also moves the bookmark past it.
+fn paid_journal() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    Journal::create(folder.path(), HEAD).unwrap();
+    let account = Address::owner_only(headwater_format::SecretKey::generate().public());
+    for (id, snapshot) in IDS.into_iter().zip(1..) {
+        let (_journal, Contents { mut cache, mut memory, .. }) = open(folder.path()).unwrap();
+        let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(snapshot));
+        cache.add(IdHash::of(id), record).unwrap();
+        memory.bookmarks.entry(account).or_default().known_through = snapshot;
+        cache.set_memory(&memory).unwrap();
+        cache.write(true).unwrap();
+        drop(cache);
+        if id == IDS[0] {
+            Store::open(&folder.path().join(CACHE_FOLDER), CACHE_FOLDER).unwrap().flush();
+        }
+    }
+    open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();
+    folder
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// The cache may be out of date or empty, but must never claim more than it has.
+fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
+    let copy = tempfile::tempdir().unwrap();
+    let mut copying = Command::new("cp");
+    assert!(copying.arg("-a").arg(whole.join(".")).arg(copy.path()).status().unwrap().success());
+    damage(&copy.path().join(file.strip_prefix(whole).unwrap()));
+    let use_it = || {
+        let (_, contents) = open(copy.path())?;
+        IDS.iter().try_for_each(|id| contents.cache.record(IdHash::of(id)).map(drop))?;
+        anyhow::Ok(contents)
+    };
+    // Damage that shows only in a look-up stops the wallet once.
+    let Contents { cache, memory, tasks, damage } = use_it().or_else(|_| use_it()).unwrap();
+    let claimed = memory.bookmarks.values().map(|it| it.known_through).max().unwrap_or(0);
+    for id in &IDS[..claimed as usize] {
+        assert!(cache.record(IdHash::of(id)).unwrap().is_some(), "{file:?} lost {id} in silence");
+    }
+    assert!(tasks == [task("pending")] || damage.iter().any(|it| it.contains("send again")));
+    assert!(cache.memory().unwrap().is_some() || !damage.is_empty());
+}
+
+/// A bit in each `stride` of them, so that every place in a byte comes up.
+fn flip_bits(stride: usize) {
+    let whole = paid_journal();
+    for file in files_in(whole.path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
+        println!("{file:?}: {} bytes", bytes.len());
+        for bit in (0..bytes.len() * 8).step_by(stride) {
+            assert_survives(whole.path(), &file, |path| {
+                let (file, flipped) =
+                    (File::options().write(true).open(path), bytes[bit / 8] ^ (1 << (bit % 8)));
+                std::os::unix::fs::FileExt::write_all_at(
+                    &file.unwrap(),
+                    &[flipped],
+                    bit as u64 / 8,
+                )
+                .unwrap();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_survived_and_hides_no_payment() {
+    flip_bits(509);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn every_flipped_bit_is_survived_and_hides_no_payment() {
+    flip_bits(1);
+}
+
+#[test]
+fn a_file_that_is_lost_or_cut_short_is_survived_and_hides_no_payment() {
+    let whole = paid_journal();
+    for file in files_in(whole.path()) {
+        assert_survives(whole.path(), &file, |path| fs::remove_file(path).unwrap());
+        for length in [0, 9, 300] {
+            assert_survives(whole.path(), &file, |path| {
+                File::options().write(true).open(path).unwrap().set_len(length).unwrap()
+            });
+        }
+    }
+}
+
+#[test]
+fn a_journal_that_is_missing_foreign_or_in_use_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let complaint = |head| Journal::open(folder.path(), head, &[]).err().unwrap().to_string();
+    assert!(complaint(HEAD).contains("no journal"));
+    Journal::create(folder.path(), HEAD).unwrap();
+    assert!(Journal::create(folder.path(), HEAD).is_err());
+    assert!(complaint(HeadId([2; 32])).contains("another head"));
+    let (_running, contents) = open(folder.path()).unwrap();
+    assert_eq!(contents.damage, [""; 0]);
+    assert!(complaint(HEAD).contains("another wallet"));
+}
+
+#[test]
+fn orders_outlast_the_rewriting_of_their_file() {
+    let folder = paid_journal();
+    let (mut journal, _) = open(folder.path()).unwrap();
+    journal.keep_only(&[task("kept")]).unwrap();
+    journal.append(&[task("later")]).unwrap();
+    drop(journal);
+    let (_, contents) = open(folder.path()).unwrap();
+    assert_eq!((contents.tasks, contents.damage), (vec![task("kept"), task("later")], vec![]));
+}

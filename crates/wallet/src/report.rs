@@ -1,0 +1,197 @@
+//! The engine's replies as callers see them.
+
+use std::{fmt, str::FromStr};
+
+use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
+use headwater_format::{Address, Answer, EntryId, HeadId, Output, TransferId};
+use headwater_wallet_engine::*;
+use serde::Serialize;
+use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_none};
+
+use crate::Time;
+
+const MAX_ID_CHARS: usize = 128;
+
+/// The caller's name for a payment. It needs no escaping in a URL.
+#[derive(Debug, Clone, DeserializeFromStr)]
+pub struct PaymentId(pub String);
+
+impl FromStr for PaymentId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_allowed = |it: char| it.is_ascii_alphanumeric() || "._:-".contains(it);
+        let starts_well = text.starts_with(|it: char| it.is_ascii_alphanumeric());
+        if starts_well && text.len() <= MAX_ID_CHARS && text.chars().all(is_allowed) {
+            return Ok(Self(text.into()));
+        }
+        Err(format!(
+            "a payment id is 1 to {MAX_ID_CHARS} letters, digits and ._:- \
+             and starts with a letter or digit"
+        ))
+    }
+}
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Debug, Serialize)]
+pub struct PaymentJson {
+    id: Option<String>,
+    status: &'static str,
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    from: Option<Address>,
+    to: Option<Address>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    amount: Option<u64>,
+    reference: Option<String>,
+    withdrawal: Option<bool>,
+    transfer: Option<TransferId>,
+    snapshot: Option<u64>,
+    payout: Option<PayoutJson>,
+    /// Why it failed, or the head's latest refusal while it is pending.
+    code: Option<&'static str>,
+    message: String,
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Serialize)]
+struct PayoutJson {
+    number: Option<u64>,
+    entry: Option<EntryId>,
+    #[serde(rename = "final")]
+    is_final: bool,
+}
+
+impl PaymentJson {
+    pub fn new(id: Option<String>, Report { order, state }: &Report, head: HeadId) -> Self {
+        let (status, code, message) = describe(state);
+        let (transfer, snapshot, payout) = match *state {
+            State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
+                (Some(transfer), snapshot, payout)
+            }
+            _ => (None, None, None),
+        };
+        let output = order.as_ref().map(|order| &order.output);
+        Self {
+            id,
+            status,
+            is_final: state.is_final(),
+            from: order.as_ref().map(|order| order.from),
+            to: output.map(|output| output.address),
+            amount: output.map(|output| output.amount),
+            reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
+            withdrawal: output.map(|output| output.to_main_ledger),
+            transfer,
+            snapshot,
+            payout: payout.map(|Payout { number, is_final }| {
+                let entry = number.map(|number| EntryId::of_withdrawal(head, number));
+                PayoutJson { number, entry, is_final }
+            }),
+            code,
+            message,
+        }
+    }
+}
+
+/// A status, a code and a message.
+fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
+    let failed = |code, why: &dyn fmt::Display| {
+        ("failed", code, format!("nothing was paid, and a new try needs a new id: {why}"))
+    };
+    match *state {
+        State::Pending(delay) => {
+            let code = match delay {
+                Delay::Head { answer, .. } => answer.and_then(answer_code),
+                _ => None,
+            };
+            ("pending", code, format!("do not pay another way: {}", explain_delay(delay)))
+        }
+        State::Ended { ending: Ending::Saved(_), payout, .. } => {
+            let message = match payout.map(|payout| payout.is_final) {
+                None => "paid",
+                Some(false) => {
+                    "it has left the head, and the main ledger has yet to pay it for good"
+                }
+                Some(true) => "paid on the main ledger",
+            };
+            ("saved", None, message.into())
+        }
+        State::Ended { ending: Ending::Unpaid(Unpaid::Cancelled), .. } => {
+            ("cancelled", None, "nothing was paid, and this id never will be".into())
+        }
+        State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => {
+            failed(Some("insufficient_funds"), &"the account has too little")
+        }
+        State::Ended { ending: Ending::Rejected(why), .. } => {
+            failed(answer_code(Answer::Rejected(why)), &why)
+        }
+    }
+}
+
+fn explain_delay(delay: Delay) -> String {
+    match delay {
+        Delay::CatchingUp => "it waits for the wallet to catch up with the head",
+        Delay::StandingBy => "this wallet stands by, so send it to the one that is paying",
+        Delay::Clock => "it waits until the head's clock has reached its `created_at`",
+        Delay::Entries => "it waits for free entries, or for money to reach the wallet",
+        Delay::Head { is_ending_unpaid: true, .. } => {
+            "it is being cancelled or has too little behind it, which the head has yet to record"
+        }
+        Delay::Head { answer: Some(answer), .. } => return explain(answer),
+        Delay::Head { .. } => "it waits for the head",
+    }
+    .into()
+}
+
+pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
+    let not_ready = |why: &str| (ErrorCode::NotReady, why.into());
+    let (code, message) = match refusal {
+        Refusal::Conflict(order) => {
+            let Order { from, output: Output { amount, address, reference, to_main_ledger } } =
+                &**order;
+            let kind = if *to_main_ledger { "withdrawal" } else { "payment" };
+            let reference = String::from_utf8_lossy(reference);
+            let message = format!(
+                "the id {id} belongs to a {kind} of {amount} from {from} to {address} with \
+                 reference {reference:?}: give another payment another id"
+            );
+            (ErrorCode::Conflict, message)
+        }
+        Refusal::NotFound => {
+            let message = format!(
+                "no payment has the id {id} yet, but an order may be on its way: \
+                 send it again, or cancel the id"
+            );
+            (ErrorCode::NotFound, message)
+        }
+        Refusal::Busy => {
+            (ErrorCode::Busy, format!("{MAX_PENDING} payments are pending: send it again later"))
+        }
+        Refusal::CatchingUp => {
+            not_ready("the wallet is catching up with the head: send it again later")
+        }
+        Refusal::StandingBy => not_ready(
+            "this wallet stands by while another has its accounts: send it to that one. \
+             If there is none, start this one again",
+        ),
+        Refusal::NoMoney => not_ready(
+            "every account is empty, so the head could not record how this ends: \
+             pay something in, and send it again",
+        ),
+        Refusal::TooLittle { has } => {
+            not_ready(&format!("the account has {has}: deposit more, or pay less"))
+        }
+        Refusal::HistoryGone { until_ms } => {
+            let message = format!(
+                "history from the head's start until {} is gone, and may have paid {id}. If its \
+                 order was first made after that, say when, as `created_at`. If not, look it up \
+                 in a statement from an archive, and use a new id if it is unpaid",
+                Time(*until_ms)
+            );
+            let history_from_ms = Some(*until_ms);
+            return ApiError { history_from_ms, ..ApiError::new(ErrorCode::Pruned, message) };
+        }
+    };
+    ApiError::new(code, message)
+}

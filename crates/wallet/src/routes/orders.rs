@@ -1,0 +1,140 @@
+//! Paying, withdrawing, cancelling and asking. Every report is a 200, so that no HTTP status can be
+//! mistaken for a failed payment.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::routing::{get, post};
+use axum::{Extension, Json, extract::State};
+use headwater_client::api::WaitQuery;
+use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::{Address, HeadAddress, Output};
+use headwater_http::access::Grant;
+use headwater_http::extract::{self, Body, Path, Query};
+use headwater_http::problem::{Problem, Result};
+use headwater_wallet_engine::{Action, Order, Refusal, Reply, Request};
+use serde::Deserialize;
+use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{Desk, Routes, Shared, bad, stopping};
+use crate::core::Ticket;
+use crate::report::{PaymentId, PaymentJson};
+use crate::{Time, explain_refusal};
+
+const DEFAULT_WAIT_MS: u64 = 10_000;
+/// Between looks at what the engine gives no notice of.
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[serde_as]
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderBody {
+    id: PaymentId,
+    account: Option<String>,
+    to: Option<HeadAddress>,
+    #[serde_as(as = "DisplayFromStr")]
+    amount: NonZeroU64,
+    #[serde(default)]
+    reference: String,
+    created_at: Option<Time>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IdQuery {
+    wait_ms: Option<u64>,
+    created_at: Option<Time>,
+}
+
+pub fn routes() -> Routes {
+    let order = |to_main_ledger| {
+        post(
+            async move |State(desk): Shared,
+                        grant: Extension<Arc<Grant>>,
+                        Query(query): Query<WaitQuery>,
+                        body: Body| {
+                let request = desk.order(body.json()?, to_main_ledger)?;
+                if grant.allow_transfers(1) == 0 {
+                    return Err(Problem::rate_limited("transfers_per_s"));
+                }
+                desk.answer(request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
+            },
+        )
+    };
+    let cancel = async |State(desk): Shared, Path(id), Query(query): Query<IdQuery>| {
+        desk.answer(query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
+            .await
+    };
+    Routes::new()
+        .route("/v1/payments", order(false))
+        .route("/v1/withdrawals", order(true))
+        .route("/v1/payments/{id}/cancel", post(cancel))
+}
+
+pub fn reads() -> Routes {
+    let look = async |State(desk): Shared, Path(id), Query(query): Query<IdQuery>| {
+        desk.answer(query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
+    };
+    Routes::new().route("/v1/payments/{id}", get(look))
+}
+
+impl IdQuery {
+    fn request(&self, PaymentId(id): PaymentId, action: Action) -> Request {
+        Request { id, action, created_at_ms: self.created_at.map(|time| time.0) }
+    }
+}
+
+impl Desk {
+    fn order(&self, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
+        let from = self.account(body.account.as_deref())?;
+        // An account key is hot. It should not be able to spend what has left the head.
+        let to = body.to.map(|to| to.in_head(self.core.members.head)).transpose();
+        let to = to
+            .map_err(|why| bad(format!("`to`: {why}")))?
+            .or(to_main_ledger.then_some(Address::owner_only(from.owner)));
+        let address = to.ok_or_else(|| bad("a payment needs `to`, the payee's address"))?;
+        if body.reference.len() > MAX_REFERENCE_BYTES {
+            return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
+        }
+        let (amount, reference) = (body.amount.get(), body.reference.into_bytes());
+        let order = Order { from, output: Output { amount, address, reference, to_main_ledger } };
+        let created_at_ms = body.created_at.map(|time| time.0);
+        Ok(Request { id: body.id.0, action: Action::Pay(order), created_at_ms })
+    }
+
+    async fn answer(&self, request: Request, wait_ms: u64) -> Result<Json<PaymentJson>> {
+        let deadline = Instant::now() + extract::wait(wait_ms)?;
+        let reply = self.settle(std::slice::from_ref(&request), deadline).await?.remove(0);
+        let report = reply.map_err(|refusal| explain_refusal(&request.id, &refusal))?;
+        Ok(Json(PaymentJson::new(Some(request.id), &report, self.core.members.head)))
+    }
+
+    /// Each request's reply, once all are final or `deadline` has passed.
+    async fn settle(&self, requests: &[Request], deadline: Instant) -> Result<Vec<Reply>> {
+        let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
+        let mut open: Vec<_> = (0..requests.len()).collect();
+        loop {
+            let is_last = Instant::now() >= deadline;
+            let batch = open.iter().map(|index| requests[*index].clone()).collect();
+            let tickets = self.core.request(batch).await.ok_or_else(stopping)?;
+            for (&index, Ticket { reply, decided }) in open.iter().zip(tickets) {
+                replies[index] = reply;
+                if let Some(decided) = decided.filter(|_| !is_last)
+                    && let Ok(Ok(reply)) = timeout_at(deadline, decided).await
+                {
+                    replies[index] = requests[index].action.checked(reply);
+                }
+            }
+            open.retain(|index| match &replies[*index] {
+                Ok(report) => !report.state.is_final(),
+                Err(refusal) => matches!(refusal, Refusal::CatchingUp | Refusal::NoMoney),
+            });
+            if open.is_empty() || is_last {
+                return Ok(replies);
+            }
+            sleep_until(deadline.min(Instant::now() + PAUSE)).await;
+        }
+    }
+}

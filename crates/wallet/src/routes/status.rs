@@ -1,0 +1,104 @@
+//! How the wallet stands.
+
+use std::collections::BTreeMap;
+
+use axum::{Json, extract::State, routing::get};
+use headwater_client::api::{Condition, ErrorCode};
+use headwater_format::{Address, HeadAddress, HeadId};
+use headwater_http::problem::{Problem, Result};
+use headwater_wallet_engine::{AccountSummary, Counts, Refusal, Standing, Summary};
+use serde::Serialize;
+use serde_with::{DisplayFromStr, serde_as};
+
+use super::{Desk, Routes, Shared};
+use crate::{Time, explain_refusal};
+
+#[derive(Serialize)]
+struct Status {
+    head: HeadId,
+    role: &'static str,
+    member: Option<String>,
+    condition: Option<Condition>,
+    pending: usize,
+    saved: u64,
+    cancelled: u64,
+    failed: u64,
+    conflicts: u64,
+    merges: u64,
+    history_gone_until: Option<Time>,
+    journal_damage: Vec<String>,
+    accounts: BTreeMap<String, Account>,
+}
+
+#[serde_as]
+#[derive(Serialize)]
+struct Account {
+    address: Address,
+    head_address: HeadAddress,
+    #[serde_as(as = "DisplayFromStr")]
+    available: u128,
+    free_entries: usize,
+    queued: usize,
+    journal: &'static str,
+}
+
+pub fn open_routes() -> Routes {
+    let health = async |State(desk): Shared| desk.inspect(|_| "ok\n").await;
+    Routes::new().route("/healthz", get(health)).route("/readyz", get(ready))
+}
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/v1/status", get(async |State(desk): Shared| desk.status().await.map(Json)))
+}
+
+async fn ready(State(desk): Shared) -> Result<&'static str> {
+    let refusal = match desk.inspect(|wallet| wallet.standing()).await? {
+        Standing::StandingBy { .. } => Refusal::StandingBy,
+        _ if desk.core.members.link.borrow().condition != Some(Condition::Saving) => {
+            let message = "no member is saving: payments are kept, and wait";
+            return Err(Problem::new(ErrorCode::NotReady, message));
+        }
+        Standing::CatchingUp => Refusal::CatchingUp,
+        Standing::Current => return Ok("ok\n"),
+    };
+    Err(explain_refusal("", &refusal).into())
+}
+
+impl Desk {
+    async fn status(&self) -> Result<Status> {
+        let Summary { standing, pending, counts, gone_until_ms, accounts } =
+            self.inspect(|wallet| wallet.summary()).await?;
+        let Counts { saved, cancelled, failed, conflicts, merges } = counts;
+        let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
+        let journal = if standing == Standing::Current { "current" } else { "catching_up" };
+        let account = |((name, &address), summary): ((&String, &Address), _)| {
+            let head_address = address.named(members.head);
+            let AccountSummary { available, free_entries, queued } = summary;
+            (
+                name.clone(),
+                Account { address, head_address, available, free_entries, queued, journal },
+            )
+        };
+        Ok(Status {
+            head: members.head,
+            role: match standing {
+                Standing::CatchingUp => "catching_up",
+                Standing::Current => "paying",
+                Standing::StandingBy { was_replaced: false } => "standby",
+                Standing::StandingBy { was_replaced: true } => "replaced",
+            },
+            member: link.member.map(|index| members.client(index).url().into()),
+            condition: link.condition,
+            pending,
+            saved,
+            cancelled,
+            failed,
+            conflicts,
+            merges,
+            history_gone_until: gone_until_ms.map(Time),
+            journal_damage: self.damage.clone(),
+            accounts: self.accounts.iter().zip(accounts).map(account).collect(),
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Payments with an id, which the head's history keeps from being made twice.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use headwater_client::api::{TransferAnswer, explain};
+use headwater_client::{Client, Journal};
+use headwater_format::{self as format, Answer, HeadId, Transfer};
+use headwater_wallet::engine::*;
+use headwater_wallet::{Command, Time, explain_refusal};
+use tokio::time::Instant;
+
+use super::payer::{PayerArgs, Payment, give_up};
+use crate::output::Output;
+
+impl PayerArgs {
+    pub async fn engine(
+        &self,
+        client: &Client,
+        head: HeadId,
+        deadline: Instant,
+        out: Output,
+    ) -> Result<Command> {
+        let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
+        let command =
+            Command::open(client.clone(), head, Signer { key, address }, &folder, deadline).await?;
+        for what in command.damage() {
+            out.progress(format_args!("the journal was damaged: {what}"));
+        }
+        Ok(command)
+    }
+
+    pub fn request(&self, id: &str, output: format::Output) -> Result<Request> {
+        let action = Action::Pay(Order { from: self.signer()?.1, output });
+        Ok(Request { id: id.into(), action, created_at_ms: self.created_at.map(|time| time.0) })
+    }
+}
+
+/// Returns once the request is saved, by this run or by any before it.
+pub async fn pay_once(
+    command: Command,
+    request: Request,
+    journal: Journal,
+    patience: Duration,
+    out: Output,
+) -> Result<Payment> {
+    let (journal, last) = (Arc::new(journal), Arc::new(Mutex::new(None::<Transfer>)));
+    let (recorder, latest) = (journal.clone(), last.clone());
+    let signed = move |transfer: &Transfer| {
+        *latest.lock().expect("nothing panics under the lock") = Some(transfer.clone());
+        recorder.record(transfer)
+    };
+    let id = request.id.clone();
+    let outcome = command.run(vec![request], patience, signed, |_| {}).await;
+    let last = last.lock().expect("nothing panics under the lock").take();
+    let reply = outcome.map_err(|cause| anyhow!("{cause:#}. {RUN_AGAIN}"))?.remove(0);
+    if let Some((saved, snapshot)) = saved_by(&reply) {
+        let transfer = last.filter(|transfer| transfer.id() == saved);
+        if let Some(Err(error)) = transfer.as_ref().map(|it| journal.record_saved(it, snapshot)) {
+            out.progress(format_args!("{error:#}"));
+        }
+        let answer = TransferAnswer::new(Some(saved), Answer::Saved { snapshot });
+        return Ok(Payment { answer, resumed: transfer.is_none(), transfer });
+    }
+    if let (Ok(Report { state: State::Pending(Delay::Head { answer, .. }), .. }), Some(transfer)) =
+        (&reply, last)
+    {
+        let answer = TransferAnswer::new(Some(transfer.id()), answer.unwrap_or(Answer::Unknown));
+        return Err(give_up(
+            &Payment { answer, resumed: false, transfer: Some(transfer) },
+            None,
+            out,
+        ));
+    }
+    bail!(why_unpaid(&id, &reply))
+}
+
+const RUN_AGAIN: &str =
+    "Do not pay another way; run the same command again, which cannot pay twice";
+
+/// The transfer and its snapshot.
+pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {
+    match reply.as_ref().ok()?.state {
+        State::Ended { ending: Ending::Saved(transfer), snapshot, .. } => {
+            Some((transfer, snapshot?))
+        }
+        _ => None,
+    }
+}
+
+pub fn why_unpaid(id: &str, reply: &Reply) -> String {
+    match reply.as_ref().map(|report| report.state) {
+        Ok(State::Ended { ending: Ending::Rejected(why), .. }) => {
+            format!("nothing was paid: {}", explain(Answer::Rejected(why)))
+        }
+        Ok(State::Ended { .. }) => {
+            format!(
+                "nothing was paid: a wallet service has ended the id {id} unpaid, so choose another"
+            )
+        }
+        Ok(State::Pending(_)) | Err(Refusal::CatchingUp | Refusal::Busy) => format!(
+            "there is no outcome yet: the head is not saving, or a wallet service is paying from \
+             this account. {RUN_AGAIN}"
+        ),
+        Err(Refusal::HistoryGone { until_ms }) => format!(
+            "history from the head's start until {} is gone, and may have paid {id}. If this payment \
+             was first tried after that, say when with --created-at, and keep that for every try",
+            Time(*until_ms)
+        ),
+        Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),
+    }
+}
