@@ -18,6 +18,12 @@ pub enum Promise {
     P5,
     /// A deposit is credited or refunded, never both and never neither.
     P6,
+    /// A wallet pays an id at most once, and only as it was ordered.
+    W1,
+    /// A wallet's final status is true, and stays.
+    W2,
+    /// Once every fault is healed, a wallet ends every id that history lets it.
+    W3,
     /// Once every fault is healed, the head saves again.
     Progress,
 }

@@ -40,6 +40,7 @@ mod story;
 mod sweep;
 mod tower;
 mod traffic;
+mod wallets;
 mod world;
 
 pub use chain::Fork;
@@ -51,6 +52,7 @@ pub use group::GroupFault;
 pub use liar::{Lie, Plot};
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};
 pub use story::{FIRST_GROUP_SEED, Outcome, simulate};
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, sweep, sweep_with};
 pub use traffic::{Errand, forged};
+pub use wallets::simulate_wallets;
 pub use world::World;

@@ -60,6 +60,16 @@ pub fn sweep(
     threads: Option<NonZeroUsize>,
     max_failures: usize,
 ) -> Sweep {
+    sweep_with(simulate, seeds, threads, max_failures)
+}
+
+/// As [`sweep`], for any kind of world.
+pub fn sweep_with(
+    simulate: impl Fn(u64) -> Outcome + Sync,
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: Option<NonZeroUsize>,
+    max_failures: usize,
+) -> Sweep {
     name_seeds_in_panics();
     let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let shared = Mutex::new((seeds, Sweep::default()));

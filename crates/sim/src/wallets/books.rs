@@ -1,0 +1,103 @@
+//! What callers ordered and were told, held against what the head paid.
+//!
+//! A payment is known by its reference, so nothing here believes the wallet's own marks.
+
+use std::collections::BTreeMap;
+
+use headwater_format::{Address, Output, TransferId};
+use headwater_wallet_engine::{Ending, Order, Refusal, Reply, Report, State};
+
+use super::head::Head;
+use crate::{Paths, Verdict};
+
+pub struct Invoice {
+    /// A caller may send an id again with another account.
+    pub orders: Vec<Order>,
+    pub created_at_ms: Option<u64>,
+    paid: Option<Paid>,
+    told: Option<Ending>,
+}
+
+struct Paid {
+    transfer: TransferId,
+    order: Order,
+    withdrawal: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Books(pub BTreeMap<String, Invoice>);
+
+impl Books {
+    pub fn open(&mut self, id: String, order: Order, created_at_ms: Option<u64>) {
+        let invoice = Invoice { orders: vec![order], created_at_ms, paid: None, told: None };
+        self.0.insert(id, invoice);
+    }
+
+    pub fn on_output(
+        &mut self,
+        transfer: TransferId,
+        from: Address,
+        output: &Output,
+        withdrawal: Option<u64>,
+    ) -> Verdict {
+        let id = String::from_utf8_lossy(&output.reference);
+        let Some(invoice) = self.0.get_mut(&*id) else { return Ok(()) };
+        let order = Order { from, output: output.clone() };
+        require!(W1, invoice.paid.is_none(), "{id} is paid twice");
+        require!(W1, invoice.orders.contains(&order), "{id} is paid as nobody ordered it");
+        require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
+        invoice.paid = Some(Paid { transfer, order, withdrawal });
+        Ok(())
+    }
+
+    pub fn on_reply(&mut self, id: &str, reply: &Reply, head: &Head, paths: &mut Paths) -> Verdict {
+        let invoice = self.0.get_mut(id).expect("callers ask about their own ids");
+        let (order, ending, snapshot, payout) = match reply {
+            Ok(Report { order, state: State::Ended { ending, snapshot, payout } }) => {
+                (order, *ending, *snapshot, *payout)
+            }
+            Err(Refusal::HistoryGone { until_ms }) => {
+                paths.reach("wallet: an order is refused, as history is gone");
+                let is_due = invoice.created_at_ms <= Some(*until_ms)
+                    && head.gone().is_some_and(|it| it.1 >= *until_ms);
+                require!(W3, is_due, "{id} is refused for history that cannot hold it");
+                return Ok(());
+            }
+            Err(Refusal::Conflict(first)) => {
+                paths.reach("wallet: an id is sent again for another account");
+                require!(
+                    W2,
+                    invoice.orders.contains(first),
+                    "{id} is said to have an order that nobody made"
+                );
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        let paid = invoice.paid.as_ref();
+        let is_true = match ending {
+            Ending::Saved(transfer) => paid.is_some_and(|paid| {
+                (paid.transfer, Some(&paid.order), head.saved_in.get(&transfer))
+                    == (transfer, order.as_ref(), snapshot.as_ref())
+            }),
+            Ending::Unpaid(_) => paid.is_none(),
+            Ending::Rejected(_) => paid.is_none() && head.is_settled,
+        };
+        require!(W2, is_true, "{id} is falsely said to be {ending:?}");
+        let told = *invoice.told.get_or_insert(ending);
+        require!(W2, told == ending, "{id} was {told:?}, and is now {ending:?}");
+        let number = paid.and_then(|paid| paid.withdrawal);
+        require!(
+            W2,
+            payout.is_some() == number.is_some(),
+            "{id} is taken for another kind of payment"
+        );
+        if let Some(payout) = payout {
+            paths.reach_if(payout.is_final, "wallet: a withdrawal is final");
+            let is_true = payout.number.is_none_or(|it| Some(it) == number)
+                && (!payout.is_final || number < Some(head.final_withdrawals));
+            require!(W2, is_true, "withdrawal {number:?} is falsely said to be {payout:?}");
+        }
+        Ok(())
+    }
+}

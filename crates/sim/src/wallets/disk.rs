@@ -1,0 +1,73 @@
+//! A wallet's journal, and what can happen to it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use headwater_wallet_engine::Rows;
+
+use crate::dice::Dice;
+
+type Table = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    rows: Table,
+    /// The rows as of the last durable write, and each write since.
+    synced: Table,
+    unsynced: Vec<Table>,
+    pub orders: Vec<u8>,
+}
+
+impl Disk {
+    pub fn lose_power(&mut self, dice: &mut Dice) {
+        let kept = dice.index(self.unsynced.len() + 1);
+        self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
+        self.rows = self.synced.clone();
+    }
+
+    pub fn forget_rows(&mut self) {
+        *self = Self { orders: std::mem::take(&mut self.orders), ..Self::default() };
+    }
+
+    /// Loses a row, flips a bit of one, or does either to the orders.
+    pub fn rot(&mut self, dice: &mut Dice) {
+        let flip = |bytes: &mut Vec<u8>, dice: &mut Dice| {
+            dice.pick(bytes).into_iter().for_each(|byte| *byte ^= 1 << dice.index(8));
+        };
+        let Some(key) = dice.pick(self.rows.keys()).cloned() else { return };
+        match dice.index(6) {
+            0 => flip(&mut self.orders, dice),
+            1 => self.orders.truncate(dice.index(self.orders.len() + 1)),
+            2 => flip(self.rows.get_mut(&key).expect("it was picked"), dice),
+            _ => _ = self.rows.remove(&key),
+        }
+        (self.synced, self.unsynced) = (self.rows.clone(), Vec::new());
+    }
+}
+
+/// The engine has one handle, and the world another.
+#[derive(Clone, Default)]
+pub struct SharedDisk(pub Rc<RefCell<Disk>>);
+
+impl Rows for SharedDisk {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.borrow().rows.get(key).cloned())
+    }
+
+    fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+        self.0.borrow().rows.range(first.to_vec()..).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn write(&mut self, rows: Table, is_durable: bool) -> io::Result<()> {
+        let disk = &mut *self.0.borrow_mut();
+        disk.rows.extend(rows.clone());
+        disk.unsynced.push(rows);
+        if is_durable {
+            disk.synced.extend(disk.unsynced.drain(..).flatten());
+        }
+        Ok(())
+    }
+}
