@@ -90,12 +90,8 @@ impl Story<'_> {
         self.devnet.member(id(PAUSED)).pause();
         let answer = client.submit(&encode(&transfer), PAUSE).await?;
         ensure!(!answer.is_final(), "{payer} was told {answer:?} without {paused}");
-        let names_it = || async {
-            let waiting_for = client.status().await?.member.waiting_for;
-            ensure!(waiting_for.contains(&PAUSED), "{payer}'s node waits for {waiting_for:?}");
-            Ok(())
-        };
-        wait_for(None, names_it).await?;
+        let waiting_for = client.status().await?.member.waiting_for;
+        ensure!(waiting_for.contains(&PAUSED), "{payer}'s node waits for {waiting_for:?}");
         let told = if answer == Answer::Pending { "pending" } else { "not saved yet" };
         self.say(format!("   The payment is {told}, and the head waits for {paused}."));
         self.devnet.member(id(PAUSED)).resume();
