@@ -126,6 +126,7 @@ impl Report<'_> {
         let (debts, said) = (self.debts(), |peer| self.stalls.standings.of(peer, self.links));
         let is_named = |peer: usize| {
             debts.iter().any(|debt| debt.member == peer)
+                || (debts.is_empty() && self.round_debt(peer).is_some())
                 || said(peer).is_some_and(|it| !it.can_vote)
         };
         let named = || self.identity.peers().filter(|&peer| is_named(peer)).filter_map(said);

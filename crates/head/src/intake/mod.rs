@@ -290,7 +290,7 @@ impl Intake {
             // It may have passed, or have to be judged once more, after this poll's turn for that.
             out.poll_again();
         }
-        while let Some(it) = self.screen.next_overdue(patience_us, out) {
+        for it in self.screen.take_overdue(patience_us, out) {
             self.refuse((it.ticket, it.bytes), Refusal::Stalled, &mut replies);
         }
         self.reply(replies, evidence, out);

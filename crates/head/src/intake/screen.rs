@@ -52,6 +52,7 @@ pub(super) enum Screened {
 
 struct Waiting {
     candidate: Candidate,
+    since_us: u64,
     /// It waits until this round is saved, and this many of the lane's transfers have ended.
     round: u64,
     behind: u64,
@@ -61,6 +62,8 @@ pub(super) struct Screen {
     me: usize,
     lane: OwnLane,
     waiting: VecDeque<Waiting>,
+    /// None of those has waited since before this.
+    earliest_us: u64,
     weight: usize,
     /// The final height at which a transfer was last let through to raise the head's.
     probed_height: u64,
@@ -68,7 +71,14 @@ pub(super) struct Screen {
 
 impl Screen {
     pub fn new(me: usize) -> Self {
-        Self { me, lane: OwnLane::new(me), waiting: VecDeque::new(), weight: 0, probed_height: 0 }
+        Self {
+            me,
+            lane: OwnLane::new(me),
+            waiting: VecDeque::new(),
+            earliest_us: u64::MAX,
+            weight: 0,
+            probed_height: 0,
+        }
     }
 
     pub fn transfers(&self) -> usize {
@@ -103,7 +113,8 @@ impl Screen {
                     (candidate.waits + 1, Some((since_us, objection)));
                 self.weight += candidate.weight();
                 let round = evidence.executor.executed();
-                self.waiting.push_back(Waiting { candidate, round, behind: entered });
+                self.earliest_us = self.earliest_us.min(since_us);
+                self.waiting.push_back(Waiting { candidate, since_us, round, behind: entered });
                 Screened::Waiting
             }
         }
@@ -119,23 +130,26 @@ impl Screen {
                 < evidence.final_height
     }
 
-    /// The oldest transfer that can be judged again, now that `ended` of the lane's have ended.
+    /// The first transfer that can be judged again, now that `ended` of the lane's have ended.
     pub fn next_to_judge(&mut self, saved: u64, ended: u64) -> Option<Candidate> {
-        self.pop_if(|it| it.round <= saved && it.behind <= ended)
+        let next = self.waiting.pop_front_if(|it| it.round <= saved && it.behind <= ended)?;
+        self.weight -= next.candidate.weight();
+        Some(next.candidate)
     }
 
-    /// The oldest transfer, if it has waited for `patience_us`.
-    pub fn next_overdue(&mut self, patience_us: u64, out: &mut Outbox) -> Option<Candidate> {
-        self.pop_if(|it| {
-            let since_us = it.candidate.failed.map_or(0, |(since_us, _)| since_us);
-            out.reached_or_wake(since_us.saturating_add(patience_us))
-        })
-    }
-
-    fn pop_if(&mut self, is_due: impl FnOnce(&mut Waiting) -> bool) -> Option<Candidate> {
-        let candidate = self.waiting.pop_front_if(is_due)?.candidate;
-        self.weight -= candidate.weight();
-        Some(candidate)
+    /// Those that first failed `patience_us` ago. One that waits anew is not at the front.
+    pub fn take_overdue(&mut self, patience_us: u64, out: &mut Outbox) -> Vec<Candidate> {
+        let mut is_overdue =
+            |since_us: u64| out.reached_or_wake(since_us.saturating_add(patience_us));
+        if self.waiting.is_empty() || !is_overdue(self.earliest_us) {
+            return Vec::new();
+        }
+        let (overdue, rest): (VecDeque<_>, _) =
+            self.waiting.drain(..).partition(|it| is_overdue(it.since_us));
+        self.waiting = rest;
+        self.earliest_us = self.waiting.iter().map(|it| it.since_us).min().unwrap_or(u64::MAX);
+        self.weight -= overdue.iter().map(|it| it.candidate.weight()).sum::<usize>();
+        overdue.into_iter().map(|it| it.candidate).collect()
     }
 
     pub fn on_executed<'a>(&mut self, passed: impl Iterator<Item = &'a Checked>) {
