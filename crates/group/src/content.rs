@@ -47,6 +47,8 @@ pub(crate) enum Admitted {
 pub(crate) struct Content {
     facts: Summary,
     certified: u64,
+    /// That round's, unless the log has only just started afresh from a checkpoint.
+    newest_certificate: Option<Arc<Certificate>>,
     /// The rounds above `base`, which is at most `certified`.
     rounds: VecDeque<Logged>,
     base: u64,
@@ -59,6 +61,7 @@ impl Content {
         let logged = archive.rounds();
         let certified = archive.certified().unwrap_or(0).max(logged.start - 1);
         let mut content = Self::new(facts, certified);
+        content.newest_certificate = archive.certificate(certified).ok().flatten();
         let read = (certified + 1..logged.end).try_for_each(|number| {
             let round = archive.round(number)?.ok_or(io::ErrorKind::NotFound)?;
             content.push(round);
@@ -68,7 +71,14 @@ impl Content {
     }
 
     fn new(facts: Summary, certified: u64) -> Self {
-        Self { facts, certified, rounds: VecDeque::new(), base: certified, bytes: 0 }
+        Self {
+            facts,
+            certified,
+            newest_certificate: None,
+            rounds: VecDeque::new(),
+            base: certified,
+            bytes: 0,
+        }
     }
 
     pub fn facts(&self) -> &Summary {
@@ -77,6 +87,10 @@ impl Content {
 
     pub fn certified(&self) -> u64 {
         self.certified
+    }
+
+    pub fn newest_certificate(&self) -> Option<&Arc<Certificate>> {
+        self.newest_certificate.as_ref()
     }
 
     pub fn last_round(&self) -> u64 {
@@ -208,6 +222,7 @@ impl Content {
             return Admitted::Stray;
         };
         (*place, self.certified) = (Some(certificate.clone()), number);
+        self.newest_certificate = Some(certificate.clone());
         while self.base < self.certified
             && (self.rounds.len() > KEPT_ROUNDS || self.bytes > KEPT_BYTES)
             && let Some((round, _)) = self.rounds.pop_front()

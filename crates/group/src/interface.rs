@@ -99,9 +99,9 @@ pub(crate) enum Body {
         position: Position,
         batch: Batch,
     },
-    /// The follower gets no entries until it has caught up, and joined again.
+    /// The follower gets no entries until it has reached this certificate, and joined again.
     Behind {
-        best: Option<Arc<Certificate>>,
+        newest: Option<Arc<Certificate>>,
     },
     /// For the leader of `term`. Any other node drops it, and the sender soon hears why.
     Call {

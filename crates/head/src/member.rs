@@ -555,7 +555,10 @@ impl Member {
 
     fn fetch_missing(&mut self) {
         let certificates = self.votes.certificates();
-        if let Some(target) = self.ledger.final_certificate().or(certificates.best()) {
+        let best = self.catch_up.nearer_target(self.executor.executed());
+        if let Some(target) =
+            self.ledger.final_certificate().or(best.as_ref()).or(certificates.best())
+        {
             let Self { catch_up, executor, links, out, .. } = self;
             catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);
         }

@@ -26,7 +26,7 @@ pub(super) struct Copying {
     joining: Option<u64>,
     join_at_us: u64,
     has_new_facts: bool,
-    /// A source that had nothing to give.
+    /// A follower that had nothing to give.
     passed_over: Option<LinkId>,
 }
 
@@ -73,8 +73,8 @@ impl Replica {
 
     pub(super) fn turn_away(&mut self, seat: Seat) {
         self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
-        let best = self.log.content().facts().best.clone();
-        self.mates.send(seat, Body::Behind { best }, &mut self.out);
+        let newest = self.log.content().newest_certificate().cloned();
+        self.mates.send(seat, Body::Behind { newest }, &mut self.out);
     }
 
     /// This node's log has jumped, so entries no longer lead from one log to the other.
@@ -86,8 +86,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_behind(&mut self, seat: Seat, best: Option<Arc<Certificate>>) {
-        best.into_iter().for_each(|best| self.member.learn(self.now, best));
+    pub(super) fn on_behind(&mut self, seat: Seat, newest: Option<Arc<Certificate>>) {
+        newest.into_iter().for_each(|newest| self.member.catch_up_with(self.now, newest));
         if self.consensus.as_ref().is_some_and(|it| it.leader().is_none_or(|it| it == seat)) {
             self.leave();
         }
@@ -109,7 +109,7 @@ impl Replica {
         }
         self.log_batch(batch);
         self.consensus.iter_mut().for_each(|it| it.take_image(seat, position, self.now.mono_us));
-        self.copying.join_at_us = 0;
+        (self.copying.join_at_us, self.copying.passed_over) = (0, None);
         let leader = self.mates.name(seat).unwrap_or_default().to_owned();
         self.out.notify(Notice::Follows { leader, term: position.term });
     }
@@ -183,10 +183,10 @@ impl Replica {
     fn source(&self) -> Option<LinkId> {
         let rank = |seat| {
             let (link, health) = (self.mates.link(seat)?, self.mates.health(seat)?);
-            let is_spare = health.role == NodeRole::Follower && health.trouble.is_none();
-            let is_leader = health.role == NodeRole::Leader;
-            let is_untried = self.copying.passed_over != Some(link);
-            Some((is_untried, is_spare, is_leader, health.certified, link))
+            let is_sound = health.role == NodeRole::Follower && health.trouble.is_none();
+            let is_spare = is_sound && self.copying.passed_over != Some(link);
+            let is_leader = self.consensus.as_ref().is_some_and(|it| it.leader() == Some(seat));
+            Some((is_spare, is_leader, health.certified, link))
         };
         Seat::BOTH.into_iter().filter_map(rank).max().map(|(.., link)| link)
     }
@@ -195,7 +195,12 @@ impl Replica {
         match message {
             head::Message::Fetch(asked) => self.member.serve_mate(self.now, link, asked),
             message => {
-                if matches!(message, head::Message::Fetched { found: Found::Nothing, .. }) {
+                if matches!(message, head::Message::Fetched { found: Found::Nothing, .. })
+                    && self
+                        .mates
+                        .leader()
+                        .is_none_or(|(_, seat)| self.mates.link(seat) != Some(link))
+                {
                     self.copying.passed_over = Some(link);
                 }
                 self.member.handle(self.now, head::Event::Message { link, message });

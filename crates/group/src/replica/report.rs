@@ -104,7 +104,8 @@ impl Replica {
         let said = self.leader_status.as_ref().filter(|(seat, _)| Some(*seat) == leader);
         let Some((_, said)) = said else {
             let obstacle = Some(self.why_leaderless()).filter(|_| !self.member.is_settled());
-            return Status { obstacle, waiting_for: Vec::new(), unreachable: Vec::new(), ..own };
+            let (waiting_for, owed, unreachable) = Default::default();
+            return Status { obstacle, waiting_for, owed, unreachable, ..own };
         };
         let is_current =
             self.role() == NodeRole::Follower && self.trouble() != Some(NodeTrouble::CatchingUp);
@@ -119,6 +120,8 @@ impl Replica {
             obstacle: said.obstacle.clone(),
             waiting_for: said.waiting_for.clone(),
             unreachable: said.unreachable.clone(),
+            owed: said.owed.clone(),
+            peer_reports: said.peer_reports.clone(),
             stall_ms: said.stall_ms,
             signed: said.signed.max(own.signed),
             ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),

@@ -57,6 +57,7 @@ impl Member {
     fn change_role(&mut self, now: Now, role: Role) {
         self.out.set_now(now);
         self.out.outdate_jobs();
+        self.catch_up.set_nearer_target(None);
         self.out.poll_again();
         self.disconnect_all("this node no longer leads its group");
         self.life.set_role(role);
@@ -100,6 +101,12 @@ impl Member {
     pub fn learn(&mut self, now: Now, certificate: Arc<Certificate>) {
         self.out.set_now(now);
         self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
+    }
+
+    /// Has a follower fetch up to its leader's newest certified round.
+    pub fn catch_up_with(&mut self, now: Now, certificate: Arc<Certificate>) {
+        self.catch_up.set_nearer_target(Some(certificate.clone()));
+        self.learn(now, certificate);
     }
 
     /// The log has dropped its rounds above `last`, which this member may have run as the leader.

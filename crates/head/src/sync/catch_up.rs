@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::{CheckpointRef, Hash, Header};
+use headwater_format::{Certificate, CheckpointRef, Hash, Header};
 use headwater_store::checkpoint_digest;
 
 use crate::config::{Identity, LinkId};
@@ -64,6 +64,8 @@ pub(crate) struct CatchUp {
     has_verified_waited: bool,
     download: Option<Download>,
     is_storing: bool,
+    /// How far this member's group has got. The best certificate may name a checkpoint beyond that.
+    nearer_target: Option<Arc<Certificate>>,
 }
 
 impl CatchUp {
@@ -83,7 +85,17 @@ impl CatchUp {
             has_verified_waited: false,
             download: None,
             is_storing: false,
+            nearer_target: None,
         }
+    }
+
+    pub fn set_nearer_target(&mut self, target: Option<Arc<Certificate>>) {
+        self.nearer_target = target;
+    }
+
+    /// Until the state has reached it.
+    pub fn nearer_target(&self, executed: u64) -> Option<Arc<Certificate>> {
+        self.nearer_target.clone().filter(|target| target.number() > executed)
     }
 
     /// The link on which a reply is expected.

@@ -58,8 +58,19 @@ impl World {
         self.start(new)
     }
 
-    /// In each block, the operator tells a node of the one that is being replaced.
+    /// In each block, the operator tells a node of the one that is being replaced. A group that was
+    /// rebuilt from old disks is told again of those before.
     pub(crate) fn tend_replacement(&mut self, node: usize) {
+        if self.group_of(node).is_some_and(|it| it.has_lost_data) && self.nodes[node].has_lost_data
+        {
+            let Node { head, member, .. } = self.nodes[node];
+            let is_former = |it: &Node| it.is_gone && (it.head, it.member) == (head, member);
+            for former in 0..self.nodes.len() {
+                if is_former(&self.nodes[former]) {
+                    self.ask(node, Request::Retire { node: name_of(former) });
+                }
+            }
+        }
         if let Some((old, _)) = self.group_of(node).and_then(|group| group.replacing)
             && node != old
         {
