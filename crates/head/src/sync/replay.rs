@@ -32,10 +32,12 @@ pub(crate) fn replay(
         }
         let (own, is_next) = (votes.signing().own_header(number), number == newest.number + 1);
         if own.is_some_and(|own| *own != header) || (is_next && header.previous != newest.hash()) {
-            return votes
-                .signing()
-                .oldest()
-                .map_or(Ok(()), |_| Err(Conflict::Outranked { number }));
+            if votes.signing().oldest().is_some() {
+                return Err(Conflict::Outranked { number });
+            }
+            // All that this member has is certified too.
+            votes.on_rival(number);
+            break;
         }
         if own.is_none() {
             if !is_next {

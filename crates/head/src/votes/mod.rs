@@ -189,6 +189,10 @@ impl Votes {
         }
     }
 
+    pub fn on_rival(&mut self, number: u64) {
+        self.rivals.on_found(number);
+    }
+
     pub fn on_header_compared(&mut self, number: u64, hash: Hash, is_own: Option<bool>) {
         self.rivals.on_compared(number, hash, is_own);
     }

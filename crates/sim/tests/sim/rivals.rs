@@ -149,6 +149,42 @@ fn a_rival_on_the_ledger_is_noticed_however_old_it_is() {
 }
 
 #[test]
+fn a_rival_chain_that_is_far_ahead_is_noticed_once_its_rounds_are_shown() -> Verdict {
+    let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
+    world.run_blocks(1)?;
+    let disks = |world: &World| [0, 1].map(|node| world.nodes[node].disk.copy());
+    let restore = |world: &mut World, node: usize, disk| {
+        world.wipe(node)?;
+        world.crash(node, true);
+        world.nodes[node].disk = disk;
+        Verdict::Ok(())
+    };
+    let run_rounds = |world: &mut World, count| {
+        (0..count).try_for_each(|_| {
+            let payment = world.payment();
+            world.send_transfer(1, &payment);
+            world.run_us(100_000)
+        })
+    };
+    world.inject(WITHHOLD)?;
+    let [ours, theirs] = disks(&world);
+    run_rounds(&mut world, 8)?;
+    let [_, hidden] = disks(&world);
+    restore(&mut world, 0, ours)?;
+    restore(&mut world, 1, theirs)?;
+    (0..2).try_for_each(|node| world.start(node))?;
+    world.run_blocks(2)?;
+    run_rounds(&mut world, 1)?;
+    assert_eq!(world.status_of(0)?.halted, None);
+
+    restore(&mut world, 1, hidden)?;
+    world.start(1)?;
+    world.run_blocks(3)?;
+    assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("not on its chain")));
+    Ok(())
+}
+
+#[test]
 fn a_hold_from_before_a_peer_lost_its_disk_saves_nothing() {
     assert_script_catches("keep-old-holds", || {
         let mut world = with_liar()?;
