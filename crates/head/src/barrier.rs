@@ -1,7 +1,8 @@
 //! Confirms that no other process has taken this member's place.
 //!
 //! A successor must replace every link before it signs, and an honest peer answers only on its
-//! newest. But any peer may lie, so all must answer. The member's own machines can vouch alone.
+//! newest. But any peer may lie, so all must answer. The member's own group or watchtower
+//! is asked in their place, which holds even if they all lie.
 
 use headwater_mutants::mutant;
 
@@ -19,12 +20,22 @@ pub(crate) struct Barrier {
     answered_us: Vec<Option<u64>>,
     pinged_us: Option<u64>,
     vouched_us: Option<u64>,
+    asks_peers: bool,
 }
 
 impl Barrier {
     pub fn new(identity: &Identity) -> Self {
         let answered_us = vec![None; identity.members()];
-        Self { me: identity.me, answered_us, pinged_us: None, vouched_us: None }
+        Self { me: identity.me, answered_us, pinged_us: None, vouched_us: None, asks_peers: true }
+    }
+
+    pub fn rely_on_tower(&mut self) {
+        self.asks_peers = false;
+    }
+
+    /// When the newest question was put.
+    pub fn asked_us(&self) -> Option<u64> {
+        self.pinged_us
     }
 
     /// This process was still the member's only one at that time.
@@ -32,7 +43,7 @@ impl Barrier {
         let peers = (0..).zip(&self.answered_us).filter(|(peer, _)| *peer != self.me);
         let answers = peers.map(|(_, answered_us)| *answered_us);
         let by_peers = if mutant("trust-one-pong") { answers.max() } else { answers.min() };
-        by_peers.flatten().max(self.vouched_us)
+        by_peers.flatten().filter(|_| self.asks_peers).max(self.vouched_us)
     }
 
     pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
@@ -50,7 +61,8 @@ impl Barrier {
             && unanswered.is_none_or(|at_us| out.reached_or_wake(at_us + PING_AGAIN_US))
         {
             let now_us = out.now_us();
-            let is_needed = |peer: usize| self.answered_us[peer] < Some(since_us);
+            let is_needed =
+                |peer: usize| self.asks_peers && self.answered_us[peer] < Some(since_us);
             links.broadcast_where(Message::Ping(now_us), is_needed, out);
             self.pinged_us = Some(now_us);
             out.wake_by(now_us + PING_AGAIN_US);

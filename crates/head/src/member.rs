@@ -101,6 +101,9 @@ impl Member {
             life,
             identity,
         };
+        if config.has_tower {
+            member.reads.trust_tower();
+        }
         summary.repairs.into_iter().for_each(|it| member.out.notify(Notice::LogRepaired(it)));
         if !mutant("forget-pending") {
             member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
@@ -150,6 +153,7 @@ impl Member {
             Event::Done(done) if self.out.is_outdated(&done) => {}
             Event::Done(done) => self.on_finished(done.0),
             Event::Tower(reply) => {
+                self.reads.on_tower(reply.asked_us, reply.memory.highest());
                 self.votes.on_tower(*reply, &self.life, &self.links, &mut self.out);
             }
             Event::TowerLost => self.votes.on_tower_lost(),
@@ -425,6 +429,9 @@ impl Member {
         if self.executor.is_loaded() && is_level {
             self.life.finish_catching_up();
             self.votes.on_caught_up(&mut self.out);
+            if let Some(newest) = self.executor.header() {
+                self.votes.log_missing_certificate(newest, &self.life, &self.links, &mut self.out);
+            }
             self.out.notify(Notice::Recovered { round: self.executor.executed() });
             // Only one peer may have had each part that was taken back.
             let me = self.identity.me;
@@ -579,6 +586,7 @@ impl Member {
             self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
         }
         self.reads.confirm(&self.links, &mut self.out);
+        self.votes.ask_tower(self.reads.asked_us(), &mut self.out);
     }
 
     fn write_in_background(&mut self) {

@@ -81,6 +81,30 @@ impl Reads {
         self.barrier.on_vouched(u64::MAX);
     }
 
+    /// No process with this member's key signs without its watchtower's knowledge.
+    pub fn trust_tower(&mut self) {
+        self.barrier.rely_on_tower();
+    }
+
+    pub fn asked_us(&self) -> Option<u64> {
+        self.barrier.asked_us()
+    }
+
+    /// At `asked_us` or later, the watchtower knew of no header above `highest`.
+    pub fn on_tower(&mut self, asked_us: Option<u64>, highest: u64) {
+        let confirmed_us = self.barrier.confirmed_us();
+        let Some(asked_us) = asked_us.filter(|&at_us| Some(at_us) > confirmed_us) else { return };
+        if !mutant("read-behind-tower") {
+            self.raise_floor(highest);
+            let is_current = |read: &&mut Read| {
+                Some(read.arrived_us) <= confirmed_us
+                    || read.value.as_ref().is_some_and(|(round, _)| *round >= highest)
+            };
+            self.waiting.iter_mut().skip_while(is_current).for_each(|read| read.value = None);
+        }
+        self.barrier.on_vouched(asked_us);
+    }
+
     pub fn raise_floor(&mut self, round: u64) {
         self.floor = self.floor.max(round);
     }

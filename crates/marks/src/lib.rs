@@ -44,6 +44,8 @@ pub struct Contact {
     pub memory: Memory,
     /// The highest header number that the member has seen as final on the ledger.
     pub final_number: u64,
+    /// When a read last asked what the watchtower has, by the member's clock.
+    pub asked_us: Option<u64>,
 }
 
 /// From a watchtower to its member.
@@ -53,12 +55,14 @@ pub struct Reply {
     pub memory: Memory,
     /// Why the member must hold nothing new on the strength of it.
     pub obstacle: Option<String>,
+    /// The contact's.
+    pub asked_us: Option<u64>,
 }
 
 impl Contact {
     /// From whoever keeps no marks at the watchtower.
     pub fn of(certificate: Arc<Certificate>) -> Self {
-        Self { memory: Memory::of(certificate), final_number: 0 }
+        Self { memory: Memory::of(certificate), ..Self::default() }
     }
 }
 
@@ -82,6 +86,11 @@ impl Memory {
 
     pub fn highest_mark(&self) -> Option<u64> {
         self.marks.last_key_value().map(|(number, _)| *number)
+    }
+
+    /// The highest number that the member's key may have signed.
+    pub fn highest(&self) -> u64 {
+        self.highest_mark().or(self.number()).unwrap_or(0)
     }
 
     pub fn doubt(&self) -> Option<Doubt> {

@@ -17,7 +17,7 @@ fn marked() -> (TestHead, Memory) {
 }
 
 fn tell(tower: &Memory, member: &Memory, head: &TestHead) -> Memory {
-    tower.after(&Contact { memory: member.clone(), final_number: 0 }, &head.manifest).unwrap()
+    tower.after(&Contact { memory: member.clone(), ..Contact::default() }, &head.manifest).unwrap()
 }
 
 fn with_certificate_of(memory: &Memory) -> Memory {
@@ -60,7 +60,7 @@ fn a_doubt_outlasts_certificates_and_restarts_and_ends_with_a_final_header() {
     head.header.number = 20;
     let memory = Memory::of(head.certify().into());
     for (final_number, doubt) in [(14, member.doubt()), (15, None)] {
-        let contact = Contact { memory: memory.clone(), final_number };
+        let contact = Contact { memory: memory.clone(), final_number, asked_us: None };
         let tower = tower.after(&contact, &head.manifest).unwrap();
         assert_eq!((tower.doubt(), tower.highest_mark()), (doubt, None));
     }

@@ -341,7 +341,8 @@ impl World {
         (self.nodes[node].has_rot, self.nodes[node].had_rot) = (true, true);
     }
 
-    fn start_twin(&mut self, node: usize, has_copy: bool) -> Verdict {
+    /// Whatever the assumptions say.
+    pub fn start_twin(&mut self, node: usize, has_copy: bool) -> Verdict {
         let Node { head, member, lies, .. } = self.nodes[node];
         let mut twin = Node::new(head, member, lies, &mut self.dice);
         twin.has_lost_data = true;

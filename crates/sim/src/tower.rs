@@ -86,7 +86,8 @@ impl World {
             let obstacle = next.map(|next| tower.memory = next).err().map(|why| why.to_string());
             let highest = this.durable_best.max(head.model.saved);
             tower.has_lost_data &= tower.number() < highest;
-            Event::Tower(Box::new(Reply { memory: tower.memory.clone(), obstacle }))
+            let (memory, asked_us) = (tower.memory.clone(), process.for_tower.asked_us);
+            Event::Tower(Box::new(Reply { memory, obstacle, asked_us }))
         };
         self.schedule(node, self.setup.delay_us + self.setup.sync_us, Task::Event(event));
     }

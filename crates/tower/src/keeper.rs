@@ -70,7 +70,7 @@ impl Keeper {
         let stored = self.store(&mut vault, contact);
         let obstacle = stored.as_ref().err().map(ToString::to_string);
         let obstacle = obstacle.or_else(|| self.ledger_obstacle());
-        (Reply { memory: vault.memory().clone(), obstacle }, stored)
+        (Reply { memory: vault.memory().clone(), obstacle, asked_us: contact.asked_us }, stored)
     }
 
     fn store(&self, vault: &mut Vault, contact: &Contact) -> Result<(), NotStored> {

@@ -147,7 +147,7 @@ impl RunningTower {
 
     async fn contact(&self, memory: &Memory) -> Reply {
         let mut connection = self.client.connect().await.unwrap();
-        connection.send(&Contact { memory: memory.clone(), final_number: 0 }).await.unwrap();
+        connection.send(&Contact { memory: memory.clone(), ..Contact::default() }).await.unwrap();
         connection.reply().await.unwrap()
     }
 

@@ -7,6 +7,7 @@ use headwater_store::{FakeDisk, StoreConfig};
 use super::*;
 use crate::JobKind;
 use crate::config::tests::{PROCESS, two_members};
+use crate::jobs::load::LogEnd;
 
 const LINK: LinkId = 1;
 const SECOND_US: u64 = 1_000_000;
@@ -133,4 +134,19 @@ fn a_link_is_kept_for_as_long_as_bytes_arrive_on_it() {
         })
     };
     assert!(is_dropped_within_a_minute(false) && !is_dropped_within_a_minute(true));
+}
+
+#[test]
+fn a_member_left_with_a_checkpoint_of_its_newest_round_logs_that_certificate_again() {
+    let (config, mut head) = two_members();
+    head.header.number = 4;
+    let (best, identity) = (Arc::new(head.certify()), Arc::new(Identity::new(&config)));
+    let summary = Summary { best: Some(best.clone()), ..Summary::default() };
+    let (mut votes, mut out) = (Votes::new(identity.clone(), &summary, false), Outbox::new(at(0)));
+    let (life, links) = (Lifecycle::new(false), Links::new(identity));
+    let (certified, (certificates, approved, uncertified)) = (best.number(), Default::default());
+    votes.on_loaded(LogEnd { certified, certificates, approved, uncertified }, certified, &mut out);
+    votes.log_missing_certificate(&best.header, &life, &links, &mut out);
+    out.on_durable(1);
+    assert_eq!(votes.certificates().newest_durable(u64::MAX, &out), Some(certified));
 }

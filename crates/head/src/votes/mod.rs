@@ -178,6 +178,10 @@ impl Votes {
         self.tower.on_reply(reply, self.certificates.own(life));
     }
 
+    pub fn ask_tower(&mut self, asked_us: Option<u64>, out: &mut Outbox) {
+        self.tower.ask(asked_us, out);
+    }
+
     pub fn on_tower_lost(&mut self) {
         self.tower.on_lost();
     }
@@ -227,9 +231,10 @@ impl Votes {
 
     /// Whether to seal `round` at once, with or without transfers, to get such a header.
     pub fn needs_round(&self, round: u64) -> bool {
-        // Rounds in doubt were open before, though this process may not know what was saved then.
-        let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS || self.tower.doubt().is_some();
-        is_open && self.least_to_publish().is_some_and(|least| round <= least)
+        // Marked rounds were open before, though this process may not know what was saved then.
+        let marked = self.tower.doubt().map(|doubt| doubt.through).max(self.tower.highest_mark());
+        let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS;
+        Some(round) <= marked || (is_open && Some(round) <= self.loss.least_to_publish())
     }
 
     pub fn on_close(&mut self) {
@@ -283,6 +288,25 @@ impl Votes {
             self.adopt(certificate, life, links, out);
         }
         Ok(())
+    }
+
+    /// Damage may have left a checkpoint of the `newest` round, and taken its certificate from the
+    /// log. Without that, this member would neither hold it nor count its peers' holds on it.
+    pub fn log_missing_certificate(
+        &mut self,
+        newest: &Header,
+        life: &Lifecycle,
+        links: &Links,
+        out: &mut Outbox,
+    ) {
+        let (certificates, number) = (&self.certificates, newest.number);
+        if number == certificates.certified()
+            && number > self.holds.saved()
+            && certificates.unsaved_hash(number).is_none()
+            && let Some(best) = certificates.best().filter(|best| best.header == *newest)
+        {
+            self.adopt(best.clone(), life, links, out);
+        }
     }
 
     /// A certificate from elsewhere for a round that this member has executed.

@@ -19,6 +19,7 @@ pub(crate) enum Tower {
     Heard(Box<Heard>),
 }
 
+#[derive(Default)]
 pub(crate) struct Heard {
     wanted: Memory,
     /// As of its last reply. It may come back with less.
@@ -27,8 +28,18 @@ pub(crate) struct Heard {
     vouched: u64,
     is_ready: bool,
     final_number: u64,
+    asked_us: Option<u64>,
     has_news: bool,
     announced: Option<Doubt>,
+}
+
+impl Heard {
+    fn send(&mut self, out: &mut Outbox) {
+        let Self { final_number, asked_us, .. } = *self;
+        let contact = Contact { memory: self.wanted.clone(), final_number, asked_us };
+        out.push(Effect::ToTower(Arc::new(contact)));
+        self.has_news = false;
+    }
 }
 
 impl Tower {
@@ -60,11 +71,7 @@ impl Tower {
     /// The reply's certificate has been verified, and `best` is no lower.
     pub(super) fn on_reply(&mut self, reply: Reply, best: Option<&Arc<Certificate>>) {
         if self.is_unheard() {
-            let (wanted, kept, vouched, is_ready, final_number, has_news, announced) =
-                Default::default();
-            let heard =
-                Heard { wanted, kept, vouched, is_ready, final_number, has_news, announced };
-            *self = Self::Heard(Box::new(heard));
+            *self = Self::Heard(Box::default());
         }
         let Self::Heard(heard) = self else { return };
         let (before, mut kept) = (heard.wanted.clone(), reply.memory);
@@ -98,14 +105,28 @@ impl Tower {
         *has_news |= wanted.end_doubt(final_number);
         *has_news |= best.is_some_and(|best| wanted.raise(best));
         headers.for_each(|(number, hash)| *has_news |= wanted.mark(number, hash));
-        if !std::mem::take(has_news) {
-            return;
+        let doubt = wanted.doubt();
+        if *has_news {
+            heard.send(out);
         }
-        let (memory, doubt) = (wanted.clone(), wanted.doubt());
-        out.push(Effect::ToTower(Arc::new(Contact { memory, final_number })));
         if std::mem::replace(&mut heard.announced, doubt) != doubt {
             doubt.inspect(|&Doubt { from, through }| out.notify(Notice::InDoubt { from, through }));
         }
+    }
+
+    /// Makes contact for the reads that wait, if `asked_us` is a new question.
+    pub(super) fn ask(&mut self, asked_us: Option<u64>, out: &mut Outbox) {
+        if let Self::Heard(heard) = self
+            && asked_us > heard.asked_us
+        {
+            heard.asked_us = asked_us;
+            heard.send(out);
+        }
+    }
+
+    /// It may be an earlier process's, for a round that no peer has given back.
+    pub(super) fn highest_mark(&self) -> Option<u64> {
+        self.heard()?.wanted.highest_mark()
     }
 
     /// Header 0 follows from the manifest, so it has no second version.

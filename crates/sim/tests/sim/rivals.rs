@@ -1,7 +1,7 @@
 //! Colluders hide a header that the one honest member signed just before it lost its disk.
 
 use headwater_format::{Answer, Certificate, Hash, Hold, Operation, Phase};
-use headwater_head::{Condition, Message};
+use headwater_head::{Condition, Failure, Message, Reply, Request};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
@@ -218,6 +218,33 @@ fn a_hold_on_a_rival_header_saves_nothing_and_its_sender_is_named() {
         assert_eq!((world.saved(), world.status_of(0)?.waiting_for), (saved, vec![2]));
         Ok(())
     });
+}
+
+#[test]
+fn a_watchtower_stops_a_replaced_process_from_reading_though_every_peer_lies() {
+    assert_script_catches("read-behind-tower", || {
+        let mut world = World::funded(Setup { liars: 1, ..with_tower() }, 1)?;
+        world.run_blocks(1)?;
+        world.inject(Fault::Lie { head: 0, lie: Lie::KeepOldLinks, victims: u16::MAX })?;
+        world.inject(Fault::Cut { from: 1, to: 0 })?;
+        world.start_twin(0, true)?;
+        world.run_blocks(2)?;
+        world.inject(HIDE)?;
+        // The new process signs a round, and only its mark shows that.
+        assert_eq!(world.pay(world.heads[0].seats[0], 1)?, None);
+        let reply = world.reply_to(0, Request::Barrier)?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::Stalled { .. }))), "{reply:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_with_a_watchtower_reads_while_a_peer_is_silent() -> Verdict {
+    let mut world = World::funded(with_tower(), 1)?;
+    world.run_blocks(1)?;
+    world.inject(Fault::Pause { node: 1 })?;
+    assert!(matches!(world.reply_to(0, Request::Barrier)?, Some(Reply::Read { .. })));
+    Ok(())
 }
 
 #[test]
