@@ -822,7 +822,7 @@ components:
          unreachable, stall_ms,
          signed, certified, saved, history_from, snapshot_height, ledger, entries,
          open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
-         group, version, recent, disk]
+         group, version, recent, disk, history]
       properties:
         head: { $ref: "#/components/schemas/Bytes32" }
         member: { $ref: "#/components/schemas/Count" }
@@ -873,6 +873,7 @@ components:
         version: { type: string }
         recent: { $ref: "#/components/schemas/Recent" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
+        history: { $ref: "#/components/schemas/HistoryStatus" }
     GroupStatus:
       type: object
       required: [node, role, term, has_slack, nodes, retired]
@@ -890,7 +891,7 @@ components:
         name: { type: string }
         role: { $ref: "#/components/schemas/NodeRole" }
         lag_rounds: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
-        trouble: { enum: [stopping, halted, full_disk, slow_disk, catching_up, no_ledger, null] }
+        trouble: { enum: [stopping, halted, slow_disk, catching_up, no_ledger, null] }
     NodeRole: { type: string, enum: [starting, joining, follower, leader, retired, unreachable] }
     Retirement:
       type: object
@@ -924,6 +925,19 @@ components:
         saved_per_s: { type: number }
         p50_ms: { type: [number, "null"] }
         p99_ms: { type: [number, "null"] }
+    HistoryStatus:
+      type: object
+      required:
+        [since_ms, written_through, missing_snapshots, bytes, stored_bytes, days_until_full,
+         troubles]
+      properties:
+        since_ms: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        written_through: { $ref: "#/components/schemas/Count" }
+        missing_snapshots: { $ref: "#/components/schemas/Count" }
+        bytes: { $ref: "#/components/schemas/Count" }
+        stored_bytes: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        days_until_full: { type: [number, "null"] }
+        troubles: { type: array, items: { type: string } }
     DiskSpace:
       type: object
       required: [free_bytes, total_bytes]

@@ -1,6 +1,8 @@
+use std::time::UNIX_EPOCH;
+
 use anyhow::Result;
 use headwater_client::api::{
-    Condition, LaneRoom, LedgerStatus, NodeStatus, PeerReport, Recent, Status,
+    Condition, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus, PeerReport, Recent, Status,
 };
 use headwater_files::fingerprint;
 
@@ -27,7 +29,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row> {
+fn rows(NodeStatus { member: status, recent, disk, history, .. }: &NodeStatus) -> Vec<Row> {
     let (member, members) = (status.member, status.members);
     let mut rows = vec![
         ("head", format!("{} (member {member} of {members})", fingerprint(status.head))),
@@ -45,7 +47,11 @@ fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row
         rows.push(("ending", "this member has proposed it; all must".into()));
     }
     let Status { saved, signed, history_from, open_transfers, .. } = status;
-    rows.push(("snapshot", format!("{saved} saved, {signed} signed, history from {history_from}")));
+    rows.push(("snapshot", format!("{saved} saved, {signed} signed")));
+    rows.push(("history", extent(*history_from, history)));
+    rows.extend(
+        history.troubles.iter().map(|trouble| ("trouble", trouble.escape_debug().to_string())),
+    );
     rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
     rows.extend(room_rows(status));
     match &status.ledger {
@@ -54,7 +60,8 @@ fn rows(NodeStatus { member: status, recent, disk, .. }: &NodeStatus) -> Vec<Row
     }
     rows.extend(disk.map(|disk| {
         let (free, size) = (disk.free_bytes as f64 / GIB, disk.total_bytes as f64 / GIB);
-        ("disk", format!("{free:.1} GiB free of {size:.1}"))
+        let full = history.days_until_full.map(|days| format!(", full in {days:.1} days"));
+        ("disk", format!("{free:.1} GiB free of {size:.1}{}", full.unwrap_or_default()))
     }));
     let (amount, pages) = (status.exit_amount, status.fanout_pages);
     let payout = format!("{amount} to this member's funds key; other owners take {pages} pages");
@@ -86,6 +93,19 @@ fn peer_report(PeerReport { member, standing }: &PeerReport) -> String {
     let debts = standing.owed.iter().map(ToString::to_string);
     let said: Vec<_> = cannot_vote.into_iter().chain(debts).chain(closes).collect();
     format!("member {member}: {}", said.join("; "))
+}
+
+fn extent(first: u64, history: &HistoryStatus) -> String {
+    let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+    let missing = Some(history.missing_snapshots).filter(|count| *count > 0);
+    let facts = [
+        Some(format!("from snapshot {first}")),
+        history.since_ms.map(|ms| format!("{} old", duration(now_ms.saturating_sub(ms)))),
+        Some(format!("{:.1} GiB here", history.bytes as f64 / GIB)),
+        history.stored_bytes.map(|bytes| format!("{:.1} GiB stored", bytes as f64 / GIB)),
+        missing.map(|count| format!("FILLING IN {count} snapshots")),
+    ];
+    facts.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }
 
 fn traffic(recent: &Recent) -> String {
@@ -143,6 +163,7 @@ fn list(members: &[usize]) -> Option<String> {
 fn duration(ms: u64) -> String {
     match ms {
         ..120_000 => format!("{:.1} s", ms as f64 / 1000.0),
-        _ => format!("{} min", ms / 60_000),
+        120_000..172_800_000 => format!("{} min", ms / 60_000),
+        _ => format!("{} days", ms / 86_400_000),
     }
 }

@@ -1,21 +1,18 @@
 //! Statements, archives and the payout by account, from real members.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use headwater_client::api::FullRound;
 use headwater_client::wallet::Wallet;
 use headwater_devnet::wait_for;
-use headwater_format::{Address, Certificate, Output, Round, SecretKey, decode, encode};
+use headwater_format::{Address, AppliedRound, Output, SecretKey};
+use headwater_store::{decode_part, encode_part};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::support::*;
 
-/// The least that a node takes.
-const HISTORY_MIB: u64 = 16;
 const FORMULA: &str = "=HYPERLINK(\"a\",\"b\")";
 
 /// Member 0's folder, the options that reach its node, and an account of its own.
@@ -48,20 +45,18 @@ fn gist(statement: &Value) -> String {
 
 fn files_of(archive: &Path) -> Vec<PathBuf> {
     let all = std::fs::read_dir(archive).unwrap().map(|file| file.unwrap().path());
-    let mut files: Vec<_> =
-        all.filter(|path| path.extension() == Some("rounds".as_ref())).collect();
+    let mut files: Vec<_> = all.filter(|path| path.extension() == Some("part".as_ref())).collect();
     files.sort();
     files
 }
 
 /// Changes the last round that has a transfer, and mends the file's checksum.
-fn doctor(sound: &[u8], change: impl Fn(&mut Round, &mut Certificate)) -> Vec<u8> {
-    let (magic, rest) = sound.split_at(sound.iter().position(|byte| *byte == b'\n').unwrap() + 1);
-    let mut rounds: Vec<FullRound> = decode(&rest[32..]).unwrap();
-    let full = rounds.iter_mut().rfind(|full| full.round.header.transfer_count > 0).unwrap();
-    change(Arc::make_mut(&mut full.round), Arc::make_mut(full.certificate.as_mut().unwrap()));
-    let body = encode(&rounds);
-    [magic, blake3::hash(&body).as_bytes(), &body].concat()
+fn doctor(sound: &[u8], change: impl Fn(&mut AppliedRound)) -> Vec<u8> {
+    let mut rounds = decode_part(sound).unwrap().1;
+    let is_fit =
+        |round: &&mut AppliedRound| round.header.transfer_count > 0 && round.certificate.is_some();
+    change(rounds.iter_mut().rfind(is_fit).unwrap());
+    encode_part(&rounds).unwrap().1
 }
 
 #[tokio::test]
@@ -136,12 +131,18 @@ async fn statements_archives_and_the_payout_agree() {
     let sound = std::fs::read(&files[1]).unwrap();
     for (doctored, complaint) in [
         (sound[..sound.len() - 1].to_vec(), "damaged"),
-        (doctor(&sound, |_, proof| proof.signatures[1].0[0] ^= 1), "signature is wrong"),
-        (doctor(&sound, |round, _| round.header.time_ms += 1), "wrong certificate"),
-        (doctor(&sound, |round, _| round.inputs.parts[0].seal.clock_ms += 1), "its inputs"),
-        (doctor(&sound, |round, _| round.results.debits[0].1.amount += 1), "record of transfer"),
-        (doctor(&sound, |round, _| round.results.debits[0].1.address = peer), "do not add up"),
-        (doctor(&sound, |round, _| round.results.debits[0].1.address = own), "other results"),
+        (
+            doctor(&sound, |it| it.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1),
+            "signature up to it is wrong",
+        ),
+        (doctor(&sound, |it| it.header.time_ms += 1), "another header's"),
+        (
+            doctor(&sound, |it| it.transfers[0].transfer.body.outputs[0].amount += 1),
+            "its transfers",
+        ),
+        (doctor(&sound, |it| it.transfers[0].debits[0].amount += 1), "record of payers"),
+        (doctor(&sound, |it| it.transfers[0].debits[0].address = peer), "record of payers"),
+        (doctor(&sound, |it| it.transfers[0].debits[0].address = own), "record of payers"),
     ] {
         std::fs::write(&files[1], doctored).unwrap();
         assert_fails(&at, verify, complaint);
@@ -153,19 +154,12 @@ async fn statements_archives_and_the_payout_agree() {
 #[tokio::test]
 async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance() {
     let mut spec = spec(2);
-    (spec.history_mib, spec.terms.checkpoint_transfers) = (Some(HISTORY_MIB), 200);
+    spec.terms.checkpoint_transfers = 200;
     let net = Net::funded(spec).await;
     let ((at, node, desk), own) = (desk_of(&net), net.address(member(0)));
     spend(&net, own, vec![Output::new(1000, desk)]).await;
-    let archived = run(&at, &format!("archive save old {node}"))["last"].as_u64().unwrap();
-    let client = net.client(member(0)).unwrap();
-    let pot = Address { account: Some(SecretKey::generate().public()), ..own };
-    let bulky = Output { reference: vec![7; 36], ..Output::new(1, pot) };
-    while client.status().await.unwrap().member.history_from <= archived + 1 {
-        spend(&net, own, vec![bulky.clone(); 128]).await;
-        // A state that grew as fast as the log would put off every checkpoint.
-        spend(&net, pot, vec![Output::new(128, net.address(member(1)))]).await;
-    }
+    run(&at, &format!("archive save old {node}"));
+    lose_history(&net).await;
     let from = spend(&net, desk, vec![Output::new(100, own)]).await;
     let to = spend(&net, desk, vec![Output::new(20, own)]).await;
     spend(&net, desk, vec![Output::new(3, own)]).await;

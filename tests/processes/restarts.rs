@@ -103,7 +103,7 @@ async fn a_member_that_cannot_open_its_store_still_contests_and_settles() {
     net.member(member(0)).stop().await.unwrap();
     // A folder in place of each of the store's files fails every read, also for root.
     for file in net.data_folder(member(0)).read_dir().unwrap().map(|file| file.unwrap().path()) {
-        if !file.ends_with("exit-kit.json") {
+        if !file.ends_with("exit-kit.json") && !file.is_dir() {
             std::fs::remove_file(&file).unwrap();
             std::fs::create_dir(&file).unwrap();
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::ensure;
-use headwater_client::api::Status;
+use headwater_client::api::{Condition, HistoryStatus, Status};
 use headwater_devnet::{Devnet, MemberId, Plan, Process, Spec, wait_for};
 use headwater_format::Output;
 use headwater_format::limits::MIN_WINDOW_BLOCKS;
@@ -138,4 +138,42 @@ pub fn assert_fails(folder: &Path, arguments: &str, with: &str) {
 
 pub fn text(value: &Value) -> &str {
     value.as_str().unwrap()
+}
+
+/// Leaves both members of a pair without any history up to now.
+pub async fn lose_history(net: &Net) {
+    let (client, past) = (net.client(member(1)).unwrap(), net.send(0, 0, 1).await);
+    while client.latest_snapshot().await.unwrap().header.checkpoint.number <= past {
+        net.send(0, 0, 1).await;
+    }
+    // A member that is rebuilt from a checkpoint has all before it in its history, and not its log.
+    replace_disk(net, 0).await;
+    net.members().for_each(|(_, process)| process.kill());
+    std::fs::remove_dir_all(net.data_folder(member(0)).join("history")).unwrap();
+    std::fs::remove_dir_all(net.data_folder(member(1))).unwrap();
+    net.members().for_each(|(_, process)| process.start().unwrap());
+    for index in [0, 1] {
+        let is_gone = |it: &Status| it.condition == Condition::Saving && it.history_from > past;
+        net.wait_for_status(member(index), is_gone).await;
+    }
+}
+
+/// Returns once the member is saving again, and has filled in its history.
+pub async fn replace_disk(net: &Net, index: usize) {
+    net.member(member(index)).kill();
+    std::fs::remove_dir_all(net.data_folder(member(index))).unwrap();
+    net.member(member(index)).start().unwrap();
+    net.wait_for_status(member(index), |it| it.condition == Condition::Saving).await;
+    net.send(index, index, 1).await;
+    wait_for_history(net, index, |history| history.missing_snapshots == 0).await;
+}
+
+pub async fn wait_for_history(net: &Net, index: usize, is_so: impl Fn(&HistoryStatus) -> bool) {
+    let client = net.client(member(index)).unwrap();
+    let check = || async {
+        let history = client.status().await?.history;
+        anyhow::ensure!(is_so(&history), "{history:?}");
+        Ok(())
+    };
+    headwater_devnet::wait_for(Some(net.member(member(index))), check).await.unwrap();
 }

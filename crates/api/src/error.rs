@@ -85,12 +85,13 @@ impl ApiError {
         Self { code, message, waiting_for: None, history_from, history_from_ms, answer: None }
     }
 
-    pub fn pruned(history_from: u64) -> Self {
+    pub fn pruned(history_from: u64, time_ms: u64) -> Self {
         let message = format!(
             "this member's history starts at snapshot {history_from}: \
              ask a member that keeps more, or read an archive"
         );
-        Self { history_from: Some(history_from), ..Self::new(ErrorCode::Pruned, message) }
+        let (history_from, history_from_ms) = (Some(history_from), Some(time_ms));
+        Self { history_from, history_from_ms, ..Self::new(ErrorCode::Pruned, message) }
     }
 }
 

@@ -61,8 +61,6 @@ pub enum NodeTrouble {
     Stopping,
     #[error("it has stopped signing")]
     Halted,
-    #[error("its disk is full")]
-    FullDisk,
     #[error("its disk is slow")]
     SlowDisk,
     #[error("its state is not yet current")]

@@ -1,9 +1,7 @@
 //! Saved snapshots with the transfers that they applied, for audits.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Header, Round, TransferId};
+use headwater_format::{Certificate, Header, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// The content type of raw transfers, and of [`History`] in Borsh.
@@ -12,7 +10,7 @@ pub const BINARY: &str = "application/octet-stream";
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SavedRound {
     pub header: Header,
-    /// Rarely None: the member then has a later certificate, whose header leads back to this one.
+    /// If None, the member has a later certificate, whose header leads back to this one.
     pub certificate: Option<Certificate>,
     /// In the order applied.
     pub transfers: Vec<TransferId>,
@@ -24,12 +22,4 @@ pub struct History {
     pub rounds: Vec<SavedRound>,
     /// The next request's `after`.
     pub next: u64,
-}
-
-/// A saved round in full, for archives and statements. Only in Borsh.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FullRound {
-    pub round: Arc<Round>,
-    /// Rarely None, and never in the last of a list.
-    pub certificate: Option<Arc<Certificate>>,
 }

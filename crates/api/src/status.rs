@@ -12,6 +12,26 @@ pub struct NodeStatus {
     pub recent: Recent,
     /// None if the system would not say.
     pub disk: Option<DiskSpace>,
+    #[serde(default)]
+    pub history: HistoryStatus,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The time of the oldest part. None until there is one.
+    pub since_ms: Option<u64>,
+    /// The newest snapshot in a part. Later ones are still in the log.
+    pub written_through: u64,
+    /// Those that are still to be filled in.
+    pub missing_snapshots: u64,
+    /// On the member's disk, with the index.
+    pub bytes: u64,
+    /// Of the parts in the object store. None if there is no store.
+    pub stored_bytes: Option<u64>,
+    /// At the last day's rate. None if the disk would never fill.
+    pub days_until_full: Option<f64>,
+    /// Why writing it, or using the object store, fails just now.
+    pub troubles: Vec<String>,
 }
 
 /// This member's own clients' transfers, over the last few seconds.

@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    Address, Answer, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt, TransferId,
-    decode,
+    Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt,
+    TransferId, decode,
 };
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
@@ -115,8 +115,8 @@ impl Client {
         self.binary(waiting(self.get("/v1/history"), query.wait_ms).query(&query)).await
     }
 
-    /// Saved rounds in full, with no gaps, up to one that has a certificate. Not yet verified.
-    pub async fn rounds(&self, query: SnapshotsQuery) -> Result<Vec<FullRound>, Error> {
+    /// What saved rounds applied, with no gaps, up to one that has a certificate. Not yet verified.
+    pub async fn rounds(&self, query: SnapshotsQuery) -> Result<Vec<AppliedRound>, Error> {
         self.binary(waiting(self.get("/v1/rounds"), query.wait_ms).query(&query)).await
     }
 

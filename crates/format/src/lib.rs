@@ -4,6 +4,7 @@
 
 mod address;
 mod answer;
+mod applied;
 mod bytes32;
 mod certificate;
 mod claim;
@@ -28,6 +29,7 @@ mod view;
 
 pub use address::*;
 pub use answer::*;
+pub use applied::*;
 pub use bytes32::*;
 pub use certificate::*;
 pub use claim::*;

@@ -24,7 +24,7 @@ use crate::jobs::load::Loaded;
 use crate::lanes::{Lanes, Statement};
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
-use crate::message::{Message, Offence};
+use crate::message::{Fetch, Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
@@ -32,7 +32,7 @@ use crate::reads::{Reads, Sources};
 use crate::report::{Report, STALL_US};
 use crate::request::{Failure, Reply, Request, Ticket};
 use crate::stall::Stalls;
-use crate::sync::{CatchUp, Conflict, Serving, Verified, greeting, replay};
+use crate::sync::{CatchUp, Conflict, Filling, Serving, Verified, greeting, replay};
 use crate::votes::{Outranked, Votes};
 
 /// After this many transfers, the effects so far go out before execution carries on.
@@ -50,6 +50,7 @@ pub struct Member {
     votes: Votes,
     reads: Reads,
     catch_up: CatchUp,
+    filling: Filling,
     serving: Serving,
     ledger: LedgerView,
     duties: Duties,
@@ -92,6 +93,7 @@ impl Member {
             votes: Votes::new(identity.clone(), &summary, config.has_tower),
             reads: Reads::new(identity.clone()),
             catch_up: CatchUp::new(identity.clone()),
+            filling: Filling::new(identity.clone()),
             serving: Serving::default(),
             ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
             duties: Duties::new(guard, life.is_closing()),
@@ -206,6 +208,7 @@ impl Member {
         }
         self.lanes.on_new_link(peer);
         self.votes.on_new_link(peer);
+        self.filling.on_new_link(peer);
     }
 
     fn on_message(&mut self, peer: usize, link: LinkId, message: Message) -> Result<(), Offence> {
@@ -244,6 +247,9 @@ impl Member {
             Message::Superseded(_) => {}
             Message::Standing(standing) => self.stalls.standings.on_heard(peer, link, standing)?,
             Message::Fetch(asked) => self.serving.on_fetch(peer, link, asked, out)?,
+            Message::Fetched { asked: asked @ Fetch::History { .. }, found } => {
+                self.filling.on_fetched(link, asked, found, out);
+            }
             Message::Fetched { asked, found } => self.catch_up.on_fetched(peer, asked, found),
         }
         Ok(())
@@ -351,6 +357,7 @@ impl Member {
                     Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
                 }
             }
+            Finished::Filled(progress) => self.filling.on_progress(progress, out),
             Finished::Upkeep(upkeep) => {
                 self.upkeep.on_done(upkeep.as_ref().ok());
                 match upkeep {
@@ -380,7 +387,7 @@ impl Member {
             self.out.append(Record::Rebase(number));
         }
         self.executor.install(loaded.state, loaded.checkpoints);
-        self.upkeep.on_loaded(loaded.history_from);
+        self.upkeep.on_loaded();
         self.votes.on_loaded(loaded.log_end, number, &mut self.out);
         self.life.begin_catching_up();
     }
@@ -569,6 +576,9 @@ impl Member {
             let Self { catch_up, executor, links, out, .. } = self;
             catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);
         }
+        if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
+            self.filling.advance(self.life.is_follower(), &self.links, &mut self.out);
+        }
     }
 
     fn answer(&mut self) {
@@ -755,7 +765,7 @@ impl Member {
             intake: &self.intake,
             lanes: &self.lanes,
             executor: &self.executor,
-            upkeep: &self.upkeep,
+            filling: &self.filling,
             votes: &self.votes,
             ledger: &self.ledger,
             duties: &self.duties,

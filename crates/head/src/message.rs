@@ -8,6 +8,7 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Certificate, Chunk, Hash, Header, Hold, Part, RoundInputs, Seal, Signature,
 };
+use headwater_store::Offer;
 
 use crate::config::Incarnation;
 
@@ -57,9 +58,21 @@ pub enum Message {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fetch {
-    Rounds { from: u64 },
-    Index { checkpoint: u64 },
-    Pieces { checkpoint: u64, from: u32 },
+    Rounds {
+        from: u64,
+    },
+    Index {
+        checkpoint: u64,
+    },
+    Pieces {
+        checkpoint: u64,
+        from: u32,
+    },
+    /// The newest rounds of history from `from` up to just before `until`.
+    History {
+        from: u64,
+        until: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,7 +81,15 @@ pub enum Found {
     Rounds(Vec<FetchedRound>),
     Index(Vec<Hash>),
     Pieces(Vec<Vec<u8>>),
+    History(Offer),
     Nothing,
+}
+
+impl Found {
+    /// Whether another source should be asked.
+    pub fn is_nothing(&self) -> bool {
+        matches!(self, Self::Nothing | Self::History(Offer::Later | Offer::Nothing | Offer::Gone))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -10,6 +10,12 @@ pub enum Notice {
     Recovered { round: u64 },
     #[error("fetching checkpoint {number} from peers")]
     FetchingCheckpoint { number: u64 },
+    #[error("filling in history from snapshot {first} to {last}")]
+    FillingIn { first: u64, last: u64 },
+    #[error("history is filled in")]
+    HistoryFilledIn,
+    #[error("history starts at snapshot {first}")]
+    HistoryStarts { first: u64 },
     #[error("the head has settled on snapshot {snapshot}")]
     Settled { snapshot: u64 },
     #[error("this member has stopped signing, because {0}")]
@@ -29,6 +35,8 @@ pub enum Notice {
     CheckpointStuck { number: u64, why: String },
     #[error("history that a peer asked for cannot be read: {0}")]
     CannotServe(String),
+    #[error("history cannot be filled in: {0}")]
+    CannotFillIn(String),
 
     #[error("a certificate has appeared for a round that this member lacks")]
     FellBehind,
@@ -55,7 +63,12 @@ impl Notice {
     pub fn is_serious(&self) -> bool {
         !matches!(
             self,
-            Self::Recovered { .. } | Self::FetchingCheckpoint { .. } | Self::Settled { .. }
+            Self::Recovered { .. }
+                | Self::FillingIn { .. }
+                | Self::HistoryFilledIn
+                | Self::HistoryStarts { .. }
+                | Self::FetchingCheckpoint { .. }
+                | Self::Settled { .. }
         )
     }
 }
@@ -105,4 +118,6 @@ pub enum ReplyKind {
     CheckpointIndex,
     #[error("a checkpoint piece")]
     CheckpointPiece,
+    #[error("history")]
+    History,
 }

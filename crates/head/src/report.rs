@@ -5,7 +5,7 @@ use headwater_follower::Lapse;
 use headwater_format::{Phase as LedgerPhase, Refusal};
 
 use crate::config::Identity;
-use crate::executor::{Executor, StoreUpkeep};
+use crate::executor::Executor;
 use crate::intake::{Intake, Refusing};
 use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
@@ -13,6 +13,7 @@ use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::stall::Stalls;
+use crate::sync::Filling;
 use crate::votes::Votes;
 
 /// Work that has waited this long is reported as a stall.
@@ -26,7 +27,7 @@ pub(crate) struct Report<'a> {
     pub intake: &'a Intake,
     pub lanes: &'a Lanes,
     pub executor: &'a Executor,
-    pub upkeep: &'a StoreUpkeep,
+    pub filling: &'a Filling,
     pub votes: &'a Votes,
     pub ledger: &'a LedgerView,
     pub duties: &'a Duties,
@@ -210,7 +211,7 @@ impl Report<'_> {
             signed: signed.map_or(certificates.best_number(), |(number, _)| number),
             certified: header.map(|header| header.number),
             saved: self.votes.holds().saved().min(self.ledger.last_snapshot()),
-            history_from: self.upkeep.history_from(),
+            history_from: self.filling.history_from(),
             snapshot_height: header.map_or(0, |header| header.ledger_height),
             ledger: self.ledger_status(),
             entries: self.executor.entry_count(),

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 
 use crate::GroupConfig;
+use crate::history::HistoryConfig;
 use crate::link::{Addresses, MAX_ADDRESSES};
 
 const MAX_CORES: usize = 256;
@@ -35,6 +36,8 @@ pub struct Config {
     #[serde(default = "default_cores")]
     pub cores: usize,
     pub history_mib: Option<u64>,
+    #[serde(default)]
+    pub history: HistoryConfig,
     /// A `host:port`, or a list of them, by member number.
     #[serde_as(as = "BTreeMap<Same, OneOrMany<Same>>")]
     pub peers: BTreeMap<String, Vec<String>>,
@@ -89,6 +92,7 @@ impl Setup {
             HISTORY_MIB.start(),
             HISTORY_MIB.end()
         );
+        config.history.check(&config.data)?;
         config.group.iter().try_for_each(GroupConfig::check)?;
         let manifest = read_manifest(&config.manifest).context("`manifest`")?;
         let head_key = read_key(&config.head_key).context("`head_key`")?;
@@ -115,6 +119,7 @@ impl Config {
         paths.extend(self.testing.as_mut().and_then(|testing| testing.sync_delay_file.as_mut()));
         paths.into_iter().for_each(|path| *path = folder.join(&path));
         self.api.resolve_paths(folder);
+        self.history.resolve_paths(folder);
     }
 }
 

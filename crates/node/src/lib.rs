@@ -5,6 +5,7 @@ mod config;
 mod driver;
 mod exit_kit;
 mod group;
+mod history;
 mod ledger;
 mod link;
 mod node;

@@ -22,6 +22,7 @@ use tracing::{info, warn};
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{MateIdentity, Nodes, link_to_mates};
+use crate::history::{Bucket, use_bucket};
 use crate::link::{Addresses, Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, clock, ledger, storage, tower};
@@ -47,6 +48,7 @@ where
 pub fn check(path: &Path) -> Result<Setup> {
     let setup = Setup::load(path)?;
     clients(&setup.config)?;
+    Bucket::new(&setup.config.history, setup.manifest.head_id(), setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
 }
@@ -65,6 +67,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
+    let bucket = Bucket::new(&config.history, manifest.head_id(), member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     let listener = bind("listen", config.listen).await?;
     let group = match &config.group {
@@ -77,6 +80,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
+    bucket.map(|bucket| use_bucket(&stored.archive, bucket, manifest.clone())).transpose()?;
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
 

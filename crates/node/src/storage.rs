@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
 use headwater_format::{Certificate, HeadId, encoded_len};
@@ -13,8 +13,8 @@ use headwater_store::{
 };
 use tokio::sync::oneshot;
 
-use crate::Config;
 use crate::driver::Inputs;
+use crate::{Config, history};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -53,7 +53,12 @@ pub fn open(
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
-    Ok(Stored { log: LogWriter::spawn(log, inputs)?, archive, summary, failure })
+    Ok(Stored {
+        log: LogWriter::spawn(log, history::spawn(&archive, &config.history)?, inputs)?,
+        archive,
+        summary,
+        failure,
+    })
 }
 
 /// The folder is another process's, head's or version's, or is no folder.
@@ -92,7 +97,7 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    fn spawn(mut log: Log, inputs: Inputs) -> io::Result<Self> {
+    fn spawn(mut log: Log, history: Thread, inputs: Inputs) -> io::Result<Self> {
         let (batches, queue) = std::sync::mpsc::channel::<Vec<Record>>();
         let (running, ended) = oneshot::channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
@@ -113,6 +118,7 @@ impl LogWriter {
                 }
                 records += group.len() as u64;
                 let _ = inputs.blocking_send(Event::Durable { records }.into());
+                history.unpark();
             }
         })?;
         Ok(Self { batches, ended })

@@ -1,23 +1,26 @@
-//! An archive on disk: a manifest, and files of rounds that never change once written.
+//! An archive on disk: a manifest, and parts of history such as a member keeps.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use headwater_client::api::FullRound;
+use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, read_manifest, write_new};
-use headwater_format::{Manifest, decode, encode};
+use headwater_format::{AppliedRound, Certificate, Manifest, Round, decode};
+use headwater_store::{PartName, decode_part, encode_part};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest.json";
-const SUFFIX: &str = ".rounds";
-/// With the format's version. Then come the BLAKE3 hash of the rest, and the rounds.
-const MAGIC: &[u8] = b"headwater-rounds-1\n";
+/// Releases up to 0.4 wrote whole rounds into files named `FIRST-LAST.rounds`.
+const OLD_SUFFIX: &str = ".rounds";
+/// Then come the BLAKE3 hash of the rest, and the rounds.
+const OLD_MAGIC: &[u8] = b"headwater-rounds-1\n";
 
 pub struct Archive {
     folder: PathBuf,
     manifest: Manifest,
-    /// The rounds in each file: rising, with no gaps.
-    files: Vec<RangeInclusive<u64>>,
+    /// Each one's rounds and name. They rise with no gaps, and may overlap.
+    files: Vec<(Range<u64>, String)>,
+    /// The newest round with a certificate. Nothing vouches for later ones.
+    last: Option<u64>,
 }
 
 impl Archive {
@@ -25,22 +28,33 @@ impl Archive {
         let name = folder.display();
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
-        let mut files = Vec::new();
+        let mut found = Vec::new();
         for file in std::fs::read_dir(folder).with_context(|| format!("cannot read {name}"))? {
-            files.extend(file?.file_name().to_str().and_then(rounds_of));
+            let name = file?.file_name().into_string().unwrap_or_default();
+            found.extend(rounds_of(&name).map(|rounds| (rounds, name)));
         }
-        files.sort_by_key(|rounds| *rounds.start());
-        if let Some([before, after]) =
-            files.array_windows().find(|[a, b]| *a.end() != b.start() - 1)
-        {
-            bail!(
+        found.sort_by_key(|(rounds, _)| (rounds.start, rounds.end));
+        let mut files: Vec<(Range<u64>, String)> = Vec::new();
+        for (rounds, file) in found {
+            let end = files.last().map_or(rounds.start, |(before, _)| before.end);
+            ensure!(
+                rounds.start <= end,
                 "in {name}, a file that ends at snapshot {} is followed by one that starts at {}: \
                  restore what is missing",
-                before.end(),
-                after.start()
+                end - 1,
+                rounds.start
             );
+            files.extend((rounds.end > end).then_some((rounds, file)));
         }
-        Ok(Self { folder: folder.into(), manifest, files })
+        let mut archive = Self { folder: folder.into(), manifest, files, last: None };
+        for file in archive.files.iter().rev() {
+            let certified = archive.read(file)?.into_iter().rfind(|it| it.certificate.is_some());
+            if let Some(round) = certified {
+                archive.last = Some(round.header.number);
+                break;
+            }
+        }
+        Ok(archive)
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -49,49 +63,64 @@ impl Archive {
 
     /// None if it is empty.
     pub fn snapshots(&self) -> Option<RangeInclusive<u64>> {
-        Some(*self.files.first()?.start()..=*self.files.last()?.end())
+        Some(self.files.first()?.0.start..=self.last?)
     }
 
-    /// The rounds above `after`, to the end of their file. Checked only for damage.
-    pub fn rounds_after(&self, after: u64) -> Result<Vec<FullRound>> {
-        let file = self.files.get(self.files.partition_point(|rounds| *rounds.end() <= after));
-        let Some(numbers) = file else { return Ok(Vec::new()) };
-        let path = self.path(numbers);
-        let bytes =
-            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut rounds = unpack(&bytes, numbers).with_context(|| path.display().to_string())?;
-        rounds.retain(|full| full.round.header.number > after);
-        Ok(rounds)
+    /// Some of the rounds above `after`, ending with a certificate. Checked only for damage.
+    pub fn rounds_after(&self, after: u64) -> Result<Vec<AppliedRound>> {
+        let mut rounds: Vec<AppliedRound> = Vec::new();
+        for file in &self.files[self.files.partition_point(|(it, _)| it.end <= after + 1)..] {
+            let taken = rounds.last().map_or(after, |round| round.header.number);
+            rounds.extend(self.read(file)?.into_iter().filter(|it| it.header.number > taken));
+            if let Some(certified) = rounds.iter().rposition(|round| round.certificate.is_some()) {
+                rounds.truncate(certified + 1);
+                return Ok(rounds);
+            }
+        }
+        Ok(Vec::new())
     }
 
-    /// Whole and durable, or not at all. The rounds must follow on from the last.
-    pub(crate) fn append(&mut self, rounds: &[FullRound]) -> Result<()> {
-        let (Some(first), Some(last)) = (rounds.first(), rounds.last()) else { return Ok(()) };
-        let (numbers, body) =
-            (first.round.header.number..=last.round.header.number, encode(rounds));
-        let contents = [MAGIC, blake3::hash(&body).as_bytes(), &body].concat();
-        write_new(&self.path(&numbers), contents, Readers::OwnerOnly)?;
-        self.files.push(numbers);
+    /// Whole and durable, or not at all. The rounds must follow on from the last, and end with a
+    /// certificate.
+    pub(crate) fn append(&mut self, rounds: &[AppliedRound]) -> Result<()> {
+        let (name, bytes) = encode_part(rounds)?;
+        write_new(&self.folder.join(name.to_string()), bytes, Readers::OwnerOnly)?;
+        self.files.push((name.rounds(), name.to_string()));
+        self.last = Some(name.rounds().end - 1);
         Ok(())
     }
 
-    fn path(&self, numbers: &RangeInclusive<u64>) -> PathBuf {
-        self.folder.join(format!("{:012}-{:012}{SUFFIX}", numbers.start(), numbers.end()))
+    fn read(&self, (numbers, name): &(Range<u64>, String)) -> Result<Vec<AppliedRound>> {
+        let path = self.folder.join(name);
+        let bytes = std::fs::read(&path);
+        let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
+        let rounds = match name.ends_with(OLD_SUFFIX) {
+            true => unpack_old(&bytes),
+            false => decode_part(&bytes).map(|(_, rounds)| rounds).map_err(Into::into),
+        };
+        let damaged = || format!("{} is damaged: restore it from a backup", path.display());
+        let rounds = rounds.with_context(damaged)?;
+        ensure!(
+            rounds.iter().map(|round| round.header.number).eq(numbers.clone()),
+            "{} does not hold the snapshots that its name says",
+            path.display()
+        );
+        Ok(rounds)
     }
 }
 
-fn rounds_of(file_name: &str) -> Option<RangeInclusive<u64>> {
-    let (first, last) = file_name.strip_suffix(SUFFIX)?.split_once('-')?;
-    let (first, last) = (first.parse().ok()?, last.parse().ok()?);
-    (0 < first && first <= last && last < u64::MAX).then_some(first..=last)
+fn rounds_of(file_name: &str) -> Option<Range<u64>> {
+    let Some(numbers) = file_name.strip_suffix(OLD_SUFFIX) else {
+        return PartName::parse(file_name).map(|part| part.rounds());
+    };
+    let (first, last) = numbers.split_once('-')?;
+    let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
+    (0 < first && first <= last && last < u64::MAX).then(|| first..last + 1)
 }
 
-fn unpack(bytes: &[u8], numbers: &RangeInclusive<u64>) -> Result<Vec<FullRound>> {
-    let rest = bytes.strip_prefix(MAGIC).context("it is damaged, or from a newer headwater")?;
+fn unpack_old(bytes: &[u8]) -> Result<Vec<AppliedRound>> {
+    let rest = bytes.strip_prefix(OLD_MAGIC).context("its first line is wrong")?;
     let body = rest.split_first_chunk().filter(|(hash, body)| blake3::hash(body) == **hash);
-    let rounds: Vec<FullRound> =
-        decode(body.context("it is damaged: restore it from a backup")?.1)?;
-    let found = rounds.iter().map(|full| full.round.header.number);
-    ensure!(found.eq(numbers.clone()), "it does not hold the snapshots that its name says");
-    Ok(rounds)
+    let rounds: Vec<(Round, Option<Certificate>)> = decode(body.context("it fails its hash")?.1)?;
+    Ok(rounds.into_iter().map(|(round, proof)| AppliedRound::new(&round, proof)).collect())
 }

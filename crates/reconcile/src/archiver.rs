@@ -5,10 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_client::api::{Condition, ErrorCode, FullRound};
+use headwater_client::api::{Condition, ErrorCode};
 use headwater_client::{Client, Error};
-use headwater_files::write_manifest;
-use headwater_format::encoded_len;
+use headwater_files::{Readers, create_folder, write_manifest};
+use headwater_format::{AppliedRound, encoded_len};
+use headwater_store::Thinning;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -27,7 +28,7 @@ pub struct Archiver {
     client: Client,
     archive: Archive,
     chain: Chain,
-    unwritten: Vec<FullRound>,
+    unwritten: Vec<AppliedRound>,
     unwritten_bytes: usize,
     written_at: Instant,
     added: u64,
@@ -46,8 +47,8 @@ impl Archiver {
     /// Goes on where the archive ends. A new one starts at the member's oldest snapshot.
     pub async fn open(client: Client, folder: &Path) -> Result<Self> {
         let (manifest, name) = (client.manifest().await?, folder.display());
-        let lock = std::fs::create_dir_all(folder).and_then(|()| File::open(folder));
-        let lock = lock.with_context(|| format!("cannot use {name}"))?;
+        create_folder(folder, Readers::OwnerOnly)?;
+        let lock = File::open(folder).with_context(|| format!("cannot use {name}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another process is saving to {name}"),
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
@@ -60,7 +61,7 @@ impl Archiver {
         let last =
             archive.snapshots().map(|all| archive.rounds_after(all.end() - 1)).transpose()?;
         let chain = match last.and_then(|mut rounds| rounds.pop()) {
-            Some(last) => Chain::resume(&manifest, last.round.header.clone()),
+            Some(last) => Chain::resume(&manifest, last.header),
             None => Chain::new(&manifest, 0),
         };
         let (unwritten, written_at) = (Vec::new(), Instant::now());
@@ -153,7 +154,9 @@ impl Archiver {
     }
 
     fn write(&mut self) -> Result<()> {
-        if !self.unwritten.is_empty() {
+        if let Some((_, earlier)) = self.unwritten.split_last_mut() {
+            let mut thinning = Thinning::default();
+            earlier.iter_mut().for_each(|round| thinning.apply(round));
             self.archive.append(&self.unwritten)?;
             info!(snapshot = self.chain.after(), "archived");
         }

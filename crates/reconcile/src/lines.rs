@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use headwater_format::{Address, Round, TransferId};
+use headwater_format::{Address, AppliedRound, TransferId};
 use headwater_store::{Movement, MovementKind, Party, movements};
 
 pub struct Line {
@@ -17,9 +17,9 @@ pub struct Line {
 }
 
 /// Their amounts add up to the change in the party's balance.
-pub fn lines(round: &Round, party: Party) -> Vec<Line> {
+pub fn lines(round: &AppliedRound, party: Party) -> Vec<Line> {
     let (mut lines, mut netted) = (Vec::new(), HashSet::new());
-    for movement in movements(round, party, 0) {
+    for movement in movements(round, party) {
         let amount = movement.change();
         let Movement { id, address, kind, .. } = movement;
         let line = |kind, counterparties, amount, reference| Line {

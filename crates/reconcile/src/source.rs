@@ -3,14 +3,17 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, FullRound, MAX_LIMIT, SnapshotsQuery, Status};
+use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery, SnapshotsQuery, Status};
 use headwater_client::{Client, Error};
-use headwater_format::{Certificate, Header, Manifest, Round};
+use headwater_format::{AppliedRound, Certificate, Header, Manifest};
+use headwater_store::{Cursor, Party};
 
 use crate::{Archive, chain::Chain};
 
 /// For a round that is saved, and whose certificate the member is about to have.
 const GAP_WAIT_MS: u64 = 5000;
+/// Rounds this close together are read in one request, with those between them.
+const NEAR_ROUNDS: u64 = 32;
 
 pub enum Source {
     Member(Client),
@@ -19,7 +22,7 @@ pub enum Source {
 
 /// The proof that every member signed a header.
 pub struct Backing {
-    /// Nearly always empty. Otherwise, the headers from that one up to the certificate's.
+    /// The headers from that one up to the certificate's, if it has none of its own.
     pub links: Vec<Header>,
     pub certificate: Certificate,
 }
@@ -66,34 +69,84 @@ impl Source {
         let certified = rounds.iter().position(|full| full.certificate.is_some()).unwrap_or(0);
         rounds.truncate(certified + 1);
         Chain::new(manifest, before).extend(&rounds)?;
-        let links = rounds[..certified].iter().map(|full| full.round.header.clone()).collect();
-        let backing = rounds[certified].certificate.as_deref().cloned();
-        Ok((
-            rounds[0].round.header.clone(),
-            backing.map(|certificate| Backing { links, certificate }),
-        ))
+        let links = rounds[..certified].iter().map(|full| full.header.clone()).collect();
+        let backing = rounds[certified].certificate.clone();
+        Ok((rounds[0].header.clone(), backing.map(|certificate| Backing { links, certificate })))
     }
 
-    /// Visits the rounds after `from`, up to number `last`, each once it has passed its checks.
+    /// Visits the party's rounds after `from`, up to number `last`, each once it has passed its
+    /// checks. It may visit others too.
     pub(crate) async fn walk(
         &self,
         manifest: &Manifest,
+        party: Party,
         from: &Header,
         last: u64,
-        mut visit: impl FnMut(&Round) -> Result<()>,
+        mut visit: impl FnMut(&AppliedRound) -> Result<()>,
     ) -> Result<()> {
-        let mut chain = Chain::resume(manifest, from.clone());
-        while chain.after() < last {
-            let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
-            chain.extend(&rounds)?;
-            let mut wanted = rounds.iter().filter(|full| full.round.header.number <= last);
-            wanted.try_for_each(|full| visit(&full.round))?;
+        let (mut chain, mut visited) = (Chain::resume(manifest, from.clone()), from.number);
+        let mut visit_wanted =
+            |round: &AppliedRound| if round.header.number <= last { visit(round) } else { Ok(()) };
+        while visited < last {
+            let (stretches, through) = self.stretches(party, visited, last).await?;
+            for (first, end) in stretches.into_iter().map(RangeInclusive::into_inner) {
+                if chain.after() + 1 < first {
+                    chain = Chain::new(manifest, first - 1);
+                }
+                self.follow(&mut chain, end, &mut visit_wanted).await?;
+            }
+            visited = through.max(chain.after());
         }
         Ok(())
     }
 
+    /// Visits the rounds after the chain's last, up to the first certificate from `last` on.
+    async fn follow(
+        &self,
+        chain: &mut Chain,
+        last: u64,
+        mut visit: impl FnMut(&AppliedRound) -> Result<()>,
+    ) -> Result<()> {
+        while chain.after() < last {
+            let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
+            chain.extend(&rounds)?;
+            rounds.iter().try_for_each(&mut visit)?;
+        }
+        Ok(())
+    }
+
+    /// Some rounds above `after` that have all of the party's movements up to the number returned.
+    /// A member's feed names them, so that a statement costs what the party did.
+    async fn stretches(
+        &self,
+        party: Party,
+        after: u64,
+        last: u64,
+    ) -> Result<(Vec<RangeInclusive<u64>>, u64)> {
+        let from = Some((after + 1).to_string());
+        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None };
+        let page = match (self, party) {
+            (Self::Member(client), Party::Address(it)) => client.payments(&it, &query).await?,
+            (Self::Member(client), Party::Owner(it)) => client.owner_payments(&it, &query).await?,
+            _ => return Ok((vec![after + 1..=last], last)),
+        };
+        let mut stretches: Vec<RangeInclusive<u64>> = Vec::new();
+        for snapshot in page.payments.iter().map(|it| it.snapshot).filter(|it| *it <= last) {
+            let near = stretches.pop_if(|near| snapshot <= near.end() + NEAR_ROUNDS);
+            stretches.push(near.map_or(snapshot, |near| *near.start())..=snapshot);
+        }
+        let next: Cursor = page.next.parse().map_err(anyhow::Error::msg)?;
+        let through = next.snapshot.saturating_sub(1);
+        ensure!(
+            through > after || !stretches.is_empty(),
+            "snapshot {} is not saved yet",
+            after + 1
+        );
+        Ok((stretches, through))
+    }
+
     /// Never empty.
-    async fn rounds_after(&self, after: u64, wanted: Option<u64>) -> Result<Vec<FullRound>> {
+    async fn rounds_after(&self, after: u64, wanted: Option<u64>) -> Result<Vec<AppliedRound>> {
         let rounds = match self {
             Self::Member(client) => fetch(client, after, wanted, true).await?,
             Self::Archive(archive) => archive.rounds_after(after)?,
@@ -108,7 +161,7 @@ pub(crate) async fn fetch(
     after: u64,
     wanted: Option<u64>,
     waits: bool,
-) -> Result<Vec<FullRound>, Error> {
+) -> Result<Vec<AppliedRound>, Error> {
     let limit = Some(wanted.unwrap_or(u64::MAX).min(MAX_LIMIT as u64) as usize);
     client
         .rounds(SnapshotsQuery { after: Some(after), limit, wait_ms: waits.then_some(GAP_WAIT_MS) })

@@ -120,7 +120,7 @@ impl Statement {
         let edge = Edge::new(first, first_backing.as_ref(), member, opening);
         sheet.open(party, basis, &self.doubtful_times, first, edge)?;
         let (mut balance, mut count) = (opening, 0);
-        let walking = self.source.walk(&self.manifest, first, last.number, |round| {
+        let walking = self.source.walk(&self.manifest, party, first, last.number, |round| {
             for line in lines(round, party) {
                 (balance, count) = (balance + line.amount, count + 1);
                 sheet.line(&round.header, &line, balance)?;
@@ -181,8 +181,8 @@ impl Statement {
 
     async fn sum(&self, party: Party, from: &Header, last: u64) -> Result<i128> {
         let mut sum = 0;
-        let adding = self.source.walk(&self.manifest, from, last, |round| {
-            sum += movements(round, party, 0).map(|movement| movement.change()).sum::<i128>();
+        let adding = self.source.walk(&self.manifest, party, from, last, |round| {
+            sum += movements(round, party).map(|movement| movement.change()).sum::<i128>();
             Ok(())
         });
         adding.await.map(|()| sum)

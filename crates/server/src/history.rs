@@ -1,10 +1,11 @@
-//! Reads of saved snapshots from the archive. None of them goes past `saved`.
+//! Reads of saved snapshots from history. None of them goes past `saved`.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, time::Duration};
 
 use headwater_api::{ApiError, ErrorCode, History, SavedRound, Snapshots};
-use headwater_format::{Certificate, TransferId};
-use headwater_store::Archive;
+use headwater_format::Certificate;
+use headwater_store::{Archive, HistoryError};
+use tokio::time::{Instant, sleep};
 
 use crate::app::App;
 use crate::problem::{Problem, Result};
@@ -12,6 +13,8 @@ use crate::problem::{Problem, Result};
 /// A reply stops growing at this many ids.
 const MAX_HISTORY_IDS: usize = 50_000;
 const GAP_WAIT: Duration = Duration::from_secs(5);
+const DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
+const DOWNLOAD_POLL: Duration = Duration::from_millis(20);
 
 impl App {
     /// `number` must be saved.
@@ -36,35 +39,24 @@ impl App {
         self.certificate(self.saved().max(number)).await
     }
 
-    /// After a lost link or a close, a member may have only a later certificate.
+    /// A member may have only a later certificate.
     pub async fn find_certificate(&self, number: u64) -> Result<Option<Certificate>> {
-        let logged = self.with_archive(move |archive| Ok(archive.certificate(number)?)).await?;
-        if let Some(certificate) = logged {
-            return Ok(Some(Arc::unwrap_or_clone(certificate)));
+        let kept = self.read_history(move |archive| archive.saved_certificate(number)).await;
+        if let Ok(Some(_)) = kept {
+            return kept;
         }
         // A member that has just fetched a checkpoint has a certificate and no history.
         let best = self.best_certificate().await?.filter(|best| best.number() == number);
-        if best.is_none() {
-            check_kept(&self.backend.archive, number)?;
-        }
-        Ok(best)
+        best.map_or(kept, |best| Ok(Some(best)))
     }
 
     pub async fn certificates(&self, after: u64, saved: u64, limit: usize) -> Result<Snapshots> {
-        self.with_archive(move |archive| {
+        self.read_history(move |archive| {
             let (mut certificates, mut next) = (Vec::new(), after);
-            for number in numbers(after, saved).take(limit) {
-                match archive.certificate(number)? {
-                    Some(certificate) => certificates.push(Arc::unwrap_or_clone(certificate)),
-                    None => {
-                        check_kept(archive, number)?;
-                        // Unless a later certificate exists, this one may yet come.
-                        if archive.certified() <= Some(number) {
-                            break;
-                        }
-                    }
-                }
-                next = number;
+            let wanted = numbers(after, saved).take(limit);
+            for read in until_hole(wanted, |number| archive.saved_certificate(number)) {
+                certificates.extend(read?);
+                next += 1;
             }
             Ok(Snapshots { certificates, next })
         })
@@ -72,38 +64,69 @@ impl App {
     }
 
     pub async fn history(&self, after: u64, saved: u64, limit: usize) -> Result<History> {
-        self.with_archive(move |archive| {
-            let (mut rounds, mut next, mut ids) = (Vec::new(), after, 0);
-            for number in numbers(after, certified_through(archive, saved)).take(limit) {
-                // In this order, pruning in between cannot pass for a missing certificate.
-                let certificate = archive.certificate(number)?.map(Arc::unwrap_or_clone);
-                let Some(round) = archive.round(number)? else {
-                    check_kept(archive, number)?;
-                    break;
-                };
-                let leaves = round.results.applied_ids();
-                let transfers: Vec<_> = leaves.into_iter().map(|id| TransferId(id.0)).collect();
-                (next, ids) = (number, ids + transfers.len());
-                rounds.push(SavedRound { header: round.header.clone(), certificate, transfers });
+        self.read_history(move |archive| {
+            let (mut rounds, mut ids) = (Vec::new(), 0);
+            let read = |number| {
+                let certificate = archive.saved_certificate(number)?;
+                let (header, transfers) =
+                    (archive.saved_header(number)?, archive.applied_ids(number)?);
+                Ok(SavedRound { header, certificate, transfers })
+            };
+            for round in until_hole(numbers(after, saved).take(limit), read) {
+                let round = round?;
+                ids += round.transfers.len();
+                rounds.push(round);
                 if ids >= MAX_HISTORY_IDS {
                     break;
                 }
             }
-            Ok(History { rounds, next })
+            Ok(History { next: after + rounds.len() as u64, rounds })
         })
         .await
     }
+
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Archive) -> std::result::Result<T, HistoryError> + Send + Copy + 'static,
+    ) -> Result<T> {
+        let read = || self.with_archive(move |archive| Ok(read(archive)));
+        let is_lacking = |read: &_| matches!(read, Err(HistoryError::NotHereYet));
+        self.patiently(read, is_lacking).await?.map_err(lack)
+    }
+
+    /// Asks again while the answer lacks history that is on its way from the object store.
+    pub async fn patiently<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut ask: impl FnMut() -> F,
+        is_lacking: fn(&T) -> bool,
+    ) -> Result<T> {
+        let (archive, deadline) = (&self.backend.archive, Instant::now() + DOWNLOAD_WAIT);
+        loop {
+            let (before, answer) = (archive.downloads_begun(), ask().await?);
+            let may_come = archive.is_downloading() || archive.downloads_begun() != before;
+            if !is_lacking(&answer) || !may_come || Instant::now() >= deadline {
+                return Ok(answer);
+            }
+            sleep(DOWNLOAD_POLL).await;
+        }
+    }
 }
 
-/// A logged round above this may be a rival of the saved one, and yet be replaced.
-pub fn certified_through(archive: &Archive, saved: u64) -> u64 {
-    let before_history = archive.rounds().start.saturating_sub(1);
-    saved.min(archive.certified().unwrap_or(0).max(before_history))
+/// Reads rounds up to a hole in history. Only a hole at the start is an error.
+pub fn until_hole<T>(
+    numbers: impl Iterator<Item = u64>,
+    read: impl Fn(u64) -> std::result::Result<T, HistoryError>,
+) -> impl Iterator<Item = std::result::Result<T, HistoryError>> {
+    let reads = numbers.map(read).enumerate();
+    reads.take_while(|(index, read)| *index == 0 || read.is_ok()).map(|(_, read)| read)
 }
 
-pub fn check_kept(archive: &Archive, number: u64) -> Result<()> {
-    let first = archive.rounds().start;
-    if number < first { Err(ApiError::pruned(first).into()) } else { Ok(()) }
+fn lack(error: HistoryError) -> Problem {
+    match error {
+        HistoryError::NotHereYet => Problem::new(ErrorCode::NotHereYet, error.to_string()),
+        HistoryError::Gone { first, time_ms } => ApiError::pruned(first, time_ms).into(),
+        HistoryError::Io(error) => error.into(),
+    }
 }
 
 pub fn numbers(after: u64, through: u64) -> RangeInclusive<u64> {

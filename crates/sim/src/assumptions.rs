@@ -25,6 +25,10 @@ fn has_hidden_damage(disk: &FakeDisk, head: HeadId, config: StoreConfig) -> bool
             archive.round(number)?;
             archive.certificate(number)?;
         }
+        while archive.scrub_history()? {}
+        if archive.newest_hole().is_some() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         for CheckpointRef { number, .. } in archive.checkpoints() {
             for piece in 0..archive.checkpoint_index(number)?.map_or(0, |index| index.len()) {
                 archive.piece(number, piece)?;
@@ -68,8 +72,8 @@ impl World {
         self.tend_replacement(node);
     }
 
-    /// A member has recovered once it has a certificate for every round that it ever signed. Until
-    /// then, it may have signed two versions of one.
+    /// A member has recovered once it has a certificate for every round that it ever signed, and all
+    /// of history. Until then, it may have signed two versions of one.
     pub(crate) fn on_status(&mut self, node: usize, status: &Status) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let same_key = self.nodes.iter().filter(|it| (it.head, it.member) == (head, member));
@@ -82,6 +86,7 @@ impl World {
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
             && this.durable_best >= head.model.saved.max(head.highest_signed[member])
             && this.archive().is_some_and(has_certified_checkpoint)
+            && this.archive().is_some_and(|archive| archive.newest_hole().is_none())
             && !(this.had_rot && has_hidden_damage(&this.disk, head.id, self.setup.store))
         {
             this.has_lost_data = false;

@@ -10,9 +10,6 @@ use crate::node::Task;
 use crate::traffic::{Errand, Wallets};
 use crate::world::World;
 
-/// From a final `Settle` until a member may answer without the final snapshot.
-const GIVE_UP_AFTER_US: u64 = 10_000_000;
-
 const PAGE_ENTRIES: usize = 100;
 
 impl World {
@@ -207,23 +204,12 @@ impl World {
         node: usize,
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
-        let shared = self.history_of_group(node);
-        let has_lost_data = !self.is_member_intact(node) || self.nodes[node].has_lost_data;
         let node = &self.nodes[node];
         let head = &mut self.heads[node.head];
-        let own = || node.process.as_ref().map_or(0..0, |up| up.archive.rounds());
-        let logged = shared.unwrap_or_else(own);
-        // Only long after the end may a member give up on rounds that it lost and never got back.
-        let may_give_up = has_lost_data
-            && head.books.settled.is_some()
-            && self.agenda.now_us() >= head.books.settled_us + GIVE_UP_AFTER_US;
-        let is_short = may_give_up || node.process.is_none();
-        let history = logged.start..if is_short { logged.end } else { u64::MAX };
         let mut truth = Truth {
             manifest: &head.cast.manifest,
             model: &mut head.model,
             settled: head.books.settled,
-            history,
             paths: &mut self.paths,
         };
         check(&mut head.history, &mut truth)

@@ -11,9 +11,12 @@ pub fn path_of_notice(notice: &Notice) -> Option<&'static str> {
         Notice::FetchingCheckpoint { .. } => "checkpoint fetched",
         Notice::FalseReply { what, .. } => match what {
             ReplyKind::Rounds => "false rounds refused",
+            ReplyKind::History => "false history refused",
             ReplyKind::CheckpointIndex => "false checkpoint index refused",
             ReplyKind::CheckpointPiece => "false checkpoint piece refused",
         },
+        Notice::HistoryFilledIn => "history filled in",
+        Notice::HistoryStarts { .. } => "history given up",
         Notice::CheckpointDamaged { .. } => "damaged checkpoint dropped",
         Notice::RoundsLost { .. } => "damaged round fetched again",
         Notice::OtherVersionSigned { .. } => "two versions of a round were signed",
@@ -60,6 +63,9 @@ pub fn message(message: &Message) -> String {
                 "Fetched rounds {:?}",
                 rounds.iter().map(|it| it.header.number).collect::<Vec<_>>()
             )
+        }
+        Message::Fetched { asked, found: found @ Found::History(_) } if !found.is_nothing() => {
+            format!("Fetched {asked:?}")
         }
         Message::Fetched { found: Found::Pieces(pieces), .. } => {
             format!("Fetched {} pieces", pieces.len())

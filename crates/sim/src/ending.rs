@@ -32,6 +32,7 @@ impl World {
         self.heal_all()?;
         for head in 0..self.heads.len() {
             self.require_progress(head)?;
+            self.require_whole_history(head)?;
             if !self.heads[head].may_close && self.dice.percent(40) {
                 self.require_rest(head)?;
             }
@@ -70,7 +71,7 @@ impl World {
         let is_pruned = |node: &Node| {
             node.is_intact() && node.archive().is_some_and(|it| it.rounds().start > 1)
         };
-        self.paths.reach_if(self.nodes.iter().any(is_pruned), "history cut short");
+        self.paths.reach_if(self.nodes.iter().any(is_pruned), "log cut short");
         // Each member is asked once more, as outcomes and reads now need no peer.
         let mut has_pages = true;
         for head in 0..self.heads.len() {

@@ -53,8 +53,6 @@ pub struct Truth<'a> {
     pub model: &'a mut Model,
     /// The snapshot that the head ended on, once that is final.
     pub settled: Option<u64>,
-    /// The rounds that the answering member must know of.
-    pub history: std::ops::Range<u64>,
     pub paths: &'a mut Paths,
 }
 
@@ -129,7 +127,7 @@ impl History {
         let mut all_refused = BTreeMap::new();
         for sent in self.submissions.values() {
             // The bytes of a skipped transfer went through a lane, from where any peer can copy them.
-            let refused = matches!(sent.outcome, Some(Answer::Refused(why)) if !matches!(why, Refusal::Invalid(_)));
+            let refused = matches!(sent.outcome, Some(Answer::Refused(why)) if !matches!(why, Refusal::Invalid(_) | Refusal::NotHereYet));
             if let Some(id) = sent.id() {
                 *all_refused.entry(id).or_insert(true) &= refused;
             }
@@ -219,10 +217,9 @@ impl History {
 }
 
 impl Truth<'_> {
-    /// A transfer saved before the member was asked must be found, as far back as history goes.
+    /// A transfer saved before the member was asked must be found, unless the answer says why not.
     fn check_not_missed(&self, id: TransferId, saved_before: u64, answer: Answer) -> Verdict {
-        let kept = self.history.start..self.history.end.min(saved_before + 1);
-        let missed = self.model.saved_in.get(&id).filter(|snapshot| kept.contains(snapshot));
+        let missed = self.model.saved_in.get(&id).filter(|snapshot| **snapshot <= saved_before);
         require!(P3, missed.is_none(), "{id:?} got {answer:?}, though saved in {missed:?}");
         Ok(())
     }

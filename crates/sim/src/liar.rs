@@ -347,6 +347,7 @@ impl World {
                     _ => _ = rounds.drain(..at),
                 }
             }
+            Found::History(offer) => self.falsify_history(offer),
             Found::Index(index) if how > 3 => index[0].0[0] ^= 1,
             Found::Pieces(pieces) if how > 1 => {
                 let piece = self.dice.index(pieces.len());

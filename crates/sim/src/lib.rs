@@ -29,6 +29,7 @@ mod endpoint;
 mod faults;
 mod group;
 mod history;
+mod keeping;
 mod liar;
 mod model;
 mod network;

@@ -27,6 +27,7 @@ pub(crate) enum Task {
     Wake { at_us: u64 },
     Sync,
     Run(Job),
+    KeepHistory,
     Dial,
     CallTower,
 }
@@ -46,6 +47,7 @@ pub(crate) struct Process {
     pub for_tower: Arc<Contact>,
     pub unwritten: Vec<Record>,
     written: u64,
+    pub will_keep_history: bool,
     will_poll: bool,
     wake_at_us: u64,
     idle_wakes: u32,
@@ -248,6 +250,7 @@ impl World {
             for_tower: Arc::default(),
             unwritten: Vec::new(),
             written: 0,
+            will_keep_history: false,
             will_poll: true,
             wake_at_us: u64::MAX,
             idle_wakes: 0,
@@ -258,6 +261,7 @@ impl World {
             let delay_us = self.dice.up_to(self.setup.hiccup_us);
             self.schedule(node, delay_us, task);
         }
+        self.scrub_history(node);
         self.crash_if_disk_died(node);
         Ok(())
     }
@@ -277,7 +281,7 @@ impl World {
         links.into_iter().flatten().for_each(|(link, _)| self.close_link(link, !loses_power));
     }
 
-    fn crash_if_disk_died(&mut self, node: usize) -> bool {
+    pub(crate) fn crash_if_disk_died(&mut self, node: usize) -> bool {
         let has_died =
             self.nodes[node].last_write.is_some_and(|last| self.nodes[node].disk.writes() > last);
         if has_died {
@@ -317,11 +321,13 @@ impl World {
             }
             Task::Wake { .. } => {}
             Task::Sync => self.sync(node),
+            Task::KeepHistory => self.keep_history(node),
             Task::Run(job) => {
                 let done = Event::Done(job.run(&process.archive));
                 if !self.crash_if_disk_died(node) {
                     let delay_us = self.latency_us(JOB_US);
                     self.schedule(node, delay_us, Task::Event(done));
+                    self.plan_history(node);
                 }
             }
             Task::Dial => self.dial(node),

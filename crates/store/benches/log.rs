@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use headwater_format::*;
-use headwater_store::{Archive, Horizon, Log, RealDisk, Record, StoreConfig, open};
+use headwater_store::{Archive, Backlog, Horizon, Log, RealDisk, Record, StoreConfig, open};
 
 const MEMBERS: usize = 16;
 const LOOK_UPS: u64 = 5000;
@@ -47,7 +47,7 @@ fn start(options: &Options, path: &Path) -> (Log, Archive) {
 }
 
 fn is_saved(archive: &Archive, id: TransferId) -> bool {
-    let at = Horizon { saved: u64::MAX, settled: false };
+    let at = Horizon { saved: archive.certified().unwrap_or(0), settled: false };
     archive.verdict(id, None, None, at).unwrap().is_final()
 }
 
@@ -106,6 +106,7 @@ fn run(options: &Options, stores: &mut [(Log, Archive)]) -> Vec<Vec<Duration>> {
             scope.spawn(move || write_checkpoint(&for_checkpoint, options, length / 3));
             scope.spawn(move || {
                 while !done.load(Relaxed) {
+                    while archive.write_history().unwrap() == Backlog::Large {}
                     if archive.needs_upkeep() {
                         archive.upkeep(newest.load(Relaxed)).unwrap();
                     }

@@ -12,6 +12,7 @@ use crate::cache::Recent;
 use crate::checkpoint::Checkpoints;
 use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
+use crate::history::History;
 use crate::segment::{OpenFiles, Reader, Segment};
 use crate::spans::{Span, Spans};
 use crate::upkeep::Stock;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     catalog: Mutex<Catalog>,
     pub checkpoints: Checkpoints,
+    pub history: History,
     pub open_logs: OpenFiles,
     pub open_indexes: OpenFiles,
     pub upkeep_due: AtomicBool,
@@ -78,6 +80,7 @@ impl Archive {
         first: Option<Arc<Certificate>>,
         stock: Stock,
         checkpoints: Checkpoints,
+        history: History,
     ) -> Self {
         // In step with the segments, so that a small store is small in memory too.
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
@@ -90,6 +93,7 @@ impl Archive {
             config,
             catalog: Mutex::new(catalog),
             checkpoints,
+            history,
             open_logs: OpenFiles::default(),
             open_indexes: OpenFiles::default(),
             upkeep_due: AtomicBool::new(true),
@@ -101,6 +105,10 @@ impl Archive {
     /// The logged rounds. `1..1` in a new store.
     pub fn rounds(&self) -> Range<u64> {
         self.catalog().logged.rounds.clone()
+    }
+
+    pub(crate) fn certified_rounds(&self) -> Range<u64> {
+        self.catalog().logged.certified_rounds()
     }
 
     /// The highest certificate that is still part of the log.

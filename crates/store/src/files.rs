@@ -7,7 +7,9 @@ use headwater_format::HeadId;
 
 use crate::{Disk, DiskFile, frame::checksum};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// It had no history beside the log, and differs in nothing else.
+const OLDEST_VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
 const TRASH_PREFIX: &str = "trash-";
 /// Upkeep builds each index file under this name, one at a time.
@@ -50,7 +52,7 @@ impl fmt::Display for SegmentId {
 }
 
 pub fn check_owner(version: u32, owner: HeadId, head: HeadId) -> io::Result<()> {
-    if version != FORMAT_VERSION {
+    if !(OLDEST_VERSION..=FORMAT_VERSION).contains(&version) {
         return Err(unknown_version(version));
     }
     if owner != head {
@@ -64,7 +66,7 @@ pub fn check_owner(version: u32, owner: HeadId, head: HeadId) -> io::Result<()> 
 fn unknown_version(version: u32) -> io::Error {
     let text = format!(
         "the data directory has storage format {version}, and this build reads only \
-         {FORMAT_VERSION}; run the release that wrote it, or a later one"
+         {OLDEST_VERSION} to {FORMAT_VERSION}; run the release that wrote it, or a later one"
     );
     io::Error::new(io::ErrorKind::Unsupported, text)
 }
@@ -74,20 +76,21 @@ fn with_checksum(text: &str) -> String {
     format!("{text}check {:016x}\n", checksum(0, 0, text.as_bytes()))
 }
 
-/// False if the identity file is missing or damaged. An error if it names another head or version.
-pub fn check_identity(disk: &dyn Disk, head: HeadId) -> io::Result<bool> {
+/// The folder's version, or None if the identity file is missing or damaged. An error if it names
+/// another head, or an unknown version.
+pub fn check_identity(disk: &dyn Disk, head: HeadId) -> io::Result<Option<u32>> {
     let read = disk.open(IDENTITY).and_then(|file| file.read_vec(0, file.size()?.min(4096) as _));
     let bytes = match read {
-        Err(error) if crate::is_damage(&error) => return Ok(false),
+        Err(error) if crate::is_damage(&error) => return Ok(None),
         other => other?,
     };
     let whole = String::from_utf8_lossy(&bytes);
     let text = whole.rfind("check ").map_or("", |end| &whole[..end]);
     let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
     let version = field("headwater storage format ").and_then(|version| version.parse().ok());
-    let Some(version) = version.filter(|_| with_checksum(text) == whole) else { return Ok(false) };
+    let Some(version) = version.filter(|_| with_checksum(text) == whole) else { return Ok(None) };
     let owner = field("head ").and_then(|owner| owner.parse().ok());
-    check_owner(version, owner.unwrap_or_default(), head).map(|()| true)
+    check_owner(version, owner.unwrap_or_default(), head).map(|()| Some(version))
 }
 
 pub fn write_identity(disk: &dyn Disk, head: HeadId) -> io::Result<()> {
@@ -114,20 +117,34 @@ pub fn shrink_in_steps(file: &dyn DiskFile, target: u64) -> io::Result<()> {
 
 /// Frees the name at once. [`empty_trash`] frees the space.
 pub fn trash(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    ignore_missing(disk.rename(name, &format!("{TRASH_PREFIX}{:016x}", disk.secret())))
+    ignore_missing(disk.rename(name, &trash_name(disk)))
+}
+
+pub fn trash_name(disk: &dyn Disk) -> String {
+    format!("{TRASH_PREFIX}{:016x}", disk.secret())
 }
 
 pub fn empty_trash(disk: &dyn Disk) -> io::Result<()> {
-    for name in disk.list()?.iter().filter(|name| name.starts_with(TRASH_PREFIX)) {
-        let file = disk.open(name)?;
-        if file.size()? > SHRINK_BYTES {
-            // Or a crash could leave a cut file under its old name.
-            disk.sync_directory()?;
-            shrink_in_steps(&*file, SHRINK_BYTES)?;
-        }
-        disk.remove(name)?;
+    disk.list()?.iter().filter(|name| is_trash(name)).try_for_each(|name| {
+        while !shrink_or_remove(disk, name)? {}
+        Ok(())
+    })
+}
+
+pub fn is_trash(name: &str) -> bool {
+    name.starts_with(TRASH_PREFIX)
+}
+
+/// Frees a little of a trashed file. True once it is gone.
+pub fn shrink_or_remove(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    let file = disk.open(name)?;
+    let size = file.size()?;
+    if size <= SHRINK_BYTES {
+        return disk.remove(name).map(|()| true);
     }
-    Ok(())
+    // Or a crash could leave a cut file under its old name.
+    disk.sync_directory()?;
+    shrink_in_steps(&*file, size - SHRINK_BYTES).map(|()| false)
 }
 
 pub fn ignore_missing(result: io::Result<()>) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! What a member keeps on disk: its log, the index over it, and checkpoints.
+//! What a member keeps on disk: its log, checkpoints, and history.
 //!
 //! The store has no threads, clocks or randomness of its own. All that comes through [`Disk`], so
 //! the simulator runs this very code. `docs/storage.md` describes the files.
@@ -9,12 +9,14 @@ mod checkpoint;
 mod disk;
 mod files;
 mod frame;
+mod history;
 mod index;
 mod log;
 mod movement;
 mod payments;
 mod record;
 mod recover;
+mod search;
 mod segment;
 mod spans;
 mod upkeep;
@@ -23,9 +25,13 @@ mod verdict;
 pub use archive::Archive;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use disk::{Disk, DiskFile, FakeDisk, RealDisk, SlowDisk};
+pub use history::{
+    Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Thinning, check_rounds,
+    decode_part, encode_part,
+};
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
-pub use payments::{HistoryError, Payments};
+pub use payments::Payments;
 pub use record::{Record, Summary};
 pub use recover::open;
 pub use upkeep::Usage;
@@ -33,7 +39,7 @@ pub use verdict::Horizon;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StoreConfig {
-    /// Bounds the log and its indexes. Checkpoints and spare segments come on top.
+    /// Bounds the log, its indexes and its spare segments, as far as that loses nothing.
     pub history_bytes: u64,
     /// Segments start small and grow to this size, or an eighth of `history_bytes`.
     pub segment_bytes: u64,
@@ -49,6 +55,23 @@ impl StoreConfig {
     fn largest_segment_bytes(&self) -> u64 {
         // Offsets in a segment have 32 bits.
         self.segment_bytes.min(self.history_bytes / 8).clamp(frame::BLOCK_BYTES as u64, 1 << 30)
+    }
+
+    /// Left free on the disk, for what a member writes while it exits.
+    fn reserved_bytes(&self) -> u64 {
+        2 * self.largest_segment_bytes()
+    }
+
+    fn require_room(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        let free_bytes = disk.free_bytes()?;
+        if free_bytes >= self.reserved_bytes() {
+            return Ok(());
+        }
+        let text = format!(
+            "the disk is nearly full, with {} MiB left: make room, and start the node again",
+            free_bytes >> 20
+        );
+        Err(std::io::Error::new(std::io::ErrorKind::StorageFull, text))
     }
 
     fn smallest_segment_bytes(&self) -> u64 {

@@ -69,6 +69,11 @@ impl Log {
         let (kind, number) = self.classify(record)?;
         let goes_back = matches!(kind, Kind::Rebase | Kind::Rewind)
             || (kind == Kind::Round && number < self.next_round);
+        if kind == Kind::Rebase {
+            // This may be the last copy of the rounds that it drops.
+            self.flush()?;
+            self.archive.flush_history()?;
+        }
         let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
         let stays = |writer: &Writer| {
             !writer.has_records || (!goes_back && writer.end() + bytes <= writer.capacity)

@@ -1,10 +1,10 @@
 //! What a round did to each address. Pure, so that an archive can be checked offline.
 
-use std::{fmt, str::FromStr};
+use std::{cell::LazyCell, fmt, str::FromStr};
 
 use headwater_format::{
-    Address, Body, Entry, EntryId, EventKind, Output, PublicKey, Round, Transfer, TransferId,
-    decode,
+    Address, AppliedRound, AppliedTransfer, Entry, EntryId, EventKind, HeadEvent, Header, Output,
+    PublicKey, Transfer, TransferId,
 };
 
 /// Positions that each ledger event and each transfer has to itself: more than its most movements.
@@ -105,43 +105,20 @@ impl Movement {
     }
 }
 
-/// The party's movements in `round` at or after position `from`: deposits, and then each applied
-/// transfer's debits and outputs.
-pub fn movements(round: &Round, party: Party, from: u64) -> impl Iterator<Item = Movement> + '_ {
-    let first_step = from / STEP_POSITIONS;
-    let mut walk = Walk { round, party, next_withdrawal: None };
-    let transfers = applied(round, first_step.saturating_sub(walk.step_of(0)))
-        .flat_map(move |(position, id, body)| walk.transfer(position, id, &body));
-    deposits(round, party).chain(transfers).filter(move |movement| movement.cursor.position >= from)
+/// The party's movements in `round`: deposits, and then each transfer's debits and outputs.
+pub fn movements(round: &AppliedRound, party: Party) -> impl Iterator<Item = Movement> + '_ {
+    let mut walk = Walk::new(&round.header, &round.events, party);
+    walk.count_back(count_withdrawals(&round.transfers));
+    walk.deposits().into_iter().chain(round.transfers.iter().flat_map(move |it| walk.transfer(it)))
 }
 
-fn deposits(round: &Round, party: Party) -> impl Iterator<Item = Movement> + '_ {
-    round.inputs.events.iter().zip(0..).flat_map(move |(event, step)| {
-        let mut found = Vec::new();
-        if let EventKind::Absorbed { number, id, entries } = &event.kind
-            && *number < round.header.deposits.count
-        {
-            for (index, entry) in entries.iter().enumerate() {
-                if party.includes(&entry.address) {
-                    let made = EntryId::of_deposit(*id, index);
-                    let kind = MovementKind::Deposit { number: *number, entry: made };
-                    found.push(movement(round, step, index, *id, *entry, kind));
-                }
-            }
-        }
-        found
-    })
-}
-
-fn applied(round: &Round, from: u64) -> impl Iterator<Item = (u32, TransferId, Body)> + '_ {
-    let all = round.inputs.transfers().zip(&round.results.ids).zip(0..);
-    all.skip(from as usize)
-        .filter(|(_, position)| round.results.skip_reason(*position).is_none())
-        .filter_map(|((bytes, id), at)| Some((at, *id, decode::<Transfer>(bytes).ok()?.body)))
+pub(crate) fn count_withdrawals(transfers: &[AppliedTransfer]) -> u64 {
+    let outputs = transfers.iter().flat_map(|applied| &applied.transfer.body.outputs);
+    outputs.filter(|output| output.to_main_ledger).count() as u64
 }
 
 fn movement(
-    round: &Round,
+    header: &Header,
     step: u64,
     item: usize,
     id: TransferId,
@@ -149,51 +126,75 @@ fn movement(
     kind: MovementKind,
 ) -> Movement {
     let position = step * STEP_POSITIONS + item as u64;
-    let cursor = Cursor { snapshot: round.header.number, position };
-    Movement { cursor, time_ms: round.header.time_ms, id, address, amount, kind }
+    let cursor = Cursor { snapshot: header.number, position };
+    Movement { cursor, time_ms: header.time_ms, id, address, amount, kind }
 }
 
-/// Goes through a round's applied transfers in order.
-struct Walk<'a> {
-    round: &'a Round,
+/// Goes through some of a round's applied transfers, in order.
+pub(crate) struct Walk<'a> {
+    header: &'a Header,
+    events: &'a [HeadEvent],
     party: Party,
-    next_withdrawal: Option<u64>,
+    next_withdrawal: u64,
 }
 
-impl Walk<'_> {
-    fn step_of(&self, position: u32) -> u64 {
-        self.round.inputs.events.len() as u64 + u64::from(position)
+impl<'a> Walk<'a> {
+    pub fn new(header: &'a Header, events: &'a [HeadEvent], party: Party) -> Self {
+        Self { header, events, party, next_withdrawal: header.withdrawals.count }
     }
 
-    /// The header counts withdrawals up to the round's end, so the first one met counts back.
-    fn take_withdrawal_number(&mut self, position: u32) -> u64 {
-        let next = self.next_withdrawal.get_or_insert_with(|| {
-            let outputs = applied(self.round, position.into()).flat_map(|(.., body)| body.outputs);
-            let left = outputs.filter(|output| output.to_main_ledger).count();
-            self.round.header.withdrawals.count.saturating_sub(left as u64)
-        });
-        std::mem::replace(next, next.saturating_add(1))
+    /// The header counts withdrawals up to the round's end, so those still to come are taken off.
+    pub fn count_back(&mut self, withdrawals: u64) {
+        self.next_withdrawal = self.next_withdrawal.saturating_sub(withdrawals);
     }
 
-    fn transfer(&mut self, position: u32, id: TransferId, body: &Body) -> Vec<Movement> {
-        let (round, party, step) = (self.round, self.party, self.step_of(position));
-        let all = &round.results.debits;
-        let debits = &all[all.partition_point(|(at, _)| *at < position)..];
-        let debits = &debits[..debits.iter().take_while(|(at, _)| *at == position).count()];
-        let payers = || debits.iter().map(|(_, debit)| debit.address).collect();
+    /// The position of the first transfer that has movements at or after a cursor's position.
+    pub fn transfer_at(&self, position: u64) -> u64 {
+        (position / STEP_POSITIONS).saturating_sub(self.events.len() as u64)
+    }
+
+    pub fn deposits(&self) -> Vec<Movement> {
+        let mut found = Vec::new();
+        for (event, step) in self.events.iter().zip(0..) {
+            if let EventKind::Absorbed { number, id, entries } = &event.kind
+                && *number < self.header.deposits.count
+            {
+                let own = entries.iter().enumerate();
+                for (index, entry) in own.filter(|(_, it)| self.party.includes(&it.address)) {
+                    let made = EntryId::of_deposit(*id, index);
+                    let kind = MovementKind::Deposit { number: *number, entry: made };
+                    found.push(movement(self.header, step, index, *id, *entry, kind));
+                }
+            }
+        }
+        found
+    }
+
+    fn take_withdrawal_number(&mut self) -> u64 {
+        let next = self.next_withdrawal.saturating_add(1);
+        std::mem::replace(&mut self.next_withdrawal, next)
+    }
+
+    pub fn transfer(&mut self, applied: &AppliedTransfer) -> Vec<Movement> {
+        let AppliedTransfer { position, transfer: Transfer { body, .. }, debits } = applied;
+        let (header, party) = (self.header, self.party);
+        let step = self.events.len() as u64 + u64::from(*position);
+        // Most transfers are none of the party's business, and need not be hashed.
+        let id = LazyCell::new(|| body.id());
+        let payers = || debits.iter().map(|debit| debit.address).collect();
 
         let mut found = Vec::new();
-        for (item, (_, debit)) in debits.iter().enumerate() {
+        for (item, debit) in debits.iter().enumerate() {
             if party.includes(&debit.address) {
                 let (inputs, outputs) = (body.inputs.clone(), body.outputs.clone());
                 let kind = MovementKind::Spent { inputs, outputs };
-                found.push(movement(round, step, item, id, *debit, kind));
+                found.push(movement(header, step, item, *id, *debit, kind));
             }
         }
         let is_payer = !found.is_empty();
         let (changes, mut split_changes) = (changes(&found, &body.outputs), Vec::new());
         for (index, output) in body.outputs.iter().enumerate() {
-            let withdrawal = output.to_main_ledger.then(|| self.take_withdrawal_number(position));
+            let withdrawal = output.to_main_ledger.then(|| self.take_withdrawal_number());
             if !(party.includes(&output.address) || (is_payer && withdrawal.is_some())) {
                 continue;
             }
@@ -202,11 +203,11 @@ impl Walk<'_> {
                 let kind = match withdrawal {
                     Some(number) => MovementKind::Withdrawal { number, reference, from },
                     None => {
-                        let entry = EntryId::of_output(id, index);
+                        let entry = EntryId::of_output(*id, index);
                         MovementKind::Received { entry, reference, from, is_change }
                     }
                 };
-                movement(round, step, item, id, Entry { amount, ..output.entry() }, kind)
+                movement(header, step, item, *id, Entry { amount, ..output.entry() }, kind)
             };
             let (item, change) = (debits.len() + index, changes.get(index).copied().unwrap_or(0));
             if change == output.amount {

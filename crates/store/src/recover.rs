@@ -6,8 +6,9 @@ use borsh::BorshDeserialize;
 use headwater_format::{CheckpointRef, HeadId, decode};
 
 use crate::checkpoint::Checkpoints;
-use crate::files::{self, SegmentId};
+use crate::files::{self, FORMAT_VERSION, SegmentId};
 use crate::frame::{Frame, Kind, Scan};
+use crate::history::History;
 use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
 use crate::{Archive, Disk, Log, Record, StoreConfig, Summary, is_damage};
@@ -21,7 +22,7 @@ pub fn open(
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Archive, Summary)> {
-    let identified = files::check_identity(&*disk, head)?;
+    let version = files::check_identity(&*disk, head)?;
     let names = disk.list()?;
     let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::from_log_name(name)).collect();
     ids.sort();
@@ -30,20 +31,26 @@ pub fn open(
     let tails = recovery.read_newest(&*disk, head, &ids)?;
     let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
+    let history = History::open(&*disk, &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
     let Recovery { facts, mut repairs, is_damaged, .. } = recovery;
-    if !identified && !written.is_empty() {
+    if version.is_none() && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
     }
 
-    let failure = (if identified { Ok(()) } else { files::write_identity(&*disk, head) })
-        .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
-        .and_then(|()| disk.sync_directory())
-        .err();
+    let failure = (if version == Some(FORMAT_VERSION) {
+        Ok(())
+    } else {
+        files::write_identity(&*disk, head)
+    })
+    .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
+    .and_then(|()| disk.sync_directory())
+    .err();
     repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
 
     let stock = Stock::new(&ids, written);
-    let archive = Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints);
+    let archive =
+        Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history);
     let log = Log::new(archive.clone(), head, facts.clone(), failure);
     Ok((log, archive, Summary { repairs, is_damaged, ..facts }))
 }

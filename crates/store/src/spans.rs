@@ -106,6 +106,11 @@ impl Spans {
         }
     }
 
+    /// A round that is only signed may yet be replaced, whatever its number.
+    pub fn certified_rounds(&self) -> Range<u64> {
+        self.rounds.start..(self.certified + 1).clamp(self.rounds.start, self.rounds.end)
+    }
+
     /// Makes the log start at `first`, or as near as it reaches.
     pub fn forget_below(&mut self, first: u64) {
         self.rounds.start = first.clamp(self.rounds.start, self.rounds.end);

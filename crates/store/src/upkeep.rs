@@ -1,8 +1,8 @@
 //! Background work: the next segment, index files, and pruning.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::{Arc, atomic::Ordering};
+use std::{io, ops::RangeInclusive};
 
 use crate::archive::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId};
@@ -12,8 +12,8 @@ use crate::{Archive, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
 const LARGE_WRITE_BYTES: u32 = 128 << 10;
-/// Pruned segments kept for reuse.
-const KEPT_FREE: usize = 2;
+/// Pruned segments kept for reuse. A checkpoint frees many at once.
+const KEPT_FREE: RangeInclusive<u64> = 2..=16;
 
 /// The size of the log and its indexes. Above the limit, nothing more could be pruned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,6 +38,8 @@ pub(crate) struct Stock {
     /// How much the log wrote to the segment before that.
     filled_bytes: u64,
     writes_are_large: bool,
+    /// How many segments the last cut freed. The log needs about as many until the next.
+    last_cut: u64,
 }
 
 /// The next spare, while it is being filled with zeros.
@@ -60,6 +62,7 @@ impl Stock {
             next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
             filled_bytes: 0,
             writes_are_large: false,
+            last_cut: 0,
         }
     }
 
@@ -80,7 +83,7 @@ impl Catalog {
         u64::from(span.bytes.end) + index.unwrap_or(0)
     }
 
-    fn history_bytes(&self) -> u64 {
+    fn log_bytes(&self) -> u64 {
         self.logged.spans.iter().map(|span| self.span_bytes(span)).sum()
     }
 
@@ -117,8 +120,9 @@ impl Archive {
         self.shared.upkeep_due.store(true, Ordering::Relaxed);
     }
 
-    /// Never cuts rounds above `checkpoint`, the certified one, nor that checkpoint. The log works
-    /// without this, only slower and without bound. Run it off the log's thread.
+    /// Never cuts rounds that history lacks, nor any above `checkpoint`, the certified one, nor that
+    /// checkpoint. The log works without this, only slower and without bound. Run it off the log's
+    /// thread.
     pub fn upkeep(&self, checkpoint: u64) -> io::Result<Usage> {
         let _alone = self.shared.upkeeping.lock();
         self.shared.upkeep_due.store(false, Ordering::Relaxed);
@@ -132,8 +136,16 @@ impl Archive {
         ];
         steps.into_iter().collect::<io::Result<()>>()?;
         self.prune(checkpoint);
-        let bytes = self.catalog().history_bytes();
+        let bytes = self.catalog().log_bytes();
         Ok(Usage { bytes, limit_bytes: self.shared.config.history_bytes })
+    }
+
+    /// What the limit leaves for parts that the object store has too.
+    pub(crate) fn room_for_parts(&self) -> u64 {
+        let (config, catalog) = (&self.shared.config, self.catalog());
+        let spare_bytes =
+            (catalog.free_segments().len() as u64 + 2) * config.largest_segment_bytes();
+        config.history_bytes.saturating_sub(catalog.log_bytes() + spare_bytes)
     }
 
     /// The log's next segment and how much it should hold, given what went into the last.
@@ -142,6 +154,7 @@ impl Archive {
         filled_bytes: u32,
         writes: u32,
     ) -> io::Result<(SegmentId, Arc<dyn DiskFile>, u64)> {
+        self.shared.config.require_room(&*self.shared.disk)?;
         let secret = self.shared.disk.secret();
         let mut catalog = self.catalog();
         catalog.stock.filled_bytes = filled_bytes.into();
@@ -227,13 +240,22 @@ impl Archive {
         let config = &self.shared.config;
         // Leaves room for what the log writes before the next upkeep.
         let target = config.history_bytes.saturating_sub(2 * config.largest_segment_bytes());
+        // The way back if the certified checkpoint rots. Skipped transfers are found that long, too.
+        let older = self.checkpoints().into_iter().map(|older| older.number);
+        let fallback = older.filter(|number| *number < checkpoint).max().unwrap_or(0);
+        let first = self.rounds().start;
+        let covered_end = self.history_covers_until(first);
         let mut catalog = self.catalog();
-        let (mut bytes, mut count) = (catalog.history_bytes(), 0);
+        if catalog.logged.rounds.start < first {
+            return;
+        }
+        let (mut bytes, mut count) = (catalog.log_bytes(), 0);
         // The newest may still grow.
         for span in catalog.logged.spans.split_last().map_or(&[][..], |(_, older)| older) {
             let end = span.rounds.end.max(span.certificates.end);
             let is_forgotten = end <= catalog.logged.rounds.start;
-            let may_go = bytes > target && end <= checkpoint.saturating_add(1);
+            let last_to_go = if bytes > target { checkpoint } else { fallback };
+            let may_go = end <= covered_end.min(last_to_go.saturating_add(1));
             if !is_forgotten && !may_go {
                 break;
             }
@@ -241,6 +263,9 @@ impl Archive {
             count += 1;
         }
         catalog.logged.drop_spans(count);
+        if count > 0 {
+            catalog.stock.last_cut = count as u64;
+        }
     }
 
     fn index_segments(&self) -> io::Result<()> {
@@ -279,7 +304,14 @@ impl Archive {
         let dropped: Vec<_> = catalog.segments.extract_if(.., |id, _| !live.contains(id)).collect();
         let last_read = catalog.last_read.take();
         let mut free = catalog.free_segments();
-        free.truncate(free.len().saturating_sub(KEPT_FREE));
+        let config = &self.shared.config;
+        let room = config.history_bytes.saturating_sub(catalog.log_bytes());
+        let kept = catalog
+            .stock
+            .last_cut
+            .min(room / config.largest_segment_bytes())
+            .clamp(*KEPT_FREE.start(), *KEPT_FREE.end());
+        free.truncate(free.len().saturating_sub(kept as usize));
         free.iter().for_each(|id| _ = catalog.stock.used.remove(id));
         drop(catalog);
         drop((dropped, last_read));

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
-use headwater_head::{self as head, Found, LinkId, NodeRole};
+use headwater_head::{self as head, LinkId, NodeRole};
 use headwater_store::Record;
 
 use super::Replica;
@@ -195,7 +195,7 @@ impl Replica {
         match message {
             head::Message::Fetch(asked) => self.member.serve_mate(self.now, link, asked),
             message => {
-                if matches!(message, head::Message::Fetched { found: Found::Nothing, .. })
+                if matches!(&message, head::Message::Fetched { found, .. } if found.is_nothing())
                     && self
                         .mates
                         .leader()

@@ -15,21 +15,16 @@ pub(crate) struct StoreUpkeep {
     /// When the last one started, and how much of the log it could see.
     started_us: u64,
     saw: LogPosition,
-    history_from: u64,
     is_log_over_limit: bool,
 }
 
 impl StoreUpkeep {
-    pub fn on_loaded(&mut self, history_from: u64) {
-        (self.history_from, self.is_wanted) = (history_from, true);
+    pub fn on_loaded(&mut self) {
+        self.is_wanted = true;
     }
 
     pub fn on_checkpoint_finished(&mut self) {
         self.is_wanted = true;
-    }
-
-    pub fn history_from(&self) -> u64 {
-        self.history_from
     }
 
     /// Only the next checkpoint will let it be cut.
@@ -57,9 +52,7 @@ impl StoreUpkeep {
     /// `upkeep` is None if it failed.
     pub fn on_done(&mut self, upkeep: Option<&Upkeep>) {
         self.is_running = false;
-        let Some(&Upkeep { usage, history_from, has_more, .. }) = upkeep else { return };
-        // This upkeep may have looked before a rebase reached the disk.
-        self.history_from = history_from.max(self.history_from);
+        let Some(&Upkeep { usage, has_more, .. }) = upkeep else { return };
         self.is_log_over_limit = !has_more && usage.bytes > usage.limit_bytes;
         if has_more {
             (self.is_wanted, self.started_us) = (true, 0);

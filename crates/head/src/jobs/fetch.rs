@@ -14,6 +14,7 @@ const REPLY_BYTES: usize = 4 * 1024 * 1024;
 pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
     match asked {
         Fetch::Rounds { from } => find_rounds(archive, from),
+        Fetch::History { from, until } => archive.offer_history(from..until).map(Found::History),
         Fetch::Index { checkpoint } => {
             Ok(archive.checkpoint_index(checkpoint)?.map_or(Found::Nothing, Found::Index))
         }

@@ -46,7 +46,6 @@ pub(crate) struct Loaded {
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
     pub checkpoints: Vec<CheckpointRef>,
-    pub history_from: u64,
     pub troubles: Vec<Notice>,
 }
 
@@ -69,9 +68,8 @@ pub(crate) fn load(
     let Loaded { mut troubles, .. } = { loaded };
     troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
     let loaded = load_through(archive, manifest, hash_seed, anchor);
-    let history_from = loaded.state.header().number + 1;
     troubles.extend(loaded.troubles);
-    Loaded { needs_rebase: true, history_from, troubles, ..loaded }
+    Loaded { needs_rebase: true, troubles, ..loaded }
 }
 
 /// A follower's uncertified rounds may be replaced at any moment, also while they are being read.
@@ -114,8 +112,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         let mut loaded = load_through(archive, manifest, hash_seed, base);
         troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
         loaded.troubles.extend(troubles);
-        let history_from = loaded.state.header().number + 1;
-        return Loaded { needs_rebase: true, history_from, ..loaded };
+        return Loaded { needs_rebase: true, ..loaded };
     }
     let (number, logged) = (state.header().number, archive.rounds());
     let certified = logged_certified.min(number);
@@ -130,7 +127,6 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: archive.checkpoints(),
-        history_from: if needs_rebase { number + 1 } else { logged.start },
         troubles,
     }
 }

@@ -6,6 +6,7 @@ mod chain;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
 pub(crate) mod fetch;
+pub(crate) mod fill;
 pub(crate) mod load;
 pub(crate) mod upkeep;
 pub(crate) mod verdicts;
@@ -21,6 +22,7 @@ use headwater_store::{Archive, Horizon};
 use self::checkpoint::{Downloaded, Pieces};
 use self::checks::{CheckedChunk, ChunkId};
 use self::fetch::VerifiedRound;
+use self::fill::{FillProgress, FillStep};
 use self::load::Loaded;
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
@@ -42,7 +44,7 @@ pub enum JobKind {
     Disk,
     /// Reads history for clients.
     ClientDisk,
-    /// Reads for a peer that is catching up.
+    /// Reads for a peer that is catching up, or takes in history from one.
     PeerDisk,
 }
 
@@ -100,6 +102,7 @@ pub(crate) enum Task {
         pieces: Vec<Vec<u8>>,
     },
     Upkeep,
+    Fill(FillStep),
 }
 
 pub(crate) enum Finished {
@@ -138,6 +141,7 @@ pub(crate) enum Finished {
     CheckpointWritten(io::Result<Option<CheckpointRef>>),
     Downloaded(io::Result<Downloaded>),
     Upkeep(io::Result<Upkeep>),
+    Filled(FillProgress),
 }
 
 impl Finished {
@@ -152,6 +156,7 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Task::CheckVotes(_)
+            | Task::Fill(FillStep::Look)
             | Task::CheckSubmissions { is_light: true, .. }
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }
@@ -165,7 +170,7 @@ impl Job {
             | Task::StoreDownload { .. }
             | Task::Upkeep => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
-            Task::Serve { .. } => JobKind::PeerDisk,
+            Task::Serve { .. } | Task::Fill(_) => JobKind::PeerDisk,
         }
     }
 
@@ -205,6 +210,7 @@ impl Job {
             Task::StoreDownload { number, stored, wanted, pieces } => Finished::Downloaded(
                 checkpoint::store_download(archive, number, stored, &wanted, pieces),
             ),
+            Task::Fill(step) => Finished::Filled(step.run(archive)),
             Task::Upkeep => Finished::Upkeep(upkeep::run(archive)),
         };
         Done(finished, self.1)

@@ -8,7 +8,6 @@ use super::load::anchor;
 
 pub(crate) struct Upkeep {
     pub usage: Usage,
-    pub history_from: u64,
     pub has_more: bool,
     /// Damage has cut the log off from the certified checkpoint.
     pub is_log_cut_off: bool,
@@ -16,11 +15,11 @@ pub(crate) struct Upkeep {
 
 pub(super) fn run(archive: &Archive) -> io::Result<Upkeep> {
     // A peer catches up from the certified checkpoint, and this member restarts from one that it
-    // has itself, so history stays from the older of the two.
+    // has itself, so the log stays from the older of the two.
     let newest = archive.certified().and_then(|number| archive.certificate(number).ok().flatten());
     let certified = newest.map(|certificate| certificate.header.checkpoint.number);
     let usage = archive.upkeep(anchor(archive, certified.unwrap_or(0)))?;
-    let history_from = archive.rounds().start;
-    let is_log_cut_off = history_from > anchor(archive, certified.unwrap_or(u64::MAX)) + 1;
-    Ok(Upkeep { usage, history_from, has_more: archive.needs_upkeep(), is_log_cut_off })
+    let first = archive.rounds().start;
+    let is_log_cut_off = first > anchor(archive, certified.unwrap_or(u64::MAX)) + 1;
+    Ok(Upkeep { usage, has_more: archive.needs_upkeep(), is_log_cut_off })
 }

@@ -46,7 +46,7 @@ impl Question {
         };
         // History that cannot be read proves nothing either way.
         let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
-        match (verdict.unwrap_or(Answer::Unknown), self.refusal) {
+        match (verdict.unwrap_or(Answer::Refused(Refusal::NotHereYet)), self.refusal) {
             (verdict, _) if verdict.is_unsure() && self.is_left_out => {
                 Answer::Rejected(Rejection::Settled)
             }

@@ -1,11 +1,13 @@
 //! Brings this member and its peers level, after a new link or a loss of data.
 
 mod catch_up;
+mod filling;
 mod greeting;
 mod replay;
 mod serving;
 
 pub(crate) use catch_up::{CatchUp, Verified};
+pub(crate) use filling::Filling;
 pub(crate) use greeting::greeting;
 pub(crate) use replay::{Conflict, replay};
 pub(crate) use serving::Serving;

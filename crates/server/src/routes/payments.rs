@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State, routing::get};
-use headwater_api::{ApiError, FROM_NOW, Payment, PaymentKind, Payments, PaymentsQuery};
-use headwater_store::{
-    self as store, Cursor, HistoryError, Horizon, Movement, MovementKind, Party,
-};
+use headwater_api::{FROM_NOW, Payment, PaymentKind, Payments, PaymentsQuery};
+use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::addresses::PathAddress;
@@ -47,9 +45,7 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery) -> Result<Response>
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
-        let found = app.with_archive(move |archive| {
-            archive.payments(party, from, limit, at).map_err(unreadable)
-        });
+        let found = app.read_history(move |archive| archive.payments(party, from, limit, at));
         let mut found = found.await?;
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
@@ -99,11 +95,4 @@ fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) ->
     };
     let (snapshot, cursor) = (cursor.snapshot, cursor.after().to_string());
     Payment { cursor, snapshot, time_ms, id, address, amount, kind }
-}
-
-fn unreadable(error: HistoryError) -> Problem {
-    match error {
-        HistoryError::Pruned { first } => ApiError::pruned(first).into(),
-        HistoryError::Io(error) => error.into(),
-    }
 }

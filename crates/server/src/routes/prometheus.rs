@@ -4,7 +4,9 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use headwater_api::{Condition, ErrorCode, LaneRoom, LedgerStatus, NodeStatus, Status};
+use headwater_api::{
+    Condition, ErrorCode, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus, Status,
+};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
@@ -29,10 +31,11 @@ pub fn routes() -> Routes {
 }
 
 async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
-    let NodeStatus { member, disk, .. } = node_status(&app).await?;
+    let NodeStatus { member, disk, history, .. } = node_status(&app).await?;
     let mut gauges = Gauges(Registry::with_prefix("headwater"));
     gauges.of_member(&member);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
+    gauges.of_history(&history);
     if let Some(disk) = disk {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);
         gauges.add("disk_size_bytes", "Size of the data folder's file system", disk.total_bytes);
@@ -74,6 +77,21 @@ impl Gauges {
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
         let in_transit = status.withdrawals_in_transit;
         self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
+    }
+
+    fn of_history(&mut self, history: &HistoryStatus) {
+        self.add("history_bytes", "History on this disk, with its index", history.bytes);
+        self.add("history_missing_snapshots", "Still to be filled in", history.missing_snapshots);
+        self.add("history_troubles", "Its tasks that fail", history.troubles.len() as u64);
+        if let Some(bytes) = history.stored_bytes {
+            self.add("history_stored_bytes", "History in the object store", bytes);
+        }
+        if let Some(since_ms) = history.since_ms {
+            self.seconds("history_start_time", "Unix time of the oldest history", since_ms);
+        }
+        if let Some(days) = history.days_until_full {
+            self.0.register("disk_full_in_days", "At history's rate", ConstGauge::new(days));
+        }
     }
 
     fn of_ledger(&mut self, ledger: &LedgerStatus) {

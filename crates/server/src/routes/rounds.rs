@@ -1,13 +1,13 @@
-//! Saved rounds in full, for archives and statements.
+//! What saved rounds applied, for archives and statements.
 
 use axum::{extract::State, routing::get};
-use headwater_api::{FullRound, SnapshotsQuery};
+use headwater_api::SnapshotsQuery;
 use headwater_format::{encode, encoded_len};
 
 use super::snapshots::await_range;
 use crate::app::{Routes, Shared};
 use crate::extract::{self, Query};
-use crate::history::{certified_through, check_kept, numbers};
+use crate::history::{numbers, until_hole};
 use crate::problem::Result;
 
 /// A reply ends at the first certificate past this size.
@@ -20,17 +20,13 @@ pub fn routes() -> Routes {
 async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result<Vec<u8>> {
     let limit = extract::limit(query.limit)?;
     let (after, saved) = await_range(&app, query).await?;
-    app.with_archive(move |archive| {
+    app.read_history(move |archive| {
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
-        for number in numbers(after, certified_through(archive, saved)) {
-            let certificate = archive.certificate(number)?;
-            let Some(round) = archive.round(number)? else {
-                check_kept(archive, number)?;
-                break;
-            };
-            let (is_certified, full) = (certificate.is_some(), FullRound { round, certificate });
-            bytes += encoded_len(&full);
-            rounds.push(full);
+        for round in until_hole(numbers(after, saved), |number| archive.applied_round(number)) {
+            let round = round?;
+            let is_certified = round.certificate.is_some();
+            bytes += encoded_len(&round);
+            rounds.push(round);
             if is_certified {
                 certified = rounds.len();
                 if certified >= limit || bytes >= REPLY_BYTES {

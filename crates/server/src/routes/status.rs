@@ -1,6 +1,6 @@
 //! What a member can say with no help from its peers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{DiskSpace, ErrorCode, NodeStatus};
@@ -23,7 +23,9 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
     });
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
-    Ok(NodeStatus { member, version, recent: app.metrics.recent(), disk })
+    let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+    let history = app.backend.archive.history_status(now_ms).unwrap_or_default();
+    Ok(NodeStatus { member, version, recent: app.metrics.recent(), disk, history })
 }
 
 async fn manifest(State(app): Shared) -> Json<Arc<Manifest>> {

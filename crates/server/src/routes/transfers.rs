@@ -19,6 +19,7 @@ use crate::extract::{self, Body, Path, Query};
 use crate::problem::{Problem, Result};
 use crate::{access::Grant, submit};
 
+const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 const DEFAULT_WAIT_MS: u64 = 10_000;
 /// For the token's credit, and for room in the member's queue.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,21 +90,37 @@ async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result
 }
 
 async fn lookup(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<TransferAnswer>> {
-    app.ask(Request::Lookup { id }, |reply| match reply {
-        Reply::Lookup(answer) => Some(Json(TransferAnswer::new(Some(id), answer))),
-        _ => None,
-    })
-    .await
+    let ask = || {
+        app.ask(Request::Lookup { id }, |reply| match reply {
+            Reply::Lookup(answer) => Some(answer),
+            _ => None,
+        })
+    };
+    let answer = app.patiently(ask, |answer| *answer == NOT_HERE_YET).await?;
+    Ok(Json(TransferAnswer::new(Some(id), answer)))
+}
+
+/// Whether more history would give a receipt, or show that there is none.
+fn lacks_history(answer: &Answer) -> bool {
+    matches!(*answer, Answer::Saved { .. } | NOT_HERE_YET)
 }
 
 async fn receipt(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<Box<Receipt>>> {
-    let found = app.ask(Request::Receipt { id }, |reply| match reply {
-        Reply::Receipt(found) => Some(found),
-        _ => None,
-    });
+    let ask = || {
+        app.ask(Request::Receipt { id }, |reply| match reply {
+            Reply::Receipt(found) => Some(found),
+            _ => None,
+        })
+    };
+    let found = app.patiently(ask, |found| found.as_ref().is_err_and(lacks_history));
     found.await?.map(Json).map_err(|answer| {
         let message = format!("this member has no receipt for that transfer: {}", explain(answer));
+        let code = match answer {
+            _ if lacks_history(&answer) => ErrorCode::NotHereYet,
+            Answer::Forgotten => ErrorCode::Pruned,
+            _ => ErrorCode::NotSaved,
+        };
         let answer = Some(Box::new(TransferAnswer::new(Some(id), answer)));
-        Problem(ApiError { answer, ..ApiError::new(ErrorCode::NotSaved, message) })
+        Problem(ApiError { answer, ..ApiError::new(code, message) })
     })
 }

@@ -71,12 +71,15 @@ async fn a_follower_with_no_cursor_waits_out_a_stall_for_the_barrier() {
 #[tokio::test]
 async fn a_cursor_before_history_is_an_error_and_not_a_gap() {
     let mut rig = Rig::start(|_| {}).await;
-    (1..=5).for_each(|_| rig.log_round(true));
+    (1..=5).for_each(|_| drop(rig.head.certify()));
     rig.log.append(&[Record::Rebase(5)]).unwrap();
     rig.log_round(true);
     rig.saved.send_replace(6);
     let client = rig.client(Scope::Read);
     let owner = rig.head.members[0].funds.public();
+    let lacking = client.owner_payments(&owner, &Default::default()).await.unwrap_err();
+    assert!(lacking.is_transient() && lacking.code() == Some(ErrorCode::NotHereYet));
+    rig.archive.pause_filling(6, true).unwrap();
     for error in [
         client.snapshots(after(4)).await.unwrap_err(),
         client.history(after(4)).await.unwrap_err(),

@@ -10,7 +10,7 @@ use headwater_http::{Scope, Server, ServerConfig, Token, TokenConfig};
 use headwater_ledger::testkit::{LEDGER_ID, TestHead, terms};
 use headwater_ledger_net::LedgerClient;
 use headwater_server::{Backend, Call};
-use headwater_store::{FakeDisk, Log, Record, StoreConfig};
+use headwater_store::{Archive, FakeDisk, Log, Record, StoreConfig};
 use tempfile::TempDir;
 use tokio::sync::{mpsc, watch};
 
@@ -21,6 +21,7 @@ pub struct Rig {
     pub saved: watch::Sender<u64>,
     pub head: TestHead,
     pub log: Log,
+    pub archive: Archive,
     pub url: String,
     pub folder: TempDir,
     config: ServerConfig,
@@ -54,14 +55,14 @@ impl Rig {
         let backend = Backend {
             calls: send,
             saved: saved.subscribe(),
-            archive,
+            archive: archive.clone(),
             manifest: head.manifest.clone().into(),
             // Never asked here.
             ledger: LedgerClient::new(&url, None).unwrap(),
             data_dir: folder.path().into(),
         };
         tokio::spawn(headwater_server::serve(server, backend, std::future::pending()));
-        Self { calls, saved, head, log, url, folder, config }
+        Self { calls, saved, head, log, archive, url, folder, config }
     }
 
     pub fn token(&self, scope: Scope) -> Token {

@@ -4,12 +4,10 @@ mod faults;
 mod rules;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use headwater_format::{Signature, encode};
 use headwater_group::{Config, Effect, Event, Notice};
 use headwater_head::{self as head, Incarnation};
-use headwater_store::Archive;
 
 pub use self::faults::GroupFault;
 use crate::Verdict;
@@ -29,8 +27,6 @@ pub struct Group {
     led_since_us: BTreeMap<u64, u64>,
     /// The last time that it gained or lost a leader or a link.
     stirred_us: u64,
-    /// The latest start that any of its nodes' logs has been seen to have.
-    history_from: u64,
 }
 
 impl World {
@@ -42,17 +38,8 @@ impl World {
             self.nodes.push(Node::new(head, member, false, &mut self.dice));
         }
         nodes.into_iter().for_each(|node| self.nodes[node].listed = Some(nodes));
-        let (replacing, has_lost_data, signed, led_since_us, stirred_us, history_from) =
-            Default::default();
-        let group = Group {
-            nodes,
-            replacing,
-            has_lost_data,
-            signed,
-            led_since_us,
-            stirred_us,
-            history_from,
-        };
+        let (replacing, has_lost_data, signed, led_since_us, stirred_us) = Default::default();
+        let group = Group { nodes, replacing, has_lost_data, signed, led_since_us, stirred_us };
         self.heads[head].groups.insert(member, group);
     }
 
@@ -115,18 +102,7 @@ impl World {
         Ok(())
     }
 
-    /// The rounds that whichever node has answered for a group must know of.
-    pub(crate) fn history_of_group(&mut self, node: usize) -> Option<Range<u64>> {
-        let archives = self.group_of(node)?.nodes.map(|node| self.nodes[node].archive());
-        let logs = archives.into_iter().flatten().map(Archive::rounds);
-        let shared = logs.reduce(|a, b| a.start.max(b.start)..a.end.min(b.end)).unwrap_or(0..0);
-        let group = self.group_mut(node)?;
-        group.history_from = group.history_from.max(shared.start);
-        Some(group.history_from..shared.end)
-    }
-
     pub(crate) fn stir(&mut self, node: usize) {
-        self.history_of_group(node);
         let now_us = self.now_us();
         self.group_mut(node).into_iter().for_each(|group| group.stirred_us = now_us);
     }

@@ -4,6 +4,7 @@ mod disputes;
 mod endpoints;
 mod funding;
 mod groups;
+mod history;
 mod junk;
 mod mass_close;
 mod mutants;

@@ -48,7 +48,6 @@ macro_rules! caught_by_seeds {
 caught_by_seeds! {
     events_before_final: "events-before-final",
     forget_pending: "forget-pending",
-    guess_rejected: "guess-rejected",
     hold_before_sync: "hold-before-sync",
     hold_before_tower: "hold-before-tower",
     no_contest: "no-contest",

@@ -3,12 +3,17 @@
 use headwater_format::{Answer, Body, Entry, EntryId, Output, Phase, encode};
 use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
-use headwater_store::{Disk, StoreConfig};
+use headwater_store::{Disk, FakeDisk, StoreConfig};
 
 use crate::script::{Script, funded, with_liar};
 
-fn history_from(world: &World, node: usize) -> u64 {
+fn log_start(world: &World, node: usize) -> u64 {
     world.nodes[node].archive().expect("the node is up").rounds().start
+}
+
+fn bytes_outside_history(disk: &FakeDisk) -> u64 {
+    let names = disk.list().unwrap().into_iter().filter(|name| !name.starts_with("history/"));
+    names.map(|name| disk.open(&name).unwrap().size().unwrap()).sum()
 }
 
 fn checkpoint(world: &World) -> u64 {
@@ -29,7 +34,7 @@ fn at_every_step(fault: impl Fn(u64) -> Fault) -> Verdict {
             world.run_us(30_000)?;
         }
         if world.nodes[0].is_up() {
-            assert!(after > 20 && history_from(&world, 0) > 1, "it ended after {after} steps");
+            assert!(after > 20 && log_start(&world, 0) > 1, "it ended after {after} steps");
             break;
         }
         world.heal_all()?;
@@ -49,11 +54,11 @@ fn a_power_loss_at_every_disk_write_loses_nothing() -> Verdict {
 }
 
 #[test]
-fn a_member_further_behind_than_history_is_kept_catches_up() -> Verdict {
+fn a_member_further_behind_than_the_log_is_kept_catches_up() -> Verdict {
     let mut world = funded()?;
     world.back_up(1);
     let left_at = world.saved();
-    while [0, 2].iter().any(|node| history_from(&world, *node) <= left_at + 1) {
+    while [0, 2].iter().any(|node| log_start(&world, *node) <= left_at + 1) {
         world.trade(10)?;
     }
     world.inject_for(Fault::LoseData { node: 1, damage: Damage::OldCopy }, 1)?;
@@ -128,12 +133,12 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     // Once the peer's history starts after that round, the checkpoint is the only way back.
     for _ in 0..10 {
         world.run_blocks(2)?;
-        if history_from(&world, 1) <= round {
+        if log_start(&world, 1) <= round {
             world.wipe(1)?;
         }
     }
     world.trade(2)?;
-    assert_eq!((history_from(&world, 1), checkpoint(&world)), (round + 1, round));
+    assert_eq!((log_start(&world, 1), checkpoint(&world)), (round + 1, round));
     world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
     world.run_blocks(2)?;
     world.trade(2)?;
@@ -143,7 +148,7 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     assert!(!world.heads[0].model.saved_in.contains_key(&id));
     let reply = world.reply_to(0, Request::Receipt { id })?;
     assert!(matches!(reply, Some(Reply::Receipt(Err(Answer::Unknown)))), "{reply:?}");
-    assert_eq!(world.status_of(0)?.history_from, round + 1);
+    assert_eq!(log_start(&world, 0), round + 1);
     world.exit(0)
 }
 
@@ -228,7 +233,12 @@ fn a_full_disk_and_a_restart_from_a_checkpoint_lose_no_waiting_deposit() -> Verd
     while world.status_of(1)?.condition != Condition::Halted {
         world.pay(0, 1)?;
     }
-    assert!(world.status_of(1)?.halted.is_some_and(|why| why.contains("space")));
+    assert!(
+        world
+            .status_of(1)?
+            .halted
+            .is_some_and(|why| why.contains("nearly full") || why.contains("space"))
+    );
     assert!(!world.is_credited(deposit));
     world.heal_all()?;
     world.wait_for("the credit", |world| world.is_credited(deposit))?;
@@ -274,16 +284,17 @@ fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -
             world.use_head(0);
             world.run_errand(0, Errand::Pay);
             world.run_us(60_000)?;
-            bytes = bytes.max(world.nodes[0].disk.used_bytes());
+            bytes = bytes.max(bytes_outside_history(&world.nodes[0].disk));
             rounds_to_replay = rounds_to_replay.max(world.saved() - checkpoint(&world));
         }
         assert_eq!(world.status_of(0)?.open_transfers, 0);
         world.restart(0)?;
         peaks.push((bytes, rounds_to_replay));
     }
-    assert!(history_from(&world, 0) > world.saved() * 3 / 4);
-    let (bytes, rounds) = peaks[0];
-    assert!(peaks.iter().all(|peak| peak.0 <= bytes * 5 / 4 && peak.1 <= 2 * rounds), "{peaks:?}");
+    assert!(log_start(&world, 0) > world.saved() * 3 / 4);
+    // With its spare segments and the checkpoints.
+    let (bytes, rounds) = (world.setup.store.history_bytes * 3 / 4, peaks[0].1);
+    assert!(peaks.iter().all(|peak| peak.0 <= bytes && peak.1 <= 2 * rounds), "{peaks:?}");
     world.exit(0)
 }
 

@@ -8,22 +8,23 @@ const SEEDS_PER_CORE: u64 = 250;
 const LEAST_SEEDS: u64 = 1_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 22] = [
+const PATHS: &[&str] = &[
     "a certificate appeared for a round that the member lacked",
     "a bidder took dear bids back",
     "a bought block broke a window's run",
+    "answer: history is not here yet",
     "answer: pending",
     "answer: rejected, settled",
-    "answer: unknown",
     "checkpoint fetched",
     "closed after a stall",
     "damaged checkpoint dropped",
     "deposit absorbed, then refunded by Settle",
     "ending: only a watchtower is left",
-    "history cut short",
+    "history filled in",
     "lie: contest in the last block",
     "lie: in recovery",
     "lie: two lanes",
+    "log cut short",
     "pending transfers offered again at a start",
     "power lost in the middle of a write",
     "process fenced off by a newer one",
@@ -61,7 +62,7 @@ fn assert_seeds_pass_and_reach(first: u64, cost: u64, paths: &[&str]) {
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    assert_seeds_pass_and_reach(0, 1, &PATHS);
+    assert_seeds_pass_and_reach(0, 1, PATHS);
 }
 
 #[test]

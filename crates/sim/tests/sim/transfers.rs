@@ -48,10 +48,19 @@ fn rival_spends_at_overloaded_members_have_one_winner() -> Verdict {
 
 #[test]
 fn a_pending_transfer_is_saved_though_every_member_loses_power() -> Verdict {
-    let mut world = funded()?;
+    (0..20).try_for_each(lose_power_with_a_pending_transfer)
+}
+
+fn lose_power_with_a_pending_transfer(seed: u64) -> Verdict {
+    let mut world = World::funded(Setup::default(), seed)?;
     world.run_blocks(1)?;
     world.inject(Fault::Pause { node: 1 })?;
-    world.pay(0, 1)?;
+    // This one stalls the head. It must not take the entry that the next one spends.
+    let mut wallets = world.wallets(0);
+    let smallest = wallets.snapshot.entries.iter().min_by_key(|(_, entry)| entry.amount);
+    let first = wallets.pay(&smallest.map(|(id, entry)| [(*id, *entry)]).expect("it is funded"));
+    world.send_transfer(0, &first);
+    world.run_blocks(1)?;
     let payment = world.withdrawal(&[3]);
     let ticket = world.send_transfer(0, &payment);
     world.wait_for("pending", |world| world.heads[0].history.submissions[&ticket].was_pending)?;
@@ -63,9 +72,13 @@ fn a_pending_transfer_is_saved_though_every_member_loses_power() -> Verdict {
 #[test]
 fn a_pending_transfer_older_than_the_history_is_rejected_once_the_head_settles() -> Verdict {
     let mut world = funded()?;
-    while world.status_of(0)?.history_from <= 1 {
+    while world.nodes.iter().any(|node| node.archive().is_some_and(|it| it.rounds().start == 1)) {
         world.trade(30)?;
     }
+    (0..3).try_for_each(|node| world.lose_history(node))?;
+    world.trade(3)?;
+    world.run_blocks(4)?;
+    assert!(world.status_of(0)?.history_from > 1);
     let coin = world.wallets(0).snapshot.entries.iter().map(|(id, entry)| (*id, *entry)).next();
     let (coins, mut wallets) = ([coin.expect("the head is funded")], world.wallets(0));
     let body = Body { valid_from: None, valid_until: None, ..wallets.body(&coins) };

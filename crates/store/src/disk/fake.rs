@@ -6,6 +6,7 @@ use std::{io, mem, sync::Arc};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
+use super::fake_folder::FakeFolder;
 use super::unsynced::{Change, Unsynced};
 use super::{Disk, DiskFile};
 
@@ -143,10 +144,26 @@ impl Medium {
         self.unsynced_names.push(naming);
     }
 
+    fn sync_folder(&mut self, prefix: &str) {
+        let is_inside = |naming: &mut Naming| {
+            let name = naming.to.as_ref().or(naming.from.as_ref());
+            name.and_then(|name| name.strip_prefix(prefix)).is_some_and(|rest| !rest.contains('/'))
+        };
+        for naming in self.unsynced_names.extract_if(.., is_inside) {
+            naming.apply(&mut self.synced_names);
+        }
+        self.free_unnamed();
+    }
+
     fn sync_names(&mut self) {
         self.synced_names = self.names.clone();
         self.unsynced_names.clear();
-        let named: BTreeSet<_> = self.names.values().collect();
+        self.free_unnamed();
+    }
+
+    fn free_unnamed(&mut self) {
+        let unsynced = self.unsynced_names.iter().map(|naming| &naming.inode);
+        let named: BTreeSet<_> = self.synced_names.values().chain(unsynced).collect();
         self.contents.retain(|inode, content| content.handles > 0 || named.contains(inode));
     }
 
@@ -263,6 +280,13 @@ impl FakeDisk {
         self.0.lock().writes
     }
 
+    pub(super) fn sync_folder(&self, prefix: &str) -> io::Result<()> {
+        let mut medium = self.0.lock();
+        medium.count_write()?;
+        medium.sync_folder(prefix);
+        Ok(())
+    }
+
     fn handle(&self, medium: &mut Medium, inode: Inode) -> Arc<dyn DiskFile> {
         medium.contents.entry(inode).or_default().handles += 1;
         Arc::new(FakeFile { disk: self.clone(), inode, crashes: medium.crashes })
@@ -306,10 +330,17 @@ impl Disk for FakeDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        let mut medium = self.0.lock();
-        medium.count_write()?;
-        medium.sync_names();
-        Ok(())
+        self.sync_folder("")
+    }
+
+    fn folder(&self, name: &str) -> Arc<dyn Disk> {
+        Arc::new(FakeFolder::new(self.clone(), name))
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let medium = self.0.lock();
+        let free = |capacity: u64| capacity.saturating_sub(medium.used_bytes());
+        Ok(medium.capacity_bytes.map_or(u64::MAX, free))
     }
 
     fn secret(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The little that the store asks of a file system.
 
 mod fake;
+mod fake_folder;
 mod real;
 mod slow;
 mod unsynced;
@@ -11,7 +12,7 @@ pub use fake::FakeDisk;
 pub use real::RealDisk;
 pub use slow::SlowDisk;
 
-/// One flat directory. A crash may undo any change to it since the last [`Disk::sync_directory`].
+/// One directory. A crash may undo any change to it since the last [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
     /// Sorted.
     fn list(&self) -> io::Result<Vec<String>>;
@@ -21,6 +22,9 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+    /// A directory inside this one. It is made with its first file.
+    fn folder(&self, name: &str) -> Arc<dyn Disk>;
+    fn free_bytes(&self) -> io::Result<u64>;
     /// A number that nobody outside this machine can guess.
     fn secret(&self) -> u64;
 }

@@ -14,7 +14,8 @@ use super::{Disk, DiskFile};
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    directory: File,
+    is_inner: bool,
+    lock: Arc<File>,
 }
 
 impl RealDisk {
@@ -41,7 +42,7 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
-        Ok(Self { path, directory })
+        Ok(Self { path, is_inner: false, lock: Arc::new(directory) })
     }
 
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -60,6 +61,9 @@ fn create_folder(path: &Path) -> io::Result<()> {
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
+        if self.is_inner && !self.path.try_exists()? {
+            return Ok(names);
+        }
         for entry in fs::read_dir(&self.path)? {
             names.extend(entry?.file_name().into_string());
         }
@@ -68,7 +72,12 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.file(name, true)
+        match self.file(name, true) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_inner => {
+                create_folder(&self.path).and_then(|()| self.file(name, true))
+            }
+            other => other,
+        }
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -84,7 +93,17 @@ impl Disk for RealDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        File::open(&self.path)?.sync_all()
+    }
+
+    fn folder(&self, name: &str) -> Arc<dyn Disk> {
+        Arc::new(Self { path: self.path.join(name), is_inner: true, lock: self.lock.clone() })
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space =
+            rustix::fs::statvfs(&self.path).or_else(|_| rustix::fs::fstatvfs(&self.lock))?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
     fn secret(&self) -> u64 {

@@ -69,6 +69,14 @@ impl Disk for SlowDisk {
         self.inner.sync_directory()
     }
 
+    fn folder(&self, name: &str) -> Arc<dyn Disk> {
+        Arc::new(Self { inner: self.inner.folder(name), delay: self.delay.clone() })
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.inner.free_bytes()
+    }
+
     fn secret(&self) -> u64 {
         self.inner.secret()
     }

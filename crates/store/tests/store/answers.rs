@@ -2,10 +2,13 @@
 
 use headwater_format::Answer::{Rejected, Saved, Unknown};
 use headwater_format::*;
+use headwater_mutants::with_mutant;
 use headwater_store::Horizon;
 
 use crate::head::*;
 use crate::model::{key, saved};
+
+const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 
 fn refused(reason: Invalid) -> Answer {
     Answer::Refused(Refusal::Invalid(reason))
@@ -52,8 +55,8 @@ fn a_round_without_a_certificate_proves_nothing() {
     let mut head = Head::new();
     let [own, rival] = [BOB, ALICE].map(|to| by_alice(pay(&head.coins[..1], 100, to)));
     head.sign(&[&own]);
-    assert_eq!(head.submitted(&own, None, settled(2)), Unknown);
-    assert_eq!(head.submitted(&rival, None, settled(2)), Unknown);
+    assert_eq!(head.submitted(&own, None, settled(2)), NOT_HERE_YET);
+    assert_eq!(head.submitted(&rival, None, settled(2)), NOT_HERE_YET);
 }
 
 #[test]
@@ -88,7 +91,7 @@ fn a_bad_witness_never_counts_against_the_id() {
     // Nor does a forged copy show that the inputs were still unspent.
     head.forget();
     let last = head.save(&[&forged]);
-    assert_eq!(head.submitted(&good, None, settled(last)), Unknown);
+    assert_eq!(head.submitted(&good, None, settled(last)), NOT_HERE_YET);
 }
 
 #[test]
@@ -115,19 +118,27 @@ fn a_skip_that_is_proof_needs_no_older_history() {
 }
 
 #[test]
-fn a_transfer_saved_before_history_begins_is_unknown_and_never_rejected() {
+fn a_transfer_saved_before_history_begins_is_never_rejected() {
+    ask_for_one_saved_before_history_begins();
+    assert!(with_mutant("guess-rejected", ask_for_one_saved_before_history_begins).is_none());
+}
+
+fn ask_for_one_saved_before_history_begins() {
     let mut head = Head::new();
     head.height = 5;
     let body = pay(&head.coins[..1], 100, BOB);
     let paid = by_alice(Body { valid_from: Some(5), valid_until: Some(6), ..body });
     head.save(&[&paid]);
     head.forget();
-    assert_eq!(head.submitted(&paid, None, settled(2)), Unknown);
+    assert_eq!(head.submitted(&paid, None, settled(2)), NOT_HERE_YET);
     head.save(&[]);
     head.height = 50;
     let last = head.save(&[&paid]);
-    assert_eq!(head.submitted(&paid, Some(Invalid::InputMissing), saved(last)), Unknown);
-    assert_eq!(head.looked_up(&paid, settled(last)), Unknown);
+    assert_eq!(head.submitted(&paid, Some(Invalid::InputMissing), saved(last)), NOT_HERE_YET);
+    assert_eq!(head.looked_up(&paid, settled(last)), NOT_HERE_YET);
+    head.archive.pause_filling(3, true).unwrap();
+    let answer = head.archive.verdict(paid.id(), Some(&encode(&paid)), None, settled(last));
+    assert_eq!(answer.unwrap(), Answer::Forgotten);
 }
 
 #[test]
@@ -152,7 +163,7 @@ fn history_that_covers_a_transfers_life_gives_it_an_answer() {
         assert_eq!(head.looked_up(&orphan, saved(skipped_in)), refused(missing));
         assert_eq!(head.looked_up(&orphan, saved(last)), Rejected(Rejection::Expired));
         // The head settled on a snapshot that this member has not seen.
-        assert_eq!(head.submitted(&orphan, None, settled(last + 1)), Unknown);
+        assert_eq!(head.submitted(&orphan, None, settled(last + 1)), NOT_HERE_YET);
     }
 }
 

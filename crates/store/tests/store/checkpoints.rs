@@ -111,6 +111,7 @@ fn upkeep_keeps_the_certified_checkpoint_the_newer_and_one_usable_older() {
     assert_eq!(numbers(&archive), [8, 12, 16, 20]);
 
     (21..=200).for_each(|number| log.append(&certified_round(number)).unwrap());
+    archive.flush_history().unwrap();
     archive.upkeep(16).unwrap();
     assert!((14..=17).contains(&archive.rounds().start));
     assert_eq!(numbers(&archive), [16, 20]);

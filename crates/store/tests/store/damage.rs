@@ -1,8 +1,8 @@
-//! Bit rot and lost files may shorten history. They never change an answer.
+//! Bit rot and lost files may shorten the log. They never change an answer.
 
 use std::sync::Arc;
 
-use headwater_format::{Answer, Rejection, Transfer, encode};
+use headwater_format::{Answer, Refusal, Rejection, Transfer, encode};
 use headwater_store::{Archive, Disk, FakeDisk, Horizon, Record, StoreConfig, open};
 use proptest::prelude::*;
 
@@ -57,7 +57,10 @@ fn check_nothing_is_wrong(archive: &Archive) {
         let must_know =
             archive.rounds().contains(&snapshot) && archive.certified() >= Some(snapshot);
         for (answer, right) in answers.into_iter().zip(right) {
-            assert!(answer == right || (answer == Answer::Unknown && !must_know), "{answer:?}");
+            assert!(
+                answer == right || (answer == Answer::Refused(Refusal::NotHereYet) && !must_know),
+                "{answer:?}"
+            );
         }
     }
     for number in 1..=LAST {
@@ -141,7 +144,7 @@ fn a_damaged_index_costs_no_history() {
 }
 
 #[test]
-fn damage_found_by_a_read_is_an_error_and_history_starts_after_it() {
+fn damage_found_by_a_read_is_an_error_and_the_log_starts_after_it() {
     let disk = filled(UNPRUNED);
     rot_transfer(&disk, 3);
     let (_, archive, summary) = open_fake(&disk, UNPRUNED);

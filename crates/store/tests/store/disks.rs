@@ -16,6 +16,7 @@ fn a_real_directory_is_private_and_has_one_user_at_a_time() {
     let (mut log, archive, _) = start().unwrap();
     for number in 1..100 {
         log.append(&certified_round(number)).unwrap();
+        archive.write_history().unwrap();
         archive.upkeep(number).unwrap();
     }
     assert_eq!(RealDisk::open(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
 use headwater_format::{Answer, Chunk, encode};
-use headwater_store::{Archive, Disk, FakeDisk, Log, Record, StoreConfig};
+use headwater_store::{Archive, Backlog, Disk, FakeDisk, Log, Record, StoreConfig};
 use proptest::prelude::*;
 use rand::RngExt;
 
@@ -36,6 +36,10 @@ impl Trial {
         if records.iter().any(|record| matches!(record, Record::Rebase(_))) {
             self.checkpoint = 0;
         }
+        while self.script.0.random_bool(0.8) && self.archive.write_history()? != Backlog::None {}
+        if self.script.0.random_bool(0.5) {
+            self.archive.tidy_history()?;
+        }
         if self.archive.needs_upkeep() && self.script.0.random_bool(0.7) {
             self.checkpoint = self.checkpoint.max(self.allowed[0].certified().saturating_sub(3));
             self.archive.upkeep(self.checkpoint)?;
@@ -60,6 +64,8 @@ impl Trial {
         assert!(!summary.repairs.iter().any(|repair| repair.contains("is damaged")), "{summary:?}");
 
         let mut model = self.allowed.swap_remove(found);
+        // A crash may have come between a part and its index.
+        while archive.tidy_history().unwrap() != Backlog::None {}
         model.check_answers(&archive);
         model.facts = summary;
         (self.log, self.archive, self.allowed) = (log, archive, vec![model]);
@@ -121,6 +127,7 @@ proptest! {
 fn fill(log: &mut Log, archive: &Archive, rounds: std::ops::Range<u64>, checkpoint: u64) {
     for number in rounds {
         log.append(&certified_round(number)).unwrap();
+        while archive.write_history().unwrap() != Backlog::None {}
         if archive.needs_upkeep() {
             archive.upkeep(checkpoint.min(number)).unwrap();
         }
@@ -200,7 +207,7 @@ fn an_append_is_one_write_and_one_sync_even_into_a_new_segment() {
 }
 
 #[test]
-fn disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
+fn the_logs_disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
     let disk = FakeDisk::new(1);
     let (mut log, archive, _) = open_fake(&disk, TINY);
     let mut model = Model::default();
@@ -218,7 +225,9 @@ fn disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
     fill(&mut log, &archive, 200..600, u64::MAX);
     let usage = archive.upkeep(599).unwrap();
     assert!((usage.limit_bytes / 2..=usage.limit_bytes).contains(&usage.bytes));
-    assert!(disk.used_bytes() < 2 * TINY.history_bytes);
+    let of_log = disk.list().unwrap().into_iter().filter(|name| !name.starts_with("history/"));
+    let bytes: u64 = of_log.map(|name| disk.open(&name).unwrap().size().unwrap()).sum();
+    assert!(bytes < 2 * TINY.history_bytes);
 
     facts.iter().chain(&certified_round(599)[1..]).for_each(|record| model.apply(record));
     disk.crash();
@@ -253,7 +262,16 @@ fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
                 thread::yield_now();
             }
         });
-        for back in [0, 15, 35] {
+        for task in [Archive::write_history, Archive::tidy_history] {
+            let (archive, until_done) = (&archive, &until_done);
+            scope.spawn(move || {
+                while until_done().is_some() {
+                    task(archive).unwrap();
+                    thread::yield_now();
+                }
+            });
+        }
+        for back in [0, 15, 35, 300] {
             let (archive, until_done) = (&archive, &until_done);
             scope.spawn(move || {
                 while let Some(last) = until_done() {
@@ -261,8 +279,8 @@ fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
                     let id = transfer(3 * snapshot).id();
                     let answer = archive.verdict(id, None, None, saved(last)).unwrap();
                     let round = archive.round(snapshot).unwrap().map(Record::Round);
+                    assert!(snapshot == 0 || answer == Answer::Saved { snapshot }, "{answer:?}");
                     if snapshot >= archive.rounds().start {
-                        assert_eq!(answer, Answer::Saved { snapshot });
                         assert_eq!(round.as_ref(), certified_round(snapshot).first());
                     }
                 }
@@ -274,4 +292,5 @@ fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
         }
     });
     assert!(archive.rounds().start <= ROUNDS - 19, "a race was taken for damage");
+    assert_eq!(archive.wanted_history(), None);
 }

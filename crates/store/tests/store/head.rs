@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use headwater_format::*;
 use headwater_state::{State, check_transfers};
-use headwater_store::{Archive, FakeDisk, Log, Record};
+use headwater_store::{Archive, Backlog, FakeDisk, Log, Record, StoreConfig};
 
-use crate::model::{MANIFEST, UNPRUNED, key, open_fake, part};
+use crate::model::{MANIFEST, TINY, UNPRUNED, key, open_fake, part};
 
 pub const ALICE: u8 = 40;
 pub const BOB: u8 = 41;
@@ -39,15 +39,56 @@ pub struct Head {
     pub coins: Vec<EntryId>,
     pub height: u64,
     events: Vec<HeadEvent>,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+struct Kind {
+    config: StoreConfig,
+    salt: Option<Salt>,
+    round_ms: u64,
 }
 
 impl Head {
     /// With round 1 saved, at ledger height 1.
     pub fn new() -> Self {
-        let disk = FakeDisk::new(1);
-        let (log, archive, _) = open_fake(&disk, UNPRUNED);
+        Self::funded(Kind { config: UNPRUNED, salt: None, round_ms: 1000 })
+    }
+
+    /// Of version 2, with fast rounds and a short log.
+    pub fn busy() -> Self {
+        Self::funded(Kind { config: TINY, salt: Some(Salt::default()), round_ms: 2 })
+    }
+
+    pub fn of_version_1() -> Self {
+        Self::funded(Kind { config: TINY, salt: None, round_ms: 2 })
+    }
+
+    fn on(disk: FakeDisk, kind: Kind) -> Self {
+        let (log, archive, _) = open_fake(&disk, kind.config);
         let (state, coins, events) = (State::new(&MANIFEST, 1), Vec::new(), Vec::new());
-        let mut head = Self { state, log, archive, disk, coins, height: 0, events };
+        Self { state, log, archive, disk, coins, height: 0, events, kind }
+    }
+
+    /// Of the store alone.
+    pub fn copy(&self) -> Self {
+        Self::on(self.disk.copy(), self.kind)
+    }
+
+    /// A store that starts with round `first`, as after a state transfer.
+    pub fn copy_from(&self, first: u64) -> Self {
+        let (mut copy, mut records) = (Self::on(FakeDisk::new(2), self.kind), vec![]);
+        records.push(Record::Rebase(first - 1));
+        for number in first..self.archive.rounds().end {
+            records.extend(self.archive.round(number).unwrap().map(Record::Round));
+            records.extend(self.archive.certificate(number).unwrap().map(Record::Certified));
+        }
+        copy.log.append(&records).unwrap();
+        copy
+    }
+
+    fn funded(kind: Kind) -> Self {
+        let mut head = Self::on(FakeDisk::new(1), kind);
         head.coins = head.deposit(vec![Entry { amount: 100, address: address(ALICE) }; 20]);
         head.save(&[]);
         head
@@ -64,7 +105,7 @@ impl Head {
         made
     }
 
-    /// Logs the next round without its certificate. Round n happens at n seconds.
+    /// Logs the next round without its certificate.
     pub fn sign(&mut self, transfers: &[&Transfer]) -> Arc<Round> {
         let number = self.state.header().number + 1;
         let bytes: Vec<_> = transfers.iter().map(encode).collect();
@@ -73,7 +114,8 @@ impl Head {
         for member in lane_order(number, 3) {
             parts[member] = part(number, lanes.next().unwrap_or_default());
             parts[member].seal.final_height = self.height;
-            parts[member].seal.clock_ms = 1000 * number;
+            parts[member].seal.clock_ms = self.kind.round_ms * number;
+            parts[member].seal.salt = self.kind.salt;
         }
         let checked = check_transfers(bytes.iter().map(Vec::as_slice));
         let events = std::mem::take(&mut self.events);
@@ -93,15 +135,23 @@ impl Head {
         number
     }
 
-    /// As after a state transfer: history starts with the next round.
+    /// As after a lost disk: history starts with the next round.
     pub fn forget(&mut self) {
-        self.log.append(&[Record::Rebase(self.state.header().number)]).unwrap();
+        Self { log: self.log, archive: self.archive, disk: self.disk, .. } =
+            self.copy_from(self.state.header().number + 1);
+    }
+
+    /// Does all background work, as if a checkpoint had just been certified.
+    pub fn keep_up(&self) {
+        while self.archive.write_history().unwrap() != Backlog::None {}
+        while self.archive.tidy_history().unwrap() != Backlog::None {}
+        self.archive.upkeep(self.archive.rounds().end - 2).unwrap();
     }
 
     /// From here on, reads go through index files.
     pub fn restart(&mut self) {
         self.disk.crash();
-        (self.log, self.archive, _) = open_fake(&self.disk, UNPRUNED);
+        (self.log, self.archive, _) = open_fake(&self.disk, self.kind.config);
         self.archive.upkeep(0).unwrap();
     }
 }

@@ -6,6 +6,7 @@ mod damage;
 mod disks;
 mod faults;
 mod head;
+mod history;
 mod model;
 mod payments;
 mod stored_format;

@@ -74,6 +74,8 @@ pub struct Model {
     pub rounds: Vec<Arc<Round>>,
     pub certificates: BTreeMap<u64, Arc<Certificate>>,
     pub facts: Summary,
+    /// The certified rounds that a rebase dropped from the log.
+    pub past: BTreeMap<u64, Arc<Round>>,
 }
 
 impl Model {
@@ -87,6 +89,11 @@ impl Model {
 
     pub fn round(&self, number: u64) -> &Arc<Round> {
         &self.rounds[(number - self.base - 1) as usize]
+    }
+
+    fn saved_rounds(&self) -> BTreeMap<u64, Arc<Round>> {
+        let logged = self.rounds.iter().map(|round| (round.header.number, round.clone()));
+        logged.filter(|(number, _)| *number <= self.certified()).chain(self.past.clone()).collect()
     }
 
     pub fn best(&self) -> Option<u64> {
@@ -119,7 +126,8 @@ impl Model {
             Record::Rewind(last) => self.rounds.truncate((last - self.base) as usize),
             Record::Group(mark) => self.facts.group = Some(mark),
             Record::Rebase(base) => {
-                *self = Self { base, facts: self.facts.clone(), ..Self::default() };
+                let (facts, past) = (self.facts.clone(), self.saved_rounds());
+                *self = Self { base, facts, past, ..Self::default() };
             }
         }
     }
@@ -139,8 +147,9 @@ impl Model {
 
     /// Looks up every transfer, and a rival for its input.
     pub fn check_answers(&self, archive: &Archive) {
-        let (at, first) = (saved(self.certified()), archive.rounds().start);
-        for round in &self.rounds {
+        let certified = self.saved_rounds();
+        let at = saved(certified.keys().copied().max().unwrap_or(0));
+        for round in self.rounds.iter().chain(self.past.values()) {
             let snapshot = round.header.number;
             for bytes in round.inputs.transfers() {
                 let (id, mut rival) = Transfer::decode_with_id(bytes).unwrap();
@@ -149,12 +158,12 @@ impl Model {
                     archive.verdict(id, None, None, at).unwrap(),
                     archive.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap(),
                 );
-                let expected = if (first..=at.saved).contains(&snapshot) {
-                    (Answer::Saved { snapshot }, Answer::Rejected(Rejection::Spent { by: id }))
+                if certified.contains_key(&snapshot) {
+                    let spent = Answer::Rejected(Rejection::Spent { by: id });
+                    assert_eq!(answers, (Answer::Saved { snapshot }, spent), "in {archive:?}");
                 } else {
-                    (Answer::Unknown, Answer::Unknown)
-                };
-                assert_eq!(answers, expected, "round {snapshot} in {archive:?}");
+                    assert!(answers.0.is_unsure() && answers.1.is_unsure(), "{answers:?}");
+                }
             }
         }
     }
@@ -185,6 +194,12 @@ impl Script {
         (0..self.0.random_range(0..most)).map(|_| encode(&transfer(self.0.random()))).collect()
     }
 
+    /// A round that was once certified never changes.
+    fn round(&mut self, model: &Model, number: u64) -> Record {
+        let new = round_of(number, &self.transfers());
+        Record::Round(model.past.get(&number).cloned().unwrap_or(new))
+    }
+
     fn record(&mut self, model: &Model) -> Record {
         let uncertified = model.certified() + 1..model.end();
         let header = |number| Header { number, ..Header::first(&MANIFEST) };
@@ -195,7 +210,8 @@ impl Script {
                 Record::Certified(certificate(model.round(number).header.clone()))
             }
             70..78 if !uncertified.is_empty() => {
-                Record::Round(round_of(self.0.random_range(uncertified), &self.transfers()))
+                let number = self.0.random_range(uncertified);
+                self.round(model, number)
             }
             80..90 => Record::Holds(vec![Hold {
                 number: self.0.random(),
@@ -212,7 +228,7 @@ impl Script {
             106 => Record::Rebase(self.0.random_range(0..model.end() + 9)),
             107..111 => Record::Rewind(self.0.random_range(model.certified()..model.end())),
             111..125 => Record::Group(encode(&self.0.random::<u64>())),
-            _ => Record::Round(round_of(model.end(), &self.transfers())),
+            _ => self.round(model, model.end()),
         }
     }
 }

@@ -121,18 +121,12 @@ fn withdrawals_carry_their_numbers_for_payers_and_payees() {
 }
 
 #[test]
-fn times_map_to_snapshots_until_history_is_pruned() {
+fn a_feed_never_jumps_a_hole() {
     let mut head = busy_head();
-    for (time_ms, snapshot) in [(0, 0), (999, 0), (1000, 1), (3999, 3), (4000, 4), (u64::MAX, 5)] {
-        assert_eq!(head.archive.snapshot_at(time_ms, saved(5)).unwrap(), snapshot);
-    }
     head.forget();
     let last = head.save(&[]);
     let read =
         |from| head.archive.payments(Party::Everyone, Cursor::start_of(from), 9, saved(last));
-    assert!(matches!(read(6), Err(HistoryError::Pruned { first: 7 })));
+    assert!(matches!(read(6), Err(HistoryError::NotHereYet)));
     assert!(read(7).unwrap().caught_up && read(u64::MAX).unwrap().caught_up);
-    let pruned = head.archive.snapshot_at(6999, saved(last));
-    assert!(matches!(pruned, Err(HistoryError::Pruned { first: 7 })));
-    assert_eq!(head.archive.snapshot_at(7000, saved(last)).unwrap(), 7);
 }

@@ -72,11 +72,11 @@ fn another_heads_directory_is_refused_even_without_its_identity_file() {
 #[test]
 fn an_unknown_version_is_refused_and_nothing_is_written() {
     let disk = FakeDisk::new(1);
-    let text = "headwater storage format 2\nanything else\n";
+    let text = "headwater storage format 3\nanything else\n";
     let identity = format!("{text}check {:016x}\n", xxh3_64(text.as_bytes()));
     disk.create("identity").unwrap().write_at(0, identity.as_bytes()).unwrap();
     let writes = disk.writes();
     let error = open(Arc::new(disk.clone()), MANIFEST.head_id(), TINY).err().unwrap();
     assert_eq!((error.kind(), disk.writes()), (io::ErrorKind::Unsupported, writes));
-    assert!(error.to_string().contains("storage format 2"));
+    assert!(error.to_string().contains("storage format 3"));
 }

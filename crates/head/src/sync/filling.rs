@@ -1,0 +1,211 @@
+//! Fills in history behind the running head, one small offer at a time.
+//!
+//! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
+//! this member keeps. History counts as gone only once every peer has said that it lacks it. A
+//! follower asks a node of its group instead, and gives up only what that one has.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use headwater_format::limits::MAX_MEMBERS;
+use headwater_store::{Filled, Offer};
+
+use crate::config::{Identity, LinkId};
+use crate::jobs::Task;
+use crate::jobs::fill::{FillProgress, FillStep};
+use crate::links::Links;
+use crate::message::{Fetch, Found, Message};
+use crate::notice::{Notice, ReplyKind};
+use crate::outbox::Outbox;
+
+/// Readers find damage without telling the member, so it looks this often while it is awake.
+const LOOK_GAP_US: u64 = 1_000_000;
+/// Leaves the links and the disk to the head between two offers.
+const OFFER_GAP_US: u64 = 4_000;
+const REPLY_TIMEOUT_US: u64 = 60_000_000;
+/// A slower source is passed over while there are others.
+const SLOW_REPLY_US: u64 = 2_000_000;
+/// After nobody had anything. It doubles each time.
+const REST_US: Range<u64> = 200_000..60_000_000;
+
+enum Stage {
+    Waiting { until_us: u64 },
+    Asked { fetch: Fetch, link: LinkId, at_us: u64 },
+    Working,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Source {
+    is_passed_over: bool,
+    /// It has said that it lacks the round before this one.
+    lacks_before: Option<u64>,
+}
+
+pub(crate) struct Filling {
+    identity: Arc<Identity>,
+    stage: Stage,
+    wanted: Option<Range<u64>>,
+    awaits_store: bool,
+    is_follower: bool,
+    history_from: u64,
+    sources: [Source; MAX_MEMBERS],
+    /// The one asked last.
+    source: usize,
+    /// Since all sources were last given another chance.
+    has_progressed: bool,
+    next_ask_us: u64,
+    rest_us: u64,
+}
+
+impl Filling {
+    pub fn new(identity: Arc<Identity>) -> Self {
+        Self {
+            source: identity.me,
+            identity,
+            stage: Stage::Waiting { until_us: 0 },
+            wanted: None,
+            awaits_store: false,
+            is_follower: false,
+            history_from: 1,
+            sources: Default::default(),
+            has_progressed: false,
+            next_ask_us: 0,
+            rest_us: REST_US.start,
+        }
+    }
+
+    pub fn history_from(&self) -> u64 {
+        self.history_from
+    }
+
+    /// The peer may be back with more, or with another disk.
+    pub fn on_new_link(&mut self, peer: usize) {
+        self.sources[peer] = Source::default();
+        (self.next_ask_us, self.rest_us) = (0, REST_US.start);
+    }
+
+    fn start_over(&mut self) {
+        (0..MAX_MEMBERS).for_each(|peer| self.on_new_link(peer));
+    }
+
+    /// Don't call it while the member fetches rounds or a checkpoint, as the head comes first.
+    pub fn advance(&mut self, is_follower: bool, links: &Links, out: &mut Outbox) {
+        if std::mem::replace(&mut self.is_follower, is_follower) != is_follower {
+            self.start_over();
+        }
+        match self.stage {
+            Stage::Asked { link, at_us, .. } => {
+                if links.peer_on(link).is_none() || out.reached_or_wake(at_us + REPLY_TIMEOUT_US) {
+                    self.pass_over(out);
+                }
+            }
+            Stage::Waiting { until_us } => match self.wanted.clone().filter(|_| !self.awaits_store)
+            {
+                Some(wanted) if out.reached_or_wake(self.next_ask_us) => {
+                    self.ask(wanted, links, out)
+                }
+                _ if until_us <= out.now_us() => self.run(FillStep::Look, out),
+                _ => {}
+            },
+            Stage::Working => {}
+        }
+    }
+
+    fn ask(&mut self, wanted: Range<u64>, links: &Links, out: &mut Outbox) {
+        let members = self.identity.members();
+        let turns = (1..=members).map(|step| (self.source + step) % members);
+        let mut willing = turns.filter(|&it| !self.sources[it].is_passed_over);
+        let Some((peer, link)) = willing.find_map(|peer| Some((peer, links.link_to(peer)?))) else {
+            return self.rest(wanted.end, out);
+        };
+        let fetch = Fetch::History { from: wanted.start, until: wanted.end };
+        (self.source, self.stage) = (peer, Stage::Asked { fetch, link, at_us: out.now_us() });
+        out.wake_by(out.now_us() + REPLY_TIMEOUT_US);
+        links.send(peer, Message::Fetch(fetch), out);
+    }
+
+    fn rest(&mut self, end: u64, out: &mut Outbox) {
+        self.sources.iter_mut().for_each(|source| source.is_passed_over = false);
+        if std::mem::take(&mut self.has_progressed) {
+            return out.poll_again();
+        }
+        let lacks = |peer: usize| self.sources[peer].lacks_before == Some(end);
+        let for_good =
+            if self.is_follower { lacks(self.source) } else { self.identity.peers().all(lacks) };
+        self.next_ask_us = out.now_us() + self.rest_us;
+        self.rest_us = REST_US.end.min(2 * self.rest_us);
+        self.run(FillStep::Pause { end, for_good }, out);
+    }
+
+    fn pass_over(&mut self, out: &mut Outbox) {
+        self.sources[self.source].is_passed_over = true;
+        self.stage = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
+        out.poll_again();
+    }
+
+    fn note_lack(&mut self) {
+        let lacks_before = self.wanted.as_ref().map(|wanted| wanted.end);
+        self.sources[self.source] = Source { is_passed_over: true, lacks_before };
+    }
+
+    fn run(&mut self, step: FillStep, out: &mut Outbox) {
+        self.stage = Stage::Working;
+        out.run(Task::Fill(step));
+    }
+
+    pub fn on_fetched(&mut self, from: LinkId, asked: Fetch, found: Found, out: &mut Outbox) {
+        let Stage::Asked { fetch, link, at_us } = self.stage else { return };
+        if (from, asked) != (link, fetch) {
+            return;
+        }
+        let is_slow = out.now_us() > at_us + SLOW_REPLY_US;
+        self.sources[self.source] = Source { is_passed_over: is_slow, lacks_before: None };
+        match found {
+            Found::History(Offer::Part(part)) => {
+                self.run(FillStep::Take { manifest: self.identity.manifest.clone(), part }, out);
+            }
+            Found::History(Offer::Nothing) if self.is_follower => self.pass_over(out),
+            Found::History(Offer::Nothing | Offer::Gone) => {
+                self.note_lack();
+                self.pass_over(out);
+            }
+            _ => self.pass_over(out),
+        }
+    }
+
+    pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
+        let FillProgress { filled, wanted, awaits_store, history_from } = progress;
+        match filled {
+            Ok(None) => {}
+            Ok(Some(Filled::Some)) => {
+                (self.has_progressed, self.rest_us) = (true, REST_US.start);
+                self.next_ask_us = out.now_us() + OFFER_GAP_US;
+            }
+            Ok(Some(Filled::Later)) => self.next_ask_us = out.now_us() + REST_US.start,
+            Ok(Some(Filled::Nothing)) => self.note_lack(),
+            Ok(Some(Filled::False(_))) => {
+                out.notify(Notice::FalseReply { peer: self.source, what: ReplyKind::History });
+                self.note_lack();
+            }
+            Err(error) => {
+                out.notify(Notice::CannotFillIn(error.to_string()));
+                self.next_ask_us = out.now_us() + REST_US.end;
+            }
+        }
+        match (&self.wanted, &wanted) {
+            (Some(_), None) => out.notify(Notice::HistoryFilledIn),
+            (before, Some(now)) if before.as_ref().is_none_or(|before| before.end < now.end) => {
+                if history_from < now.end {
+                    out.notify(Notice::FillingIn { first: now.start, last: now.end - 1 });
+                }
+                self.start_over();
+            }
+            _ => {}
+        }
+        if history_from > self.history_from {
+            out.notify(Notice::HistoryStarts { first: history_from });
+        }
+        (self.wanted, self.awaits_store, self.history_from) = (wanted, awaits_store, history_from);
+        self.stage = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
+    }
+}

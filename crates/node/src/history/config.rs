@@ -1,0 +1,62 @@
+//! The `[history]` table.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+const DAY_MS: f64 = 24.0 * 3_600_000.0;
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryConfig {
+    pub keep_days: Option<f64>,
+    pub folder: Option<PathBuf>,
+    pub s3: Option<S3Config>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    pub endpoint: String,
+    pub bucket: String,
+    #[serde(default = "default_region")]
+    pub region: String,
+    /// The access key's id, and then its secret.
+    pub credentials_file: PathBuf,
+    pub ca_file: Option<PathBuf>,
+}
+
+fn default_region() -> String {
+    "us-east-1".into()
+}
+
+impl HistoryConfig {
+    pub(crate) fn resolve_paths(&mut self, folder: &Path) {
+        let of_s3 = self
+            .s3
+            .iter_mut()
+            .flat_map(|s3| s3.ca_file.iter_mut().chain([&mut s3.credentials_file]));
+        of_s3.chain(&mut self.folder).for_each(|path| *path = folder.join(&path));
+    }
+
+    pub(crate) fn check(&self, data: &Path) -> Result<()> {
+        ensure!(
+            self.keep_days.is_none_or(|days| days > 0.0),
+            "`history.keep_days` must be above 0; leave it out to keep history for good"
+        );
+        ensure!(
+            self.folder.is_none() || self.s3.is_none(),
+            "give only one of `history.folder` and `[history.s3]`"
+        );
+        ensure!(
+            self.folder.as_ref().is_none_or(|folder| !folder.starts_with(data)),
+            "`history.folder` must be outside `data`, or it is lost with it"
+        );
+        Ok(())
+    }
+
+    pub(super) fn keep_ms(&self) -> Option<u64> {
+        self.keep_days.map(|days| (days * DAY_MS) as u64)
+    }
+}

@@ -1,0 +1,83 @@
+//! The threads that copy the log into history, and keep history in order.
+
+mod bucket;
+mod config;
+mod offsite;
+
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use headwater_store::{Archive, Backlog};
+use tracing::{info, warn};
+
+pub(crate) use bucket::Bucket;
+pub use config::HistoryConfig;
+pub(crate) use offsite::use_bucket;
+
+use crate::clock;
+
+/// Each step then has a few rounds to write.
+const WRITE_PAUSE: Duration = Duration::from_millis(20);
+const TIDY_PAUSE: Duration = Duration::from_millis(10);
+/// Also paces the search for damage, and further tries after an error.
+const LOOK_AROUND: Duration = Duration::from_secs(1);
+const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
+
+/// Returns the thread to unpark when the log has grown.
+pub(crate) fn spawn(archive: &Archive, config: &HistoryConfig) -> io::Result<Thread> {
+    let (keep_ms, mut next_look) = (config.keep_ms(), Instant::now());
+    let expire = move |archive: &Archive| {
+        keep_ms.inspect(|keep_ms| archive.expire_history(clock::now().wall_ms, *keep_ms));
+    };
+    // Or what has expired would be taken for a hole, and filled in.
+    expire(archive);
+    let mut next_scrub = next_look;
+    repeat(archive, "tidy", TIDY_PAUSE, move |archive| {
+        let now = Instant::now();
+        if next_look <= now {
+            next_look = now + LOOK_AROUND;
+            expire(archive);
+            if next_scrub <= now && !archive.scrub_history()? {
+                next_scrub = now + BETWEEN_SCRUBS;
+            }
+        }
+        archive.tidy_history()
+    })?;
+    repeat(archive, "history", WRITE_PAUSE, Archive::write_history)
+}
+
+fn repeat(
+    archive: &Archive,
+    name: &'static str,
+    pause: Duration,
+    mut step: impl FnMut(&Archive) -> io::Result<Backlog> + Send + 'static,
+) -> io::Result<Thread> {
+    let archive = archive.clone();
+    let run = move || {
+        loop {
+            let stepped = step(&archive);
+            report(&archive, name, "history cannot be written", stepped.as_ref().err());
+            match stepped {
+                Ok(Backlog::Large) => {}
+                Ok(Backlog::Some) => thread::sleep(pause),
+                Ok(Backlog::None) => {
+                    thread::park_timeout(LOOK_AROUND);
+                    thread::sleep(pause);
+                }
+                Err(_) => thread::sleep(LOOK_AROUND),
+            }
+        }
+    };
+    Ok(thread::Builder::new().name(name.into()).spawn(run)?.thread().clone())
+}
+
+/// Keeps a task's error for the status, and logs when it starts and ends.
+fn report(archive: &Archive, task: &'static str, what: &str, error: Option<impl fmt::Display>) {
+    let trouble = error.map(|error| format!("{what}: {error}"));
+    match (archive.note_trouble(task, trouble.clone()), trouble) {
+        (None, Some(trouble)) => warn!(task, ?trouble, "history is in trouble; still trying"),
+        (Some(_), None) => info!(task, "history works again"),
+        _ => {}
+    }
+}

@@ -1,0 +1,112 @@
+//! Checks rounds from anyone against their headers, and the headers against each other.
+
+use headwater_format::{
+    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, Manifest, TransferId, all_true,
+    merkle, record_hash,
+};
+
+use crate::{Party, movements};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("snapshot {number} fails its checks: {why}")]
+pub struct FalseRound {
+    pub number: u64,
+    pub why: String,
+}
+
+/// Returns the ids of each round's transfers. `previous` is the header before the first, if known.
+///
+/// This ties all to the last header. The caller must have a reason to trust that one.
+pub fn check_rounds<'a>(
+    manifest: &Manifest,
+    mut previous: Option<&'a Header>,
+    rounds: &'a [AppliedRound],
+) -> Result<Vec<Vec<TransferId>>, FalseRound> {
+    let (head, mut claims, mut all_ids) = (manifest.head_id(), Vec::new(), Vec::new());
+    for round in rounds {
+        let AppliedRound { header, certificate, transfers, .. } = round;
+        let fail = |why: &str| FalseRound { number: header.number, why: why.into() };
+        let require = |holds: bool, why| if holds { Ok(()) } else { Err(fail(why)) };
+        require(header.head == head, "it is of another head")?;
+        require(
+            previous.is_none_or(|previous| header.previous == previous.hash()),
+            "it does not follow the header before it",
+        )?;
+        if let Some(certificate) = certificate {
+            require(certificate.header == *header, "its certificate is another header's")?;
+            let more = certificate.claims(head, manifest).map_err(|why| fail(&why.to_string()))?;
+            claims.extend(more);
+        }
+        let ids: Vec<_> = transfers.iter().map(|applied| applied.transfer.id()).collect();
+        let leaves = header.transfer_leaves(ids.iter().map(|id| Hash(id.0)).collect());
+        require(
+            ids.len() == header.transfer_count as usize
+                && merkle::root(leaves) == header.transfers_root,
+            "its transfers are not those that its header names",
+        )?;
+        let is_recorded = match header.record() {
+            Some(record) => Some(record) == record_of(round),
+            None => is_plausible(manifest, previous, round, &ids, &mut claims),
+        };
+        require(is_recorded, "its record of payers, signatures or deposits is wrong")?;
+        all_ids.push(ids);
+        previous = Some(header);
+    }
+    match previous.filter(|_| !all_true(&claims)) {
+        Some(last) => {
+            Err(FalseRound { number: last.number, why: "a signature up to it is wrong".into() })
+        }
+        None => Ok(all_ids),
+    }
+}
+
+fn record_of(AppliedRound { events, transfers, .. }: &AppliedRound) -> Option<Hash> {
+    let debits =
+        transfers.iter().flat_map(|it| it.debits.iter().map(|debit| (it.position, *debit)));
+    let witnesses = transfers.iter().map(|applied| &applied.transfer.witnesses[..]);
+    // The hash has the debits as one list, so this is what ties each to its transfer.
+    let is_shaped = transfers.iter().all(|applied| !applied.debits.is_empty())
+        && transfers.is_sorted_by(|a, b| a.position < b.position);
+    is_shaped.then(|| record_hash(events, &debits.collect::<Vec<_>>(), witnesses))
+}
+
+/// A version 1 header names neither payers nor deposits. So each payer must have signed, and all
+/// must add up to the header's totals.
+fn is_plausible(
+    manifest: &Manifest,
+    previous: Option<&Header>,
+    round: &AppliedRound,
+    ids: &[TransferId],
+    claims: &mut Vec<Claim>,
+) -> bool {
+    let is_paid_for = |AppliedTransfer { transfer, debits, .. }: &AppliedTransfer| {
+        let paid: u128 = transfer.body.outputs.iter().map(|it| u128::from(it.amount)).sum();
+        let has_signed =
+            |address: Address| transfer.witnesses.iter().any(|by| address.is_spendable_by(&by.key));
+        paid == debits.iter().map(|debit| u128::from(debit.amount)).sum::<u128>()
+            && debits.len() <= transfer.body.inputs.len()
+            && debits.iter().all(|debit| has_signed(debit.address))
+    };
+    let transfers = &round.transfers;
+    claims.extend(transfers.iter().zip(ids).flat_map(|(it, id)| it.transfer.claims(*id)));
+    transfers.is_sorted_by(|a, b| a.position < b.position)
+        && transfers.iter().all(is_paid_for)
+        && previous.is_none_or(|previous| adds_up(manifest, previous, round))
+}
+
+fn adds_up(manifest: &Manifest, previous: &Header, round: &AppliedRound) -> bool {
+    let totals = |header: &Header| -> Vec<i128> {
+        let all = header.member_totals.iter().chain([&header.other_owners.total]);
+        all.map(|&total| total.into()).collect()
+    };
+    let mut expected = totals(previous);
+    for movement in movements(round, Party::Everyone) {
+        let mut funds = manifest.members.iter().map(|card| card.keys.funds);
+        let owner = funds.position(|key| key == movement.address.owner);
+        let Some(total) = expected.get_mut(owner.unwrap_or(manifest.members.len())) else {
+            return false;
+        };
+        *total += movement.change();
+    }
+    expected == totals(&round.header)
+}

@@ -1,0 +1,114 @@
+//! How far history reaches, how large it is, and an operator's limit on its age.
+
+use std::io;
+
+use headwater_api::HistoryStatus;
+
+use super::HistoryError;
+use super::holdings::intersection;
+use crate::Archive;
+
+const DAY_MS: u64 = 24 * 3_600_000;
+
+impl Archive {
+    /// The first snapshot from which history is whole, or is still expected to become so.
+    pub fn history_from(&self) -> u64 {
+        let logged = self.certified_rounds();
+        let holdings = self.history().holdings.lock();
+        let last_gone = holdings.gone_before().saturating_sub(1);
+        let has_turned_up = holdings.held().contains(&last_gone) || logged.contains(&last_gone);
+        holdings.expired_before().max(if has_turned_up { 1 } else { last_gone + 1 })
+    }
+
+    /// Why history cannot give that round.
+    pub(crate) fn lack_of(&self, number: u64) -> HistoryError {
+        let first = self.history_from();
+        if number.max(1) >= first {
+            return HistoryError::NotHereYet;
+        }
+        let part = self.history().holdings.lock().part_of(first);
+        let time_ms = match part.filter(|part| part.rounds().start == first) {
+            Some(part) => Ok(part.first_ms()),
+            None => self.saved_header(first).map(|header| header.highest_time_ms()),
+        };
+        time_ms.map_or_else(|error| error, |time_ms| HistoryError::Gone { first, time_ms })
+    }
+
+    /// Drops the parts that are all older than `keep_ms`, by this machine's clock and by the head's.
+    ///
+    /// One part that starts before then always stays, so every start finds the same limit again.
+    pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
+        let history = self.history();
+        *history.keep_ms.lock() = Some(keep_ms);
+        let mut holdings = history.holdings.lock();
+        let newest_ms = holdings.parts_from(0).next_back().map_or(0, |part| part.first_ms());
+        let limit_ms = now_ms.min(newest_ms).saturating_sub(keep_ms);
+        let old: Vec<_> =
+            holdings.parts_from(0).take_while(|it| it.first_ms() < limit_ms).collect();
+        let Some(first) = old.last().map(|oldest_kept| oldest_kept.rounds().start) else { return };
+        holdings.expire_before(first);
+        drop(holdings);
+        old.into_iter()
+            .filter(|it| it.rounds().end <= first)
+            .for_each(|it| history.remove_part(it));
+        let mut runs = history.index().runs().to_vec();
+        runs.retain(|run| run.rounds().all(|rounds| rounds.end <= first));
+        if !runs.is_empty() {
+            history.replace_runs(&runs, None);
+        }
+    }
+
+    /// Parts that end before this round are past the operator's limit.
+    pub fn expired_before(&self) -> u64 {
+        self.history().holdings.lock().expired_before()
+    }
+
+    /// For the status. None says that the task works again.
+    pub fn note_trouble(&self, task: &'static str, trouble: Option<String>) -> Option<String> {
+        let mut troubles = self.history().troubles.lock();
+        match trouble {
+            Some(trouble) => troubles.insert(task, trouble),
+            None => troubles.remove(task),
+        }
+    }
+
+    pub fn history_status(&self, now_ms: u64) -> io::Result<HistoryStatus> {
+        let (history, kept) = (self.history(), self.history_from()..u64::MAX);
+        let holes = self.holes().into_iter().map(|hole| intersection(&hole, &kept));
+        let missing_snapshots = holes.map(|hole| hole.end.saturating_sub(hole.start)).sum();
+        let index_bytes: u64 = history.index().runs().iter().map(|run| run.bytes()).sum();
+        let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
+        let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
+        let troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
+
+        let holdings = history.holdings.lock();
+        let (local_bytes, stored_bytes) = (holdings.local().bytes(), holdings.stored().bytes());
+        let since_ms = holdings.parts_from(0).next().map(|part| part.first_ms());
+        // Up to the first part that is a day old, which a quiet head's newest may be.
+        let (mut recent_bytes, mut from_ms) = (0, now_ms);
+        for part in holdings.parts_from(0).rev() {
+            (recent_bytes, from_ms) = (recent_bytes + part.bytes(), from_ms.min(part.first_ms()));
+            if now_ms - from_ms >= DAY_MS {
+                break;
+            }
+        }
+        let index_share = index_bytes as f64 / local_bytes.max(stored_bytes).max(1) as f64;
+        let part_share = if has_store && troubles.is_empty() { 0.0 } else { 1.0 };
+        let bytes_per_ms =
+            recent_bytes as f64 * (part_share + index_share) / (now_ms - from_ms) as f64;
+        let full_in_ms = room as f64 / bytes_per_ms;
+        // History stops growing once it is as old as it may be.
+        let age_ms = now_ms.saturating_sub(since_ms.unwrap_or(now_ms));
+        let grows_for_ms = keep_ms.map_or(u64::MAX, |keep_ms| keep_ms.saturating_sub(age_ms));
+        let will_fill = now_ms > from_ms && full_in_ms < grows_for_ms as f64;
+        Ok(HistoryStatus {
+            since_ms,
+            written_through: holdings.held().last().map_or(0, |newest| newest.end - 1),
+            missing_snapshots,
+            bytes: local_bytes + index_bytes,
+            stored_bytes: has_store.then_some(stored_bytes),
+            days_until_full: will_fill.then(|| full_in_ms / DAY_MS as f64),
+            troubles,
+        })
+    }
+}

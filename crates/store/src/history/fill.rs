@@ -1,0 +1,269 @@
+//! Fills holes in history with rounds from others.
+//!
+//! A hole is filled from its newest round down. The header above it names the hash of that round's,
+//! so all that is taken in is tied to this member's own chain.
+
+use std::{io, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{AppliedRound, Hash, Header, Manifest, TransferId, encoded_len};
+use headwater_mutants::mutant;
+
+use super::block::{Packed, Packer};
+use super::holdings::{GONE_PREFIX, with};
+use super::keys::{Posting, post};
+use super::{HistoryError, PartName, Thinning, check_rounds, decode_part, encode_part};
+use crate::{Archive, files};
+
+/// Before compression. Votes wait behind an offer on their link.
+const OFFER_BYTES: usize = 256 << 10;
+
+/// What a member has of the rounds that another lacks.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Offer {
+    /// A part that ends with the newest of them.
+    Part(Vec<u8>),
+    /// It may have them in its object store.
+    Later,
+    /// It lacks them too, and is still looking.
+    Nothing,
+    /// It has given them up.
+    Gone,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Filled {
+    Some,
+    /// The part has nothing that is wanted next.
+    Nothing,
+    /// The header to check it against is being downloaded.
+    Later,
+    False(String),
+}
+
+/// Each round's ids, and whether the first round could be checked in full.
+type Checked = (Vec<Vec<TransferId>>, bool);
+
+/// Rounds that have passed their checks, until there are enough for a part.
+pub struct Filling {
+    rounds: Range<u64>,
+    first: Header,
+    /// Of each offer, newest first.
+    blocks: Vec<Vec<Packed>>,
+    postings: Vec<Posting>,
+    unpacked_bytes: u64,
+}
+
+impl Archive {
+    /// The holes in history, oldest first. Each ends at a round that it has.
+    pub(super) fn holes(&self) -> Vec<Range<u64>> {
+        // In this order, a round that moves from the log to a part is seen in one of them.
+        let logged = self.certified_rounds();
+        let held = with(self.history().holdings.lock().at_hand(), logged);
+        held.last().map_or(Vec::new(), |newest| held.gaps(&(1..newest.end)).collect())
+    }
+
+    /// The newest hole, also if nobody had its rounds before.
+    pub fn newest_hole(&self) -> Option<Range<u64>> {
+        self.holes().pop()
+    }
+
+    /// What is still wanted of that hole.
+    pub fn wanted_history(&self) -> Option<Range<u64>> {
+        self.wanted(&self.history().filling.lock())
+    }
+
+    /// Whether peers should not yet be asked for that round.
+    pub fn awaits_object_store(&self, round: u64) -> bool {
+        self.history().remote.lock().is_asked_first(round)
+    }
+
+    fn wanted(&self, filling: &Option<Filling>) -> Option<Range<u64>> {
+        let hole = self.newest_hole()?;
+        let goes_on = |it: &&Filling| it.rounds.end == hole.end && it.rounds.start > hole.start;
+        Some(hole.start..filling.as_ref().filter(goes_on).map_or(hole.end, |it| it.rounds.start))
+    }
+
+    /// For a member that lacks `rounds`.
+    pub fn offer_history(&self, rounds: Range<u64>) -> io::Result<Offer> {
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        for number in (rounds.start.max(1)..rounds.end).rev() {
+            let Some(round) = HistoryError::if_here(self.applied_round(number))? else { break };
+            bytes += encoded_len(&round);
+            found.push(round);
+            // A version 1 round is checked against the one before it.
+            if bytes >= OFFER_BYTES && found.len() > 1 {
+                break;
+            }
+        }
+        let (history, next) = (self.history(), rounds.end.saturating_sub(found.len() as u64 + 1));
+        let is_held = history.holdings.lock().held().contains(&next);
+        let may_come = next >= self.history_from().max(rounds.start)
+            && (is_held || history.remote.lock().may_have(next));
+        if found.iter().all(|round| round.header.is_v1()) && found.len() < 2 && may_come {
+            return Ok(Offer::Later);
+        }
+        found.reverse();
+        let mut thinning = Thinning::default();
+        found.iter_mut().for_each(|round| thinning.apply(round));
+        Ok(match found.is_empty() {
+            true if next < self.history_from() => Offer::Gone,
+            true => Offer::Nothing,
+            false => Offer::Part(encode_part(&found)?.1),
+        })
+    }
+
+    /// Takes what is wanted from a part that a peer has offered.
+    pub fn fill_history(&self, manifest: &Manifest, part: &[u8]) -> io::Result<Filled> {
+        let mut filling = self.history().filling.lock();
+        let Some(wanted) = self.wanted(&filling) else { return Ok(Filled::Nothing) };
+        if let Some(other) = filling.take_if(|filling| filling.rounds.start != wanted.end) {
+            self.store(other)?;
+        }
+        let mut rounds = match decode_part(part) {
+            Ok((_, rounds)) => rounds,
+            Err(error) => return Ok(Filled::False(error.to_string())),
+        };
+        rounds.retain(|round| wanted.contains(&round.header.number));
+        if rounds.last().is_none_or(|last| last.header.number + 1 != wanted.end) {
+            return Ok(Filled::Nothing);
+        }
+        let last = filling.as_ref().map(|filling| filling.first.previous);
+        let (ids, is_first_checked) = match self.check(manifest, &rounds, last)? {
+            Ok(checked) => checked,
+            Err(filled) => return Ok(filled),
+        };
+        let taken = rounds.iter().zip(&ids).skip(usize::from(!is_first_checked));
+        let Some(first) = taken.clone().next().map(|(round, _)| round.header.clone()) else {
+            return Ok(Filled::Nothing);
+        };
+        let (rounds, (blocks, postings, unpacked_bytes)) =
+            (wanted.end..wanted.end, Default::default());
+        let new = Filling { rounds, first: first.clone(), blocks, postings, unpacked_bytes };
+        let mut open = filling.take().unwrap_or(new);
+        let (secret, mut packer) = (self.history().index().secret(), Packer::default());
+        for (round, ids) in taken {
+            packer.push(round)?;
+            post(secret, round, ids, &mut open.postings);
+            open.unpacked_bytes += encoded_len(round) as u64;
+        }
+        open.blocks.push(packer.finish()?);
+        (open.rounds.start, open.first) = (first.number, first);
+        let is_full = open.unpacked_bytes >= self.shared.config.largest_segment_bytes() / 2;
+        if is_full || open.rounds.start == wanted.start {
+            self.store(open)?;
+        } else {
+            *filling = Some(open);
+        }
+        Ok(Filled::Some)
+    }
+
+    /// Takes a whole part from this member's object store, so that it need not be uploaded again.
+    pub fn adopt_part(
+        &self,
+        manifest: &Manifest,
+        part: PartName,
+        bytes: &[u8],
+    ) -> io::Result<Filled> {
+        let rounds = match decode_part(bytes) {
+            Ok((name, rounds)) if name == part => rounds,
+            Ok(_) => return Ok(Filled::False("it is another part".into())),
+            Err(error) => return Ok(Filled::False(error.to_string())),
+        };
+        let ids = match self.check(manifest, &rounds, None)? {
+            Ok((ids, _)) => ids,
+            Err(filled) => return Ok(filled),
+        };
+        let (history, mut postings, draft) = (self.history(), Vec::new(), "draft-adopted");
+        let secret = history.index().secret();
+        rounds.iter().zip(&ids).for_each(|(round, ids)| post(secret, round, ids, &mut postings));
+        self.shared.config.require_room(&*history.disk)?;
+        files::write_in_steps(&*history.disk.create(draft)?, 0, bytes)?;
+        history.disk.rename(draft, &part.to_string())?;
+        history.disk.sync_directory()?;
+        self.publish_part(part, "draft-adopted-index", postings).map(|()| Filled::Some)
+    }
+
+    /// `last` is the hash that the last header must have, if history does not tell yet.
+    fn check(
+        &self,
+        manifest: &Manifest,
+        rounds: &[AppliedRound],
+        last: Option<Hash>,
+    ) -> io::Result<Result<Checked, Filled>> {
+        let (first, newest) = (&rounds[0].header, &rounds[rounds.len() - 1].header);
+        let Some(last) = last.map_or_else(|| self.own_hash(newest.number), |it| Ok(Some(it)))?
+        else {
+            return Ok(Err(Filled::Later));
+        };
+        if newest.hash() != last {
+            return Ok(Err(Filled::False("its rounds are not on this member's chain".into())));
+        }
+        let previous = match first.number.saturating_sub(1) {
+            0 => Some(Header::first(manifest)),
+            number if first.is_v1() => HistoryError::if_here(self.saved_header(number))?,
+            _ => None,
+        };
+        Ok(match check_rounds(manifest, previous.as_ref(), rounds) {
+            Ok(ids) => Ok((ids, previous.is_some() || !first.is_v1())),
+            Err(_) if mutant("trust-filled-history") => Ok((vec![Vec::new(); rounds.len()], true)),
+            Err(why) => Err(Filled::False(why.to_string())),
+        })
+    }
+
+    /// The hash of this member's header `number`, which it may lack.
+    fn own_hash(&self, number: u64) -> io::Result<Option<Hash>> {
+        // A table is on the disk even if its part, and the next, are in a store that is away.
+        let part = self.history().holdings.lock().part_of(number);
+        if let Some(part) = part
+            && let Some(opened) = self.history().open_part(part)?
+            && let Some(hash) = opened.table.header_hash(number, part)
+        {
+            return Ok(Some(hash));
+        }
+        Ok(match HistoryError::if_here(self.saved_header(number + 1))? {
+            Some(next) => Some(next.previous),
+            None => HistoryError::if_here(self.saved_header(number))?.map(|own| own.hash()),
+        })
+    }
+
+    /// Call this when no peer has offered the newest wanted round. With `for_good`, each has said
+    /// that it lacks round `end - 1`, which then counts as gone until it turns up.
+    pub fn pause_filling(&self, end: u64, for_good: bool) -> io::Result<()> {
+        let (history, mut filling) = (self.history(), self.history().filling.lock());
+        filling.take().map_or(Ok(()), |open| self.store(open))?;
+        if !for_good || self.newest_hole().is_none_or(|hole| hole.end != end) {
+            return Ok(());
+        }
+        let may_be_stored = history.remote.lock().may_have(end - 1);
+        let holdings = history.holdings.lock();
+        let (before, is_held) = (holdings.gone_before(), holdings.held().contains(&(end - 1)));
+        drop(holdings);
+        if before != end && !is_held && !may_be_stored {
+            history.disk.create(&format!("{GONE_PREFIX}{end}"))?;
+            files::ignore_missing(history.disk.remove(&format!("{GONE_PREFIX}{before}")))?;
+            history.disk.sync_directory()?;
+            history.holdings.lock().set_gone_before(end);
+        }
+        Ok(())
+    }
+
+    fn store(&self, Filling { rounds, first, blocks, postings, .. }: Filling) -> io::Result<()> {
+        let mut file = self.create_part("draft-filled")?;
+        blocks.iter().rev().try_for_each(|blocks| file.append(blocks))?;
+        let part = file.finish(&*self.history().disk, rounds, first.highest_time_ms())?;
+        self.publish_part(part, "draft-filled-index", postings)
+    }
+
+    /// Indexes a durable part, and shows it to readers. If indexing fails, it is done again later.
+    pub(super) fn publish_part(
+        &self,
+        part: PartName,
+        draft: &str,
+        postings: Vec<Posting>,
+    ) -> io::Result<()> {
+        let indexed = self.history().add_run(draft, part.rounds(), postings);
+        self.history().add_part(part);
+        indexed
+    }
+}

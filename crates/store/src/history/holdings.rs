@@ -1,0 +1,204 @@
+//! Which part has which rounds, and where each part is.
+
+use std::collections::BTreeSet;
+use std::{cmp::Reverse, ops::Range};
+
+use rangemap::{RangeMap, RangeSet};
+
+use super::part::{PartName, STORED_SUFFIX};
+
+/// An empty file says with this name that nobody had the round before its number.
+pub const GONE_PREFIX: &str = "gone-before-";
+
+#[derive(Default)]
+pub struct Holdings {
+    /// Each is local, or stored, or both.
+    parts: BTreeSet<PartName>,
+    local: Parts,
+    /// In the object store.
+    stored: Parts,
+    /// Parts may overlap. A damaged block's rounds are left out.
+    by_round: RangeMap<u64, PartName>,
+    /// The rounds that `by_round` has.
+    held: RangeSet<u64>,
+    /// Held only in the object store, which has failed to give them.
+    unfetchable: RangeSet<u64>,
+    /// Local ones. Each is written anew once its rounds are all held again.
+    damaged: BTreeSet<PartName>,
+    gone_before: u64,
+    /// Earlier rounds are past the operator's limit.
+    expired_before: u64,
+}
+
+#[derive(Default)]
+pub struct Parts {
+    names: BTreeSet<PartName>,
+    bytes: u64,
+}
+
+impl Parts {
+    fn set(&mut self, part: PartName, is_in: bool) {
+        match is_in {
+            true if self.names.insert(part) => self.bytes += part.bytes(),
+            false if self.names.remove(&part) => self.bytes -= part.bytes(),
+            _ => {}
+        }
+    }
+
+    pub fn has(&self, part: PartName) -> bool {
+        self.names.contains(&part)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Oldest first, from `first` on.
+    pub fn from(&self, first: PartName) -> impl Iterator<Item = PartName> + '_ {
+        self.names.range(first..).copied()
+    }
+}
+
+impl Holdings {
+    pub fn from_names(names: &[String]) -> Self {
+        let mut holdings = Self::default();
+        let copy = |name: &String| match PartName::parse(name) {
+            Some(part) => Some((part, true)),
+            None => PartName::parse_with(name, STORED_SUFFIX).map(|part| (part, false)),
+        };
+        let mut copies: Vec<_> = names.iter().filter_map(copy).collect();
+        // A short part inside a long one stands in for damage in it.
+        copies.sort_by_key(|(part, _)| Reverse(part.rounds().end - part.rounds().start));
+        for (part, is_local) in copies {
+            holdings.hold(part, part.rounds());
+            if is_local { &mut holdings.local } else { &mut holdings.stored }.set(part, true);
+        }
+        let marks = names.iter().filter_map(|name| name.strip_prefix(GONE_PREFIX)?.parse().ok());
+        holdings.gone_before = marks.max().unwrap_or(0);
+        holdings
+    }
+
+    pub fn add_local(&mut self, part: PartName) {
+        self.hold(part, part.rounds());
+        self.local.set(part, true);
+        self.damaged.remove(&part);
+        self.unfetchable.remove(part.rounds());
+    }
+
+    /// Of a local part. False if it has been removed or found damaged meanwhile.
+    pub fn note_stored(&mut self, part: PartName, stays_local: bool) -> bool {
+        let is_sound = self.local.has(part) && !self.damaged.contains(&part);
+        if is_sound {
+            self.stored.set(part, true);
+            self.local.set(part, stays_local);
+        }
+        is_sound
+    }
+
+    pub fn remove(&mut self, part: PartName) {
+        self.withdraw(part, part.rounds());
+        self.parts.remove(&part);
+        self.local.set(part, false);
+        self.stored.set(part, false);
+        self.damaged.remove(&part);
+    }
+
+    pub fn note_damage(&mut self, part: PartName, rounds: Range<u64>) {
+        if self.local.has(part) {
+            self.withdraw(part, rounds.clone());
+            self.damaged.insert(part);
+        } else {
+            self.remove(part);
+        }
+        let others = self.parts.iter().filter(|other| !self.damaged.contains(other));
+        let shared = others.map(|other| (*other, intersection(&other.rounds(), &rounds)));
+        for (other, shared) in shared.filter(|(_, it)| !it.is_empty()).collect::<Vec<_>>() {
+            self.hold(other, shared);
+        }
+    }
+
+    pub fn note_fetch(&mut self, rounds: Range<u64>, has_worked: bool) {
+        if has_worked { self.unfetchable.remove(rounds) } else { self.unfetchable.insert(rounds) }
+    }
+
+    fn hold(&mut self, part: PartName, rounds: Range<u64>) {
+        self.parts.insert(part);
+        self.by_round.insert(rounds.clone(), part);
+        self.held.insert(rounds);
+    }
+
+    fn withdraw(&mut self, part: PartName, rounds: Range<u64>) {
+        let own = self.by_round.overlapping(&rounds).filter(|(_, holder)| **holder == part);
+        let own: Vec<_> = own.map(|(held, _)| intersection(held, &rounds)).collect();
+        for rounds in own {
+            self.by_round.remove(rounds.clone());
+            self.held.remove(rounds);
+        }
+    }
+
+    pub fn part_of(&self, round: u64) -> Option<PartName> {
+        self.by_round.get(&round).copied()
+    }
+
+    pub fn held(&self) -> &RangeSet<u64> {
+        &self.held
+    }
+
+    /// The rounds that need not be written, as they are held or have expired.
+    pub fn done(&self) -> RangeSet<u64> {
+        with(self.held.clone(), 0..self.expired_before)
+    }
+
+    /// The rounds that need not be filled in.
+    pub fn at_hand(&self) -> RangeSet<u64> {
+        let mut rounds = self.held.clone();
+        self.unfetchable.iter().for_each(|unfetchable| rounds.remove(unfetchable.clone()));
+        with(rounds, 0..self.expired_before)
+    }
+
+    /// Oldest first, from those that start at `round`.
+    pub fn parts_from(&self, round: u64) -> impl DoubleEndedIterator<Item = PartName> + '_ {
+        self.parts.range(PartName::before(round)..).copied()
+    }
+
+    pub fn local(&self) -> &Parts {
+        &self.local
+    }
+
+    pub fn stored(&self) -> &Parts {
+        &self.stored
+    }
+
+    pub fn damaged(&self) -> &BTreeSet<PartName> {
+        &self.damaged
+    }
+
+    pub fn gone_before(&self) -> u64 {
+        self.gone_before
+    }
+
+    pub fn set_gone_before(&mut self, round: u64) {
+        self.gone_before = round;
+    }
+
+    pub fn expired_before(&self) -> u64 {
+        self.expired_before
+    }
+
+    pub fn expire_before(&mut self, round: u64) {
+        self.expired_before = self.expired_before.max(round);
+    }
+}
+
+pub fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+pub fn covers(set: &RangeSet<u64>, rounds: &Range<u64>) -> bool {
+    rounds.is_empty() || set.gaps(rounds).next().is_none()
+}
+
+pub fn with(mut set: RangeSet<u64>, rounds: Range<u64>) -> RangeSet<u64> {
+    set.extend(Some(rounds).filter(|rounds| !rounds.is_empty()));
+    set
+}

@@ -1,0 +1,189 @@
+//! The index over history: from a key to the slices that may have it.
+//!
+//! All of it can be made again from the parts, so damage here costs only time.
+
+use std::{cmp::Reverse, io, ops::Range, sync::Arc};
+
+use rangemap::RangeSet;
+
+use super::History;
+use super::block::Place;
+use super::holdings::{covers, with};
+use super::keys::{Key, Posting};
+use super::run::{Run, RunWriter, run_id};
+use crate::{Disk, is_damage};
+
+/// The runs of one moment.
+pub struct Index {
+    secret: u64,
+    runs: Vec<Arc<Run>>,
+    /// Those of all the runs.
+    rounds: RangeSet<u64>,
+}
+
+/// The postings of the part that is being written, in the order of their places.
+#[derive(Default)]
+pub struct Recent {
+    pub rounds: Range<u64>,
+    pub postings: Vec<Posting>,
+}
+
+impl Index {
+    fn new(secret: u64, runs: Vec<Arc<Run>>) -> Self {
+        Self { secret, rounds: runs.iter().flat_map(|run| run.rounds()).collect(), runs }
+    }
+
+    /// Also returns the files that are of no use.
+    pub fn open(
+        disk: &dyn Disk,
+        names: &[String],
+        repairs: &mut Vec<String>,
+    ) -> io::Result<(Self, Vec<String>)> {
+        let (mut found, mut leftovers) = (Vec::new(), Vec::new());
+        for (name, id) in names.iter().filter_map(|name| Some((name, run_id(name)?))) {
+            match Run::open(disk, id) {
+                Err(error) if is_damage(&error) => {
+                    repairs.push(format!("history's {name} is made again: {error}"));
+                    leftovers.push(name.clone());
+                }
+                other => found.push(Arc::new(other?)),
+            }
+        }
+        // A crash may have left a merged run beside those that it was made from.
+        found.sort_by_key(|run| Reverse(run.postings()));
+        let secret = found.first().map_or_else(|| disk.secret(), |run| run.secret());
+        let mut index = Self::new(secret, Vec::new());
+        for run in found {
+            if run.secret() != secret || run.rounds().all(|it| index.covers(&it)) {
+                leftovers.push(run.name());
+            } else {
+                index.rounds.extend(run.rounds());
+                index.runs.push(run);
+            }
+        }
+        Ok((index, leftovers))
+    }
+
+    pub fn secret(&self) -> u64 {
+        self.secret
+    }
+
+    pub fn runs(&self) -> &[Arc<Run>] {
+        &self.runs
+    }
+
+    pub fn covers(&self, rounds: &Range<u64>) -> bool {
+        covers(&self.rounds, rounds)
+    }
+
+    pub fn rounds(&self) -> &RangeSet<u64> {
+        &self.rounds
+    }
+}
+
+/// At most `most` places of `hash` among `places`, rising.
+fn find(run: &Arc<Run>, hash: u64, places: Range<Place>, most: usize) -> io::Result<Vec<Place>> {
+    let (mut postings, mut found) = (run.seek(Posting { hash, place: places.start })?, Vec::new());
+    let end = Posting { hash, place: places.end };
+    while let Some(posting) = postings.current().filter(|it| *it < end && found.len() < most) {
+        found.push(posting.place);
+        postings.advance()?;
+    }
+    Ok(found)
+}
+
+impl History {
+    pub(super) fn index(&self) -> Arc<Index> {
+        self.index.lock().clone()
+    }
+
+    /// Every place that may have a transfer's id or a spent entry, and the rounds searched.
+    pub(crate) fn places_of(&self, key: Key) -> io::Result<(Vec<Place>, RangeSet<u64>)> {
+        'again: loop {
+            let (index, mut places) = (self.index(), Vec::new());
+            for run in &index.runs {
+                let found =
+                    find(run, key.hash(index.secret), Place(0)..Place(u64::MAX), usize::MAX);
+                let Some(found) = self.unless_damaged(run, found)? else { continue 'again };
+                places.extend(found);
+            }
+            return Ok((places, index.rounds.clone()));
+        }
+    }
+
+    /// The first places from `from` on that may have `key`, and the place up to which there are no
+    /// others. None if the round of `from` is not indexed.
+    pub(crate) fn next_places(
+        &self,
+        key: Key,
+        from: Place,
+        most: usize,
+    ) -> io::Result<Option<(Vec<Place>, Place)>> {
+        let index = self.index();
+        let hash = key.hash(index.secret);
+        let stretch = |run: &Arc<Run>| run.rounds().find(|rounds| rounds.contains(&from.round()));
+        let (places, end) = match index.runs.iter().find_map(|run| Some((run, stretch(run)?))) {
+            Some((run, rounds)) => {
+                let end = Place::new(rounds.end, 0);
+                (self.unless_damaged(run, find(run, hash, from..end, most))?, end)
+            }
+            None => {
+                let Recent { rounds, postings } = &*self.recent.lock();
+                let later = postings[postings.partition_point(|it| it.place < from)..].iter();
+                let places = later.filter(|it| it.hash == hash).map(|it| it.place).take(most);
+                (
+                    rounds.contains(&from.round()).then(|| places.collect()),
+                    Place::new(rounds.end, 0),
+                )
+            }
+        };
+        Ok(places.map(|mut places: Vec<Place>| {
+            let end = places.get(most - 1).map_or(end, |last| last.next());
+            places.dedup();
+            (places, end)
+        }))
+    }
+
+    /// A run that fails a read is dropped. It may also have been merged and removed meanwhile.
+    pub(super) fn unless_damaged<T>(
+        &self,
+        run: &Arc<Run>,
+        read: io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        match read {
+            Err(error) if is_damage(&error) => {
+                self.replace_runs(std::slice::from_ref(run), None);
+                Ok(None)
+            }
+            other => other.map(Some),
+        }
+    }
+
+    pub(super) fn replace_runs(&self, old: &[Arc<Run>], new: Option<Run>) {
+        let mut index = self.index.lock();
+        let stays = |run: &&Arc<Run>| !old.iter().any(|it| Arc::ptr_eq(it, run));
+        let runs = index.runs.iter().filter(stays).cloned().chain(new.map(Arc::new)).collect();
+        *index = Arc::new(Index::new(index.secret, runs));
+        drop(index);
+        old.iter().for_each(|run| self.discard(&run.name()));
+    }
+
+    /// `postings` are all those of `rounds`.
+    pub(super) fn add_run(
+        &self,
+        draft: &str,
+        rounds: Range<u64>,
+        mut postings: Vec<Posting>,
+    ) -> io::Result<()> {
+        let index = self.index();
+        if index.covers(&rounds) {
+            return Ok(());
+        }
+        postings.sort_unstable_by_key(|it| u128::from(it.hash) << 64 | u128::from(it.place.0));
+        let rounds = with(RangeSet::new(), rounds);
+        let mut writer = RunWriter::create(&*self.disk, draft.into(), index.secret, &rounds)?;
+        postings.into_iter().try_for_each(|posting| writer.push(posting))?;
+        self.replace_runs(&[], Some(writer.finish(&*self.disk)?));
+        Ok(())
+    }
+}

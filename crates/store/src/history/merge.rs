@@ -1,0 +1,130 @@
+//! Keeps the index whole, and its runs few: a look-up reads every run.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use rangemap::RangeSet;
+
+use super::holdings::{intersection, with};
+use super::keys::{Posting, post};
+use super::run::{Postings, Run, RunWriter};
+use super::{Backlog, HistoryError};
+use crate::Archive;
+
+/// This many runs of one tier become one of the next. Each tier writes every posting once more.
+const MERGED_RUNS: usize = 8;
+const STEP_POSTINGS: usize = 64 << 10;
+/// A part has about a posting for this many bytes of the log, or fewer.
+const LOG_BYTES_PER_POSTING: u64 = 256;
+
+pub struct Merge {
+    inputs: Vec<Postings>,
+    output: RunWriter,
+    /// Postings of earlier rounds have expired.
+    first: u64,
+}
+
+impl Archive {
+    /// One step of the work on history that can wait: merging the index, making again what it has
+    /// lost, and rewriting damaged parts. It may run beside [`Archive::write_history`].
+    pub fn tidy_history(&self) -> io::Result<Backlog> {
+        let mut merging = self.history().merging.lock();
+        if self.history().shrink_trash()? || self.mend_part()? || self.index_part()? {
+            return Ok(Backlog::Some);
+        }
+        let mut tiers = BTreeMap::<_, Vec<_>>::new();
+        for run in self.history().index().runs() {
+            tiers.entry(self.tier_of(run)).or_default().push(run.clone());
+        }
+        let is_behind = tiers.values().any(|runs| runs.len() >= 2 * MERGED_RUNS);
+        // A small merge never waits for a large one.
+        for (tier, mut runs) in tiers {
+            runs.sort_by_key(|run| run.rounds().next().map(|rounds| rounds.start));
+            let merge = match (merging.remove(&tier), runs.get(..MERGED_RUNS)) {
+                (Some(merge), _) => Some(merge),
+                (None, Some(runs)) => self.begin_merge(tier, runs)?,
+                (None, None) => None,
+            };
+            if let Some(merge) = merge {
+                let stepped = self.step(merge);
+                let discard = |_: &io::Error| self.history().discard(&draft(tier));
+                merging.extend(stepped.inspect_err(discard)?.map(|merge| (tier, merge)));
+                return Ok(if is_behind { Backlog::Large } else { Backlog::Some });
+            }
+        }
+        Ok(Backlog::None)
+    }
+
+    fn tier_of(&self, run: &Run) -> u32 {
+        let unit = self.shared.config.largest_segment_bytes() / LOG_BYTES_PER_POSTING;
+        (run.postings() / unit).max(1).ilog(MERGED_RUNS as u64)
+    }
+
+    /// None if it must wait.
+    fn begin_merge(&self, tier: u32, runs: &[Arc<Run>]) -> io::Result<Option<Merge>> {
+        let history = self.history();
+        // Slower look-ups are better than a log with no room.
+        let bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
+        if history.disk.free_bytes()? < 2 * (bytes + self.shared.config.reserved_bytes()) {
+            return Ok(None);
+        }
+        let mut inputs = Vec::new();
+        for run in runs {
+            let Some(input) = history.unless_damaged(run, run.seek(Posting::default()))? else {
+                return Ok(None);
+            };
+            inputs.push(input);
+        }
+        let mut rounds: RangeSet<_> = runs.iter().flat_map(|run| run.rounds()).collect();
+        let first = self.expired_before().max(1);
+        rounds.remove(0..first);
+        let secret = history.index().secret();
+        let output = RunWriter::create(&*history.disk, draft(tier), secret, &rounds)?;
+        Ok(Some(Merge { inputs, output, first }))
+    }
+
+    /// None once it is over.
+    fn step(&self, Merge { mut inputs, mut output, first }: Merge) -> io::Result<Option<Merge>> {
+        let history = self.history();
+        for _ in 0..STEP_POSTINGS {
+            let heads = inputs.iter_mut().filter_map(|input| Some((input.current()?, input)));
+            let Some((posting, input)) = heads.min_by_key(|(posting, _)| *posting) else {
+                let runs: Vec<_> = inputs.iter().map(|input| input.run().clone()).collect();
+                history.replace_runs(&runs, Some(output.finish(&*history.disk)?));
+                return Ok(None);
+            };
+            if posting.place.round() >= first {
+                output.push(posting)?;
+            }
+            if let Err(error) = input.advance() {
+                return history.unless_damaged(input.run(), Err(error));
+            }
+        }
+        Ok(Some(Merge { inputs, output, first }))
+    }
+
+    /// Indexes one part that the index lacks. False if there is none at hand.
+    fn index_part(&self) -> io::Result<bool> {
+        let (history, mut postings) = (self.history(), Vec::new());
+        let (holdings, index) = (history.holdings.lock(), history.index());
+        let needless = with(index.rounds().clone(), 0..holdings.expired_before());
+        let lacking = holdings.held().iter().rev().find_map(|held| needless.gaps(held).last());
+        let part = lacking.as_ref().and_then(|lacking| holdings.part_of(lacking.end - 1));
+        drop(holdings);
+        let Some(rounds) = lacking.zip(part).map(|(it, part)| intersection(&it, &part.rounds()))
+        else {
+            return Ok(false);
+        };
+        for number in rounds.clone() {
+            let Some(round) = HistoryError::if_here(self.applied_round(number))? else {
+                return Ok(false);
+            };
+            let ids: Vec<_> = round.transfers.iter().map(|it| it.transfer.id()).collect();
+            post(index.secret(), &round, &ids, &mut postings);
+        }
+        history.add_run("draft-index-again", rounds, postings).map(|()| true)
+    }
+}
+
+fn draft(tier: u32) -> String {
+    format!("draft-merge-{tier}")
+}

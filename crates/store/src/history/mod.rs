@@ -1,0 +1,141 @@
+//! History: every round's header and what it applied, kept for good, with an index over it.
+//!
+//! It has a folder of its own, and is made from the log's certified rounds. Every file in it is
+//! written once, under a draft's name, and its final name says what it holds.
+
+mod block;
+mod check;
+mod extent;
+mod fill;
+mod holdings;
+mod index;
+mod keys;
+mod merge;
+mod part;
+mod read;
+mod remote;
+mod repair;
+mod run;
+mod write;
+
+use std::collections::BTreeMap;
+use std::{io, sync::Arc};
+
+use parking_lot::Mutex;
+
+pub(crate) use block::{Outline, Place};
+pub use check::{FalseRound, check_rounds};
+pub use fill::{Filled, Offer};
+pub(crate) use holdings::with;
+pub(crate) use keys::Key;
+pub use part::{PartName, decode_part, encode_part};
+pub use remote::Download;
+pub use write::Thinning;
+
+use crate::{Disk, files};
+use holdings::Holdings;
+use index::Index;
+
+const FOLDER: &str = "history";
+const DRAFT_PREFIX: &str = "draft-";
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("that part of history is being filled in or fetched: ask again, or ask another member")]
+    NotHereYet,
+    /// No snapshot below `first` has a later time than `time_ms`.
+    #[error("this member's history starts at snapshot {first}")]
+    Gone { first: u64, time_ms: u64 },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl HistoryError {
+    /// None for a hole in history.
+    pub(crate) fn if_here<T>(read: Result<T, Self>) -> io::Result<Option<T>> {
+        match read {
+            Err(Self::Io(error)) => Err(error),
+            other => Ok(other.ok()),
+        }
+    }
+}
+
+/// When a background task should take its next step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backlog {
+    /// Once something has changed.
+    None,
+    /// After a pause that leaves the disk to the log.
+    Some,
+    /// At once.
+    Large,
+}
+
+/// Each task holds its own lock for a whole step, and `holdings` and `index` only for moments.
+pub(crate) struct History {
+    disk: Arc<dyn Disk>,
+    holdings: Mutex<Holdings>,
+    index: Mutex<Arc<Index>>,
+    recent: Mutex<index::Recent>,
+    cache: Mutex<read::Cache>,
+    writing: Mutex<Option<write::OpenPart>>,
+    /// By tier.
+    merging: Mutex<BTreeMap<u32, merge::Merge>>,
+    filling: Mutex<Option<fill::Filling>>,
+    /// The next block to check.
+    scrubbing: Mutex<Option<(PartName, usize)>>,
+    remote: Mutex<remote::Remote>,
+    /// The operator's limit on history's age.
+    keep_ms: Mutex<Option<u64>>,
+    /// By task.
+    troubles: Mutex<BTreeMap<&'static str, String>>,
+    /// Kept here, as the folder may be too large to list often.
+    trash: Mutex<Vec<String>>,
+}
+
+impl History {
+    /// Reads only names, and the end of each file of the index.
+    pub fn open(data: &dyn Disk, repairs: &mut Vec<String>) -> io::Result<Self> {
+        let disk = data.folder(FOLDER);
+        let names = disk.list()?;
+        let (index, mut leftovers) = Index::open(&*disk, &names, repairs)?;
+        leftovers.extend(names.iter().filter(|name| name.starts_with(DRAFT_PREFIX)).cloned());
+        // A killed process may have named a file, and the log must not be cut until that lasts.
+        // A disk that refuses this also fails the log's first append.
+        let is_synced = names.is_empty() || disk.sync_directory().is_ok();
+        let history = Self {
+            trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
+            holdings: Mutex::new(Holdings::from_names(&names)),
+            index: Mutex::new(Arc::new(index)),
+            recent: Mutex::default(),
+            cache: Mutex::default(),
+            writing: Mutex::default(),
+            merging: Mutex::default(),
+            filling: Mutex::default(),
+            scrubbing: Mutex::default(),
+            remote: Mutex::default(),
+            keep_ms: Mutex::default(),
+            troubles: Mutex::default(),
+            disk,
+        };
+        leftovers.iter().filter(|_| is_synced).for_each(|name| history.discard(name));
+        Ok(history)
+    }
+
+    /// If this fails, the next start finds the file again.
+    fn discard(&self, name: &str) {
+        let trashed = files::trash_name(&*self.disk);
+        if self.disk.rename(name, &trashed).is_ok() {
+            self.trash.lock().push(trashed);
+        }
+    }
+
+    /// Frees a little of what was discarded. False if there is nothing.
+    fn shrink_trash(&self) -> io::Result<bool> {
+        let Some(name) = self.trash.lock().pop() else { return Ok(false) };
+        if !files::shrink_or_remove(&*self.disk, &name)? {
+            self.trash.lock().push(name);
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,250 @@
+//! Reads a certified round from wherever it is: a part, or the log.
+
+use std::{io, num::NonZero, ops::Range, sync::Arc};
+
+use headwater_format::{AppliedRound, AppliedTransfer, Certificate, Header, Round, TransferId};
+use lru::LruCache;
+
+use super::block::{Block, Outline, Place, ROUND_LIMIT, SLICE_TRANSFERS, Slice};
+use super::part::{PartName, STORED_SUFFIX, Table};
+use super::{History, HistoryError};
+use crate::{Archive, DiskFile, damaged, is_damage};
+
+const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
+/// Whoever reads on from a place reads the same block again.
+const CACHED_BLOCKS: NonZero<usize> = NonZero::new(16).unwrap();
+
+type Result<T> = std::result::Result<T, HistoryError>;
+
+pub struct Opened {
+    /// None if only the object store has the blocks.
+    pub file: Option<Arc<dyn DiskFile>>,
+    pub table: Table,
+}
+
+pub struct Cache {
+    parts: LruCache<PartName, Arc<Opened>>,
+    blocks: LruCache<(PartName, usize), Arc<Block>>,
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self { parts: LruCache::new(OPEN_PARTS), blocks: LruCache::new(CACHED_BLOCKS) }
+    }
+}
+
+enum Source {
+    Log(Arc<Round>),
+    Part(Arc<Block>),
+}
+
+fn slice_in(block: &Block, place: Place) -> io::Result<Slice<'_>> {
+    let slice = block.slices().find(|slice| slice.place == place);
+    slice.ok_or_else(|| damaged(format!("history lacks a slice of snapshot {}", place.round())))
+}
+
+impl Archive {
+    pub(crate) fn history(&self) -> &History {
+        &self.shared.history
+    }
+
+    /// Like the next two, this is for a certified round above 0.
+    pub fn applied_round(&self, number: u64) -> Result<AppliedRound> {
+        let certificate = self.saved_certificate(number)?;
+        if let Some(round) = self.logged_round(number)? {
+            return Ok(AppliedRound::new(&round, certificate));
+        }
+        let (outline, mut transfers) = (self.outline(number)?, Vec::new());
+        for slice in outline.slices() {
+            transfers.extend(self.slice(&outline, slice)?);
+        }
+        Ok(AppliedRound { header: outline.header, certificate, events: outline.events, transfers })
+    }
+
+    /// In the order applied.
+    pub fn applied_ids(&self, number: u64) -> Result<Vec<TransferId>> {
+        if let Some(round) = self.logged_round(number)? {
+            return Ok(round.results.applied_ids().iter().map(|id| TransferId(id.0)).collect());
+        }
+        let (outline, mut ids) = (self.outline(number)?, Vec::new());
+        for slice in outline.slices() {
+            ids.extend(self.slice(&outline, slice)?.iter().map(|applied| applied.transfer.id()));
+        }
+        Ok(ids)
+    }
+
+    pub fn saved_header(&self, number: u64) -> Result<Header> {
+        match self.logged_certificate(number)? {
+            Some(certificate) => Ok(certificate.header),
+            None => Ok(self.outline(number)?.header),
+        }
+    }
+
+    /// None if only a later certificate vouches for the round.
+    pub fn saved_certificate(&self, number: u64) -> Result<Option<Certificate>> {
+        if number == 0 {
+            return Ok(self.certificate(0)?.map(Arc::unwrap_or_clone));
+        }
+        if let Some(certificate) = self.logged_certificate(number)? {
+            return Ok(Some(certificate));
+        }
+        let place = Place::new(number, 0);
+        Ok(match self.source(number, 0)? {
+            Source::Log(_) => None,
+            Source::Part(block) => slice_in(&block, place)?.opening()?.1,
+        })
+    }
+
+    pub(crate) fn outline(&self, number: u64) -> Result<Outline> {
+        Ok(match self.source(number, 0)? {
+            Source::Log(round) => {
+                let positions = 0..round.results.ids.len() as u32;
+                let applied = positions.filter(|at| round.results.skip_reason(*at).is_none());
+                Outline::new(&round.header, &round.inputs.events, applied)
+            }
+            Source::Part(block) => slice_in(&block, Place::new(number, 0))?.opening()?.0,
+        })
+    }
+
+    pub(crate) fn slice(&self, outline: &Outline, slice: usize) -> Result<Vec<AppliedTransfer>> {
+        let number = outline.header.number;
+        Ok(match self.source(number, slice)? {
+            Source::Log(round) => {
+                round.applied_from(outline.first_position(slice)).take(SLICE_TRANSFERS).collect()
+            }
+            Source::Part(block) => slice_in(&block, Place::new(number, slice))?.transfers()?,
+        })
+    }
+
+    /// A local part first, as the log is read a whole round at a time.
+    fn source(&self, number: u64, slice: usize) -> Result<Source> {
+        let from_part = |may_download| self.history().block_with(number, slice, may_download);
+        if let Some(block) = from_part(false)? {
+            return Ok(Source::Part(block));
+        }
+        if let Some(round) = self.logged_round(number)? {
+            return Ok(Source::Log(round));
+        }
+        // The log may also have been cut meanwhile, behind a new part.
+        from_part(true)?.map(Source::Part).ok_or_else(|| self.lack_of(number))
+    }
+
+    fn logged_round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
+        self.if_logged(number, || self.round(number))
+    }
+
+    fn logged_certificate(&self, number: u64) -> io::Result<Option<Certificate>> {
+        Ok(self.if_logged(number, || self.certificate(number))?.map(Arc::unwrap_or_clone))
+    }
+
+    fn if_logged<T>(
+        &self,
+        number: u64,
+        read: impl FnOnce() -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        if !self.certified_rounds().contains(&number) {
+            return Ok(None);
+        }
+        read().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+    }
+}
+
+impl History {
+    pub(super) fn add_part(&self, part: PartName) {
+        self.holdings.lock().add_local(part);
+        // It may have taken the place of a damaged file of the same name.
+        self.close_part(part);
+    }
+
+    pub(super) fn remove_part(&self, part: PartName) {
+        self.holdings.lock().remove(part);
+        self.close_part(part);
+        [part.to_string(), part.with(STORED_SUFFIX)].iter().for_each(|name| self.discard(name));
+    }
+
+    pub(super) fn close_part(&self, part: PartName) {
+        self.cache.lock().parts.pop(&part);
+    }
+
+    /// None if no part has it whole and at hand.
+    fn block_with(
+        &self,
+        number: u64,
+        slice: usize,
+        may_download: bool,
+    ) -> io::Result<Option<Arc<Block>>> {
+        loop {
+            let part = self.holdings.lock().part_of(number).filter(|_| number < ROUND_LIMIT);
+            let Some(part) = part else { return Ok(None) };
+            let Some(opened) = self.open_part(part)? else { continue };
+            let index = opened.table.block_of(Place::new(number, slice));
+            if let Some(block) = self.cache.lock().blocks.get(&(part, index)) {
+                return Ok(Some(block.clone()));
+            }
+            let packed = match &opened.file {
+                Some(_) => self.read_block(part, &opened, index)?,
+                None if may_download => self.stored_block(part, &opened.table, index),
+                None => None,
+            };
+            match packed {
+                Some(packed) => {
+                    let block = Arc::new(Block::unpack(&packed)?);
+                    self.cache.lock().blocks.put((part, index), block.clone());
+                    return Ok(Some(block));
+                }
+                None if opened.file.is_none() => return Ok(None),
+                None => {}
+            }
+        }
+    }
+
+    /// None if it is damaged, or has moved.
+    pub(super) fn open_part(&self, part: PartName) -> io::Result<Option<Arc<Opened>>> {
+        let is_local = self.holdings.lock().local().has(part);
+        let cached = self.cache.lock().parts.get(&part).cloned();
+        if let Some(opened) = cached.filter(|opened| opened.file.is_some() == is_local) {
+            return Ok(Some(opened));
+        }
+        let name = if is_local { part.to_string() } else { part.with(STORED_SUFFIX) };
+        let read = self.disk.open(&name).and_then(|file| {
+            let table = Table::read(&*file, part)?;
+            Ok(Arc::new(Opened { file: is_local.then_some(file), table }))
+        });
+        let opened = self.unless_lost(part, is_local, part.rounds(), read)?;
+        Ok(opened.inspect(|opened| _ = self.cache.lock().parts.put(part, opened.clone())))
+    }
+
+    /// None if it is damaged, or not on this disk.
+    pub(super) fn read_block(
+        &self,
+        part: PartName,
+        Opened { file, table }: &Opened,
+        index: usize,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let (Some(file), Range { start, end }) = (file, table.bytes_of(index)) else {
+            return Ok(None);
+        };
+        let read = file.read_vec(start, (end - start) as usize);
+        let read = read.and_then(|packed| table.check(index, &packed).map(|()| packed));
+        self.unless_lost(part, true, table.rounds_of(index, part), read)
+    }
+
+    /// After damage, those rounds count as missing, and so are filled in again.
+    fn unless_lost<T>(
+        &self,
+        part: PartName,
+        was_local: bool,
+        rounds: Range<u64>,
+        read: io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        if !read.as_ref().is_err_and(is_damage) {
+            return read.map(Some);
+        }
+        self.close_part(part);
+        let mut holdings = self.holdings.lock();
+        if holdings.local().has(part) == was_local {
+            holdings.note_damage(part, rounds);
+        }
+        Ok(None)
+    }
+}

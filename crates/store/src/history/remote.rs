@@ -1,0 +1,193 @@
+//! History's side of an object store. The caller does all talking to it, so a slow or dead one
+//! holds up nothing here, and all that comes back from it is checked.
+
+use std::collections::BTreeSet;
+use std::{io, num::NonZero, ops::Range, sync::Arc};
+
+use lru::LruCache;
+
+use super::History;
+use super::part::{PartName, STORED_SUFFIX, Table, check_part};
+use crate::{Archive, files};
+
+/// Fetched together: about a mebibyte.
+const GROUP_BLOCKS: usize = 16;
+const CACHED_GROUPS: NonZero<usize> = NonZero::new(48).unwrap();
+const MAX_WANTED_GROUPS: usize = 64;
+
+/// Some blocks of a stored part, which a reader waits for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Download {
+    pub part: PartName,
+    pub bytes: Range<u64>,
+    group: usize,
+}
+
+pub struct Remote {
+    /// Says that there is something to download. None if there is no object store.
+    wake: Option<Box<dyn Fn() + Send>>,
+    wanted: Vec<Download>,
+    begun: u64,
+    /// Wanted, or being downloaded.
+    awaited: BTreeSet<(PartName, usize)>,
+    groups: LruCache<(PartName, usize), Arc<Vec<u8>>>,
+    /// Rounds that the store could not give for filling in, and whether it said that it lacks them.
+    cannot_give: (Range<u64>, bool),
+}
+
+impl Default for Remote {
+    fn default() -> Self {
+        let (wake, wanted, begun, awaited, cannot_give) = Default::default();
+        Self { wake, wanted, begun, awaited, groups: LruCache::new(CACHED_GROUPS), cannot_give }
+    }
+}
+
+impl Remote {
+    pub fn has_store(&self) -> bool {
+        self.wake.is_some()
+    }
+
+    /// Its parts need no new upload, and cost the head nothing.
+    pub fn is_asked_first(&self, round: u64) -> bool {
+        self.has_store() && !self.cannot_give.0.contains(&round)
+    }
+
+    pub fn may_have(&self, round: u64) -> bool {
+        self.is_asked_first(round) || (self.has_store() && !self.cannot_give.1)
+    }
+}
+
+fn blocks_of(group: usize, table: &Table) -> Range<usize> {
+    group * GROUP_BLOCKS..table.blocks().min((group + 1) * GROUP_BLOCKS)
+}
+
+fn rounds_of(group: usize, table: &Table, part: PartName) -> Range<u64> {
+    let blocks = blocks_of(group, table);
+    table.rounds_of(blocks.start, part).start..table.rounds_of(blocks.end - 1, part).end
+}
+
+/// One block, out of the bytes of its group.
+fn block_in<'a>(group: &'a [u8], table: &Table, block: usize) -> Option<&'a [u8]> {
+    let first = table.bytes_of(block / GROUP_BLOCKS * GROUP_BLOCKS).start;
+    let Range { start, end } = table.bytes_of(block);
+    group.get((start - first) as usize..(end - first) as usize)
+}
+
+impl History {
+    /// None if it has yet to be downloaded.
+    pub(super) fn stored_block(
+        &self,
+        part: PartName,
+        table: &Table,
+        block: usize,
+    ) -> Option<Vec<u8>> {
+        let (group, mut remote) = (block / GROUP_BLOCKS, self.remote.lock());
+        if let Some(bytes) = remote.groups.get(&(part, group)) {
+            return block_in(bytes, table, block).map(Vec::from);
+        }
+        if !remote.has_store() {
+            drop(remote);
+            self.holdings.lock().note_fetch(rounds_of(group, table, part), false);
+        } else if remote.awaited.len() < MAX_WANTED_GROUPS && remote.awaited.insert((part, group)) {
+            let blocks = blocks_of(group, table);
+            let bytes = table.bytes_of(blocks.start).start..table.bytes_of(blocks.end - 1).end;
+            remote.wanted.push(Download { part, bytes, group });
+            remote.begun += 1;
+            remote.wake.iter().for_each(|wake| wake());
+        }
+        None
+    }
+}
+
+impl Archive {
+    /// `wake` is called when there is something for [`Archive::take_downloads`], and must not block.
+    pub fn use_object_store(&self, wake: impl Fn() + Send + 'static) {
+        self.history().remote.lock().wake = Some(Box::new(wake));
+    }
+
+    /// Each must be answered with [`Archive::on_downloaded`].
+    pub fn take_downloads(&self) -> Vec<Download> {
+        std::mem::take(&mut self.history().remote.lock().wanted)
+    }
+
+    /// Whether a read that is not here yet may well succeed in a moment.
+    pub fn is_downloading(&self) -> bool {
+        !self.history().remote.lock().awaited.is_empty()
+    }
+
+    /// If this has moved during such a read, its download may already be over.
+    pub fn downloads_begun(&self) -> u64 {
+        self.history().remote.lock().begun
+    }
+
+    /// False if there are no bytes, or wrong ones. Peers are then asked for those rounds.
+    pub fn on_downloaded(
+        &self,
+        Download { part, group, .. }: Download,
+        bytes: Option<Vec<u8>>,
+    ) -> bool {
+        let history = self.history();
+        let mut whole = None;
+        if let Ok(Some(opened)) = history.open_part(part) {
+            let table = &opened.table;
+            let is_whole = |bytes: &[u8], block| {
+                block_in(bytes, table, block).is_some_and(|it| table.check(block, it).is_ok())
+            };
+            whole = bytes.filter(|bytes| blocks_of(group, table).all(|it| is_whole(bytes, it)));
+            history.holdings.lock().note_fetch(rounds_of(group, table, part), whole.is_some());
+        }
+        let mut remote = history.remote.lock();
+        remote.awaited.remove(&(part, group));
+        whole.map(|bytes| remote.groups.put((part, group), Arc::new(bytes))).is_some()
+    }
+
+    /// The part to read back from the object store next, after putting it there if need be: a new
+    /// one, or the oldest if it should leave the disk.
+    pub fn next_to_store(&self) -> Option<PartName> {
+        let room = self.room_for_parts();
+        let holdings = self.history().holdings.lock();
+        let is_over = holdings.local().bytes() > room;
+        let mut sound = holdings.local().from(PartName::before(0));
+        sound
+            .find(|it| !holdings.damaged().contains(it) && (is_over || !holdings.stored().has(*it)))
+    }
+
+    /// None if it is damaged, or no longer on the disk.
+    pub fn local_part(&self, part: PartName) -> io::Result<Option<Vec<u8>>> {
+        let history = self.history();
+        let Some(opened) = history.open_part(part)?.filter(|it| it.file.is_some()) else {
+            return Ok(None);
+        };
+        let blocks =
+            (0..opened.table.blocks()).map(|index| history.read_block(part, &opened, index));
+        let blocks: Option<Vec<_>> = blocks.collect::<io::Result<_>>()?;
+        Ok(blocks.map(|blocks| opened.table.assemble(&blocks)))
+    }
+
+    /// Takes what the object store gave back for `part`. False unless that is the very part. Only
+    /// here does a part leave the disk.
+    pub fn on_read_back(&self, part: PartName, bytes: &[u8]) -> io::Result<bool> {
+        let Some(table) = check_part(bytes).ok().filter(|table| table.is_of(part)) else {
+            return Ok(false);
+        };
+        let (history, room, draft) = (self.history(), self.room_for_parts(), "draft-stored");
+        files::write_in_steps(&*history.disk.create(draft)?, 0, &table.encode())?;
+        history.disk.rename(draft, &part.with(STORED_SUFFIX))?;
+        history.disk.sync_directory()?;
+        // The index could only be made from the store, which may be away by then.
+        let is_indexed = history.index().covers(&part.rounds());
+        let mut holdings = history.holdings.lock();
+        let stays = holdings.local().bytes() <= room || !is_indexed;
+        if holdings.note_stored(part, stays) && !stays {
+            drop(holdings);
+            history.close_part(part);
+            history.discard(&part.to_string());
+        }
+        Ok(true)
+    }
+
+    /// The object store has failed to give these for filling in. With `lacks_them`, it answered.
+    pub fn object_store_cannot_give(&self, rounds: Range<u64>, lacks_them: bool) {
+        self.history().remote.lock().cannot_give = (rounds, lacks_them);
+    }
+}

@@ -1,0 +1,67 @@
+//! Finds damage in parts that nobody reads, and writes damaged parts anew.
+
+use std::io;
+
+use super::block::Packer;
+use super::holdings::covers;
+use super::write::Thinning;
+use super::{HistoryError, PartName};
+use crate::Archive;
+
+/// About a mebibyte.
+const SCRUBBED_BLOCKS: usize = 16;
+
+impl Archive {
+    /// Checks the next few blocks against their hashes. False at the end of a pass over history.
+    pub fn scrub_history(&self) -> io::Result<bool> {
+        let history = self.history();
+        let mut scrubbing = history.scrubbing.lock();
+        let (from, first) = scrubbing.take().unwrap_or((PartName::before(0), 0));
+        let Some(part) = history.holdings.lock().local().from(from).next() else {
+            return Ok(false);
+        };
+        let (first, mut blocks) = (if part == from { first } else { 0 }, 0);
+        if let Some(opened) = history.open_part(part)? {
+            blocks = opened.table.blocks();
+            for index in (first..blocks).take(SCRUBBED_BLOCKS) {
+                history.read_block(part, &opened, index)?;
+            }
+        }
+        *scrubbing = match first + SCRUBBED_BLOCKS {
+            next if next < blocks => Some((part, next)),
+            _ => history.holdings.lock().local().from(part).find(|it| *it > part).map(|it| (it, 0)),
+        };
+        Ok(scrubbing.is_some())
+    }
+
+    /// Replaces one damaged part, and the short ones that stood in for it. False if there is none
+    /// whose rounds are all at hand.
+    pub(super) fn mend_part(&self) -> io::Result<bool> {
+        let history = self.history();
+        let holdings = history.holdings.lock();
+        let ready =
+            holdings.damaged().iter().copied().find(|part| covers(holdings.held(), &part.rounds()));
+        let Some(damaged) = ready else { return Ok(false) };
+        let rounds = damaged.rounds();
+        let inside =
+            holdings.parts_from(rounds.start).take_while(|it| it.rounds().start < rounds.end);
+        let inside: Vec<_> = inside.filter(|part| part.rounds().end <= rounds.end).collect();
+        drop(holdings);
+
+        let (mut thinning, mut packer) = (Thinning::default(), Packer::default());
+        let mut file = self.create_part("draft-mended")?;
+        for number in rounds.clone() {
+            let Some(mut round) = HistoryError::if_here(self.applied_round(number))? else {
+                return Ok(false);
+            };
+            thinning.apply(&mut round);
+            packer.push(&round)?;
+            file.append(&packer.take())?;
+        }
+        file.append(&packer.finish()?)?;
+        let mended = file.finish(&*history.disk, rounds, damaged.first_ms())?;
+        history.add_part(mended);
+        inside.into_iter().filter(|part| *part != mended).for_each(|it| history.remove_part(it));
+        Ok(true)
+    }
+}

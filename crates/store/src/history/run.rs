@@ -1,0 +1,338 @@
+//! Runs: sorted files of postings that never change, each for some ranges of rounds.
+//!
+//! A run is a B-tree of checksummed pages, written from the bottom up, and then a summary. Leaves
+//! hold only the differences between postings. Memory has the summary and the top page.
+
+use std::{io, ops::Range, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{decode, encode};
+use integer_encoding::VarInt;
+use rangemap::RangeSet;
+
+use super::block::{Place, SLICE_BITS};
+use super::keys::Posting;
+use crate::files::STEP_BYTES;
+use crate::frame::checksum;
+use crate::{Disk, DiskFile, damaged};
+
+const PAGE_BYTES: usize = 4096;
+/// A checksum, the page's height above the leaves, and how many items it has.
+const PAGE_HEADER_BYTES: usize = 8 + 1 + 2;
+const MAX_POSTING_BYTES: usize = 20;
+const CHILD_BYTES: usize = 24;
+const PAGE_CHILDREN: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / CHILD_BYTES;
+/// The summary's offset and checksum.
+const FOOTER_BYTES: u64 = 16;
+const MAX_SUMMARY_BYTES: u64 = 16 << 20;
+const SUFFIX: &str = ".index";
+
+/// A page, and the first posting under it.
+type Child = (Posting, u64);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Summary {
+    secret: u64,
+    rounds: Vec<Range<u64>>,
+    postings: u64,
+    pages: u64,
+    /// Of the pages that `top` lists.
+    height: u8,
+    top: Vec<Child>,
+}
+
+pub struct Run {
+    /// Random. It names the file, and seeds its checksums.
+    id: u64,
+    file: Arc<dyn DiskFile>,
+    summary: Summary,
+}
+
+pub fn run_id(name: &str) -> Option<u64> {
+    let id = u64::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok()?;
+    (file_name(id) == name).then_some(id)
+}
+
+fn file_name(id: u64) -> String {
+    format!("{id:016x}{SUFFIX}")
+}
+
+/// Places are written from this one on.
+fn base(rounds: &[Range<u64>]) -> Place {
+    Place::new(rounds.first().map_or(0, |first| first.start), 0)
+}
+
+impl Run {
+    pub fn open(disk: &dyn Disk, id: u64) -> io::Result<Self> {
+        let (file, bad) = (disk.open(&file_name(id))?, || damaged("an index fails its checksum"));
+        let end = file.size()?.checked_sub(FOOTER_BYTES).ok_or_else(bad)?;
+        let footer = file.read_vec(end, FOOTER_BYTES as usize)?;
+        let (start, check): (u64, u64) = decode(&footer).map_err(|_| bad())?;
+        let length = end.checked_sub(start).filter(|length| *length <= MAX_SUMMARY_BYTES);
+        let bytes = file.read_vec(start, length.ok_or_else(bad)? as usize)?;
+        let summary = decode(&bytes).ok().filter(|_| checksum(id, start, &bytes) == check);
+        Ok(Self { id, file, summary: summary.ok_or_else(bad)? })
+    }
+
+    pub fn name(&self) -> String {
+        file_name(self.id)
+    }
+
+    pub fn secret(&self) -> u64 {
+        self.summary.secret
+    }
+
+    /// It has every posting of these.
+    pub fn rounds(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.summary.rounds.iter().cloned()
+    }
+
+    pub fn postings(&self) -> u64 {
+        self.summary.postings
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.summary.pages * PAGE_BYTES as u64
+    }
+
+    /// The postings from `first` on.
+    pub fn seek(self: &Arc<Self>, first: Posting) -> io::Result<Postings> {
+        let top = &self.summary.top;
+        let child = top.partition_point(|(lowest, _)| *lowest <= first).saturating_sub(1);
+        let mut number = top.get(child).map_or(self.summary.pages, |(_, number)| *number);
+        let mut page = Box::new([0; PAGE_BYTES]);
+        for _ in 0..self.summary.height {
+            let (_, count) = self.read_page(number, &mut page)?;
+            let children = &page[PAGE_HEADER_BYTES..].as_chunks::<CHILD_BYTES>().0[..count];
+            let parse =
+                |bytes: &[u8; CHILD_BYTES]| Child::try_from_slice(bytes).unwrap_or_default();
+            let child = children.partition_point(|bytes| parse(bytes).0 <= first).saturating_sub(1);
+            number = parse(&children[child]).1;
+        }
+        let (run, at, left, current) = (self.clone(), 0, 0, None);
+        let mut postings = Postings { run, page, next_page: number, at, left, current };
+        postings.advance()?;
+        while postings.current.is_some_and(|posting| posting < first) {
+            postings.advance()?;
+        }
+        Ok(postings)
+    }
+
+    /// Returns its height, and how many items it has.
+    fn read_page(&self, number: u64, page: &mut [u8; PAGE_BYTES]) -> io::Result<(u8, usize)> {
+        self.file.read_at(number * PAGE_BYTES as u64, page)?;
+        let (check, height, count) = <(u64, u8, u16)>::deserialize(&mut &page[..])?;
+        if check != checksum(self.id, number, &page[size_of_val(&check)..]) {
+            return Err(damaged("a page of an index fails its checksum"));
+        }
+        Ok((height, count.into()))
+    }
+}
+
+/// A place in a run.
+pub struct Postings {
+    run: Arc<Run>,
+    page: Box<[u8; PAGE_BYTES]>,
+    next_page: u64,
+    at: usize,
+    left: usize,
+    current: Option<Posting>,
+}
+
+impl Postings {
+    pub fn run(&self) -> &Arc<Run> {
+        &self.run
+    }
+
+    /// None at the end.
+    pub fn current(&self) -> Option<Posting> {
+        self.current
+    }
+
+    pub fn advance(&mut self) -> io::Result<()> {
+        let mut before = self.current.take();
+        while self.left == 0 {
+            if self.next_page == self.run.summary.pages {
+                return Ok(());
+            }
+            let (height, count) = self.run.read_page(self.next_page, &mut self.page)?;
+            (self.next_page, self.at, before) = (self.next_page + 1, PAGE_HEADER_BYTES, None);
+            self.left = if height == 0 { count } else { 0 };
+        }
+        let hash = before.map_or(0, |before| before.hash) + self.number()?;
+        let step = self.number()?;
+        let step = if step % 2 == 0 { (step / 2) << SLICE_BITS } else { step / 2 };
+        let from = origin(before, hash, base(&self.run.summary.rounds));
+        (self.current, self.left) =
+            (Some(Posting { hash, place: Place(from.0 + step) }), self.left - 1);
+        Ok(())
+    }
+
+    fn number(&mut self) -> io::Result<u64> {
+        let read = u64::decode_var(&self.page[self.at..]);
+        let (number, length) = read.ok_or_else(|| damaged("a page of an index is cut short"))?;
+        self.at += length;
+        Ok(number)
+    }
+}
+
+/// The place that a posting's is counted from.
+fn origin(before: Option<Posting>, hash: u64, base: Place) -> Place {
+    before.filter(|before| before.hash == hash).map_or(base, |before| before.place)
+}
+
+/// After an error, start again.
+pub struct RunWriter {
+    run: Run,
+    draft: String,
+    leaf: Vec<u8>,
+    leaf_postings: usize,
+    leaf_first: Posting,
+    last: Option<Posting>,
+    /// By height, the pages that have no parent yet.
+    orphans: Vec<Vec<Child>>,
+    unwritten: Vec<u8>,
+}
+
+impl RunWriter {
+    pub fn create(
+        disk: &dyn Disk,
+        draft: String,
+        secret: u64,
+        rounds: &RangeSet<u64>,
+    ) -> io::Result<Self> {
+        let (rounds, top) = (rounds.iter().cloned().collect(), Vec::new());
+        let summary = Summary { secret, rounds, postings: 0, pages: 0, height: 0, top };
+        let run = Run { id: disk.secret(), file: disk.create(&draft)?, summary };
+        let (leaf, leaf_postings, leaf_first, last, orphans, unwritten) = Default::default();
+        Ok(Self { run, draft, leaf, leaf_postings, leaf_first, last, orphans, unwritten })
+    }
+
+    /// In order, and only of the run's rounds. Repeats are left out.
+    pub fn push(&mut self, posting: Posting) -> io::Result<()> {
+        if self.last == Some(posting) {
+            return Ok(());
+        }
+        assert!(self.last < Some(posting), "postings come in order");
+        if PAGE_HEADER_BYTES + self.leaf.len() + MAX_POSTING_BYTES > PAGE_BYTES {
+            self.end_leaf();
+            if self.unwritten.len() >= STEP_BYTES {
+                self.write(&[])?;
+            }
+        }
+        let before = self.last.replace(posting).filter(|_| self.leaf_postings > 0);
+        if before.is_none() {
+            self.leaf_first = posting;
+        }
+        let step = posting.place.0 - origin(before, posting.hash, base(&self.run.summary.rounds)).0;
+        // Most rounds have one slice.
+        let is_whole_rounds = step.trailing_zeros() >= SLICE_BITS;
+        let step = if is_whole_rounds { (step >> SLICE_BITS) * 2 } else { step * 2 + 1 };
+        let mut bytes = [0; MAX_POSTING_BYTES];
+        let length = (posting.hash - before.map_or(0, |before| before.hash)).encode_var(&mut bytes);
+        let length = length + step.encode_var(&mut bytes[length..]);
+        self.leaf.extend_from_slice(&bytes[..length]);
+        self.leaf_postings += 1;
+        self.run.summary.postings += 1;
+        Ok(())
+    }
+
+    /// Durable on return.
+    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
+        if self.leaf_postings > 0 {
+            self.end_leaf();
+        }
+        let mut height = 0;
+        while height + 1 < self.orphans.len() {
+            self.adopt(height);
+            height += 1;
+        }
+        let summary = &mut self.run.summary;
+        (summary.height, summary.top) = (height as u8, self.orphans.pop().unwrap_or_default());
+        let (start, mut tail) = (self.run.bytes(), encode(&self.run.summary));
+        tail.extend(encode(&(start, checksum(self.run.id, start, &tail))));
+        self.write(&tail)?;
+        disk.rename(&self.draft, &self.run.name())?;
+        disk.sync_directory().map(|()| self.run)
+    }
+
+    fn end_leaf(&mut self) {
+        let (leaf, count) =
+            (std::mem::take(&mut self.leaf), std::mem::take(&mut self.leaf_postings));
+        self.put_page(0, self.leaf_first, count, &leaf);
+        self.leaf = leaf;
+        self.leaf.clear();
+    }
+
+    /// Gives the orphans of that height a parent.
+    fn adopt(&mut self, height: usize) {
+        let children = std::mem::take(&mut self.orphans[height]);
+        if let Some((first, _)) = children.first() {
+            let bytes: Vec<u8> = children.iter().flat_map(encode).collect();
+            self.put_page(height + 1, *first, children.len(), &bytes);
+        }
+    }
+
+    fn put_page(&mut self, height: usize, first: Posting, count: usize, items: &[u8]) {
+        let (start, number) = (self.unwritten.len(), self.run.summary.pages);
+        self.unwritten.extend(encode(&(0u64, height as u8, count as u16)));
+        self.unwritten.extend_from_slice(items);
+        self.unwritten.resize(start + PAGE_BYTES, 0);
+        let (check, rest) = self.unwritten[start..].split_at_mut(size_of::<u64>());
+        check.copy_from_slice(&checksum(self.run.id, number, rest).to_le_bytes());
+        self.run.summary.pages += 1;
+        self.orphans.resize(self.orphans.len().max(height + 1), Vec::new());
+        if self.orphans[height].len() == PAGE_CHILDREN {
+            self.adopt(height);
+        }
+        self.orphans[height].push((first, number));
+    }
+
+    fn write(&mut self, tail: &[u8]) -> io::Result<()> {
+        let offset = self.run.bytes() - self.unwritten.len() as u64;
+        self.unwritten.extend_from_slice(tail);
+        self.run.file.write_at(offset, &self.unwritten)?;
+        self.unwritten.clear();
+        self.run.file.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+    use super::*;
+    use crate::FakeDisk;
+
+    #[test]
+    fn a_run_of_any_height_gives_every_posting_from_any_start() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        for (count, height) in [(0, 0), (1, 0), (5_000, 0), (400_000, 1)] {
+            let mut draw = || {
+                let hash = if rng.random_bool(0.3) { 7 << 40 } else { rng.random::<u64>() >> 16 };
+                let place = Place::new(rng.random_range(5..1 << 30), rng.random_range(0..3));
+                Posting { hash, place }
+            };
+            let mut all: Vec<_> = (0..count).map(|_| draw()).collect();
+            all.sort();
+            all.dedup();
+            let (disk, rounds) = (FakeDisk::new(1), RangeSet::from_iter(Some(5..1 << 30)));
+            let mut writer = RunWriter::create(&disk, "draft".into(), 9, &rounds).unwrap();
+            all.iter().for_each(|posting| writer.push(*posting).unwrap());
+            let id = writer.finish(&disk).unwrap().id;
+            let run = Arc::new(Run::open(&disk, id).unwrap());
+            assert_eq!(run.summary.height, height);
+
+            let mut postings = run.seek(Posting::default()).unwrap();
+            for posting in &all {
+                assert_eq!(postings.current(), Some(*posting));
+                postings.advance().unwrap();
+            }
+            assert_eq!(postings.current(), None);
+            for first in (0..2000).map(|_| draw()).chain(all.iter().step_by(97).copied()) {
+                let expected = all.get(all.partition_point(|posting| *posting < first));
+                assert_eq!(run.seek(first).unwrap().current().as_ref(), expected);
+            }
+        }
+    }
+}

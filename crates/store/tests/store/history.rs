@@ -1,0 +1,321 @@
+//! History outlives the log, is filled in from others, and takes nothing false.
+
+use headwater_format::*;
+use headwater_mutants::with_mutant;
+use headwater_store::{
+    Archive, Cursor, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party, decode_part,
+    encode_part,
+};
+
+use crate::head::*;
+use crate::model::{MANIFEST, key, saved};
+
+const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
+const CAROL: u8 = 43;
+
+/// A head, and each transfer with the snapshot that saved it.
+struct Past {
+    head: Head,
+    paid: Vec<(Transfer, u64)>,
+}
+
+impl Past {
+    /// Alice pays Bob in every round, and Carol once. The log keeps only its newest segments.
+    fn new(mut head: Head, rounds: u64) -> Self {
+        let (mut coin, mut left, mut paid) =
+            (head.deposit(vec![alices(10_000)])[0], 10_000, vec![]);
+        for round in 0..rounds {
+            left -= 1;
+            let payee = address(if round == 7 { CAROL } else { BOB });
+            let outputs = vec![Output::new(1, payee), Output::new(left, address(ALICE))];
+            let transfer = by_alice(Body::new(vec![coin], outputs));
+            coin = EntryId::of_output(transfer.id(), 1);
+            let snapshot = head.save(&[&transfer, &transfer]);
+            paid.push((transfer, snapshot));
+            head.keep_up();
+        }
+        assert!(head.archive.rounds().start > rounds / 2);
+        Self { head, paid }
+    }
+
+    fn last(&self) -> u64 {
+        self.head.state.header().number
+    }
+
+    fn answer(&self, archive: &Archive, transfer: &Transfer) -> Answer {
+        archive.verdict(transfer.id(), None, None, saved(self.last())).unwrap()
+    }
+
+    fn feed(&self, archive: &Archive, party: Party) -> Result<Vec<Movement>, HistoryError> {
+        let (mut all, mut next) = (Vec::new(), Cursor::default());
+        while next.snapshot <= self.last() {
+            let page = archive.payments(party, next, 50, saved(self.last()))?;
+            all.extend(page.movements);
+            next = page.next;
+        }
+        Ok(all)
+    }
+
+    fn assert_whole(&self, archive: &Archive) {
+        let at = saved(self.last());
+        for (transfer, snapshot) in &self.paid {
+            assert_eq!(self.answer(archive, transfer), Answer::Saved { snapshot: *snapshot });
+            let rival = by_alice(pay(&transfer.body.inputs, 1, ALICE));
+            let answer = archive.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap();
+            assert_eq!(answer, Answer::Rejected(Rejection::Spent { by: transfer.id() }));
+        }
+        assert_eq!(
+            self.answer(archive, &by_alice(pay(&[EntryId([8; 32])], 1, BOB))),
+            Answer::Unknown
+        );
+        for (transfer, snapshot) in self.paid.iter().step_by(9) {
+            let settled = (snapshot + 100 > at.saved).then_some(at.saved);
+            let at = Horizon { settled: settled.is_some(), ..at };
+            let receipt = archive.receipt(transfer.id(), at, holds(at.saved)).unwrap().unwrap();
+            assert_eq!(receipt.verify(&MANIFEST, settled), Ok(*snapshot));
+        }
+        let all = self.feed(archive, Party::Everyone).unwrap();
+        for owner in [ALICE, BOB, CAROL] {
+            let own = self.feed(archive, Party::Address(address(owner))).unwrap();
+            assert!(own.iter().eq(all.iter().filter(|it| it.address == address(owner))));
+            assert_eq!(self.feed(archive, Party::Owner(key(owner).public())).unwrap(), own);
+            let balance = self.head.state.balance(&address(owner)).0;
+            assert_eq!(own.iter().map(Movement::change).sum::<i128>(), balance.into());
+        }
+    }
+
+    /// Another member, whose disk is new. It has the last round.
+    fn newcomer(&self) -> Head {
+        self.head.copy_from(self.last())
+    }
+}
+
+fn alices(amount: u64) -> Entry {
+    Entry { amount, address: address(ALICE) }
+}
+
+fn offer(from: &Archive, to: &Archive) -> Option<Vec<u8>> {
+    match from.offer_history(to.wanted_history()?).unwrap() {
+        Offer::Part(part) => Some(part),
+        _ => None,
+    }
+}
+
+/// Takes all that `from` can give.
+fn fill(from: &Archive, to: &Archive) {
+    while offer(from, to).is_some_and(|it| to.fill_history(&MANIFEST, &it).unwrap() == Filled::Some)
+    {
+    }
+    to.pause_filling(0, false).unwrap();
+}
+
+fn files(head: &Head, suffix: &str) -> Vec<String> {
+    head.disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+#[test]
+fn every_answer_outlives_the_log_and_a_restart() {
+    let mut past = Past::new(Head::busy(), 700);
+    past.assert_whole(&past.head.archive);
+    past.head.restart();
+    past.assert_whole(&past.head.archive);
+    let (parts, runs) = (files(&past.head, ".part").len(), files(&past.head, ".index").len());
+    assert!(parts > 64 && runs < parts / 4, "{runs} runs for {parts} parts");
+    let kept = (1..=past.last()).filter_map(|it| past.head.archive.saved_certificate(it).unwrap());
+    assert!(kept.count() < 400, "close rounds share a certificate");
+}
+
+#[test]
+fn an_accounts_feed_reads_only_its_own_rounds() {
+    let past = Past::new(Head::busy(), 200);
+    let own = format!("history/{:012}", past.paid[7].1 + 1);
+    for part in files(&past.head, ".part").iter().filter(|name| **name > own) {
+        past.head.disk.open(part).unwrap().resize(0).unwrap();
+    }
+    assert_eq!(past.feed(&past.head.archive, Party::Address(address(CAROL))).unwrap().len(), 1);
+    assert_eq!(past.head.archive.wanted_history(), None);
+}
+
+#[test]
+fn the_log_is_never_cut_ahead_of_history_whatever_its_limit() {
+    let mut head = Head::busy();
+    for _ in 0..200 {
+        let last = head.save(&[]);
+        head.archive.upkeep(last).unwrap();
+    }
+    assert_eq!(head.archive.rounds().start, 1);
+    head.keep_up();
+    assert!(head.archive.rounds().start > 100);
+}
+
+#[test]
+fn a_round_of_many_slices_reads_the_same_from_the_log_and_from_a_part() {
+    let mut head = Head::busy();
+    let coins: Vec<_> = (0..5)
+        .flat_map(|_| {
+            let coins = head.deposit(vec![alices(9); 64]);
+            head.save(&[]);
+            coins
+        })
+        .collect();
+    let spend = |(index, coin): (usize, &EntryId)| {
+        let mut body = pay(&[*coin], 9, if index % 100 == 99 { CAROL } else { BOB });
+        body.outputs[0].to_main_ledger = index % 50 == 49;
+        by_alice(body)
+    };
+    let transfers: Vec<_> = coins.iter().enumerate().map(spend).collect();
+    let last = head.save(&transfers.iter().flat_map(|it| [it, it]).collect::<Vec<_>>());
+    let mut past = Past { head, paid: transfers.into_iter().map(|it| (it, last)).collect() };
+    let read = |past: &Past| {
+        [Party::Everyone, Party::Address(address(CAROL))]
+            .map(|party| past.feed(&past.head.archive, party).unwrap())
+    };
+    let (from_log, round) = (read(&past), past.head.archive.applied_round(last).unwrap());
+    let whole = headwater_store::movements(&round, Party::Everyone);
+    assert!(from_log[0].iter().filter(|it| it.cursor.snapshot == last).cloned().eq(whole));
+
+    past.head.log.append(&[headwater_store::Record::Rebase(last)]).unwrap();
+    assert_eq!(read(&past), from_log);
+    assert_eq!(past.head.archive.applied_round(last).unwrap(), round);
+    let found = |(transfer, _): &(Transfer, _)| past.answer(&past.head.archive, transfer);
+    assert!(past.paid.iter().all(|paid| found(paid) == Answer::Saved { snapshot: last }));
+}
+
+#[test]
+fn a_new_disk_says_not_here_yet_until_it_is_filled_in() {
+    for head in [Head::busy(), Head::of_version_1()] {
+        let past = Past::new(head, 400);
+        let mut new = past.newcomer();
+        assert_eq!(past.answer(&new.archive, &past.paid[0].0), NOT_HERE_YET);
+        assert!(matches!(past.feed(&new.archive, Party::Everyone), Err(HistoryError::NotHereYet)));
+
+        let newest = offer(&past.head.archive, &new.archive).unwrap();
+        assert_eq!(new.archive.fill_history(&MANIFEST, &newest).unwrap(), Filled::Some);
+        new.restart();
+        assert_eq!(past.answer(&new.archive, &past.paid[0].0), NOT_HERE_YET);
+        fill(&past.head.archive, &new.archive);
+        new.restart();
+        past.assert_whole(&new.archive);
+    }
+}
+
+#[test]
+fn history_that_nobody_has_is_gone_until_it_turns_up() {
+    let past = Past::new(Head::busy(), 100);
+    let (mut new, first) = (past.newcomer(), past.last());
+    new.archive.pause_filling(first, true).unwrap();
+    new.restart();
+    assert_eq!(past.answer(&new.archive, &past.paid[0].0), Answer::Forgotten);
+    let gone = past.feed(&new.archive, Party::Address(address(BOB))).unwrap_err();
+    let kept_ms = past.head.state.header().time_ms;
+    assert!(
+        matches!(gone, HistoryError::Gone { first: at, time_ms } if (at, time_ms) == (first, kept_ms))
+    );
+    fill(&past.head.archive, &new.archive);
+    assert_eq!(new.archive.history_from(), 1);
+    past.assert_whole(&new.archive);
+}
+
+type Lie = fn(&mut AppliedRound);
+
+/// A version 1 header cannot expose the first two.
+const LIES: [Lie; 9] = [
+    |round| round.transfers[0].position += 1,
+    |round| {
+        round.events.push(HeadEvent { height: 1, kind: EventKind::WithdrawalsPaid { count: 0 } })
+    },
+    |round| round.transfers[0].debits[0].address = address(CAROL),
+    |round| round.transfers[0].debits.clear(),
+    |round| round.transfers[0].transfer.witnesses[0].signature.0[0] ^= 1,
+    |round| round.transfers[0].transfer.body.outputs[0].amount += 1,
+    |round| round.transfers.clear(),
+    |round| (round.header.time_ms, round.certificate) = (1, None),
+    |round| round.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1,
+];
+
+fn refuse_lies(head: Head, lies: &[Lie]) {
+    let past = Past::new(head, 100);
+    let new = past.newcomer();
+    let (wanted, sound) = (new.archive.wanted_history(), offer(&past.head.archive, &new.archive));
+    let sound = sound.unwrap();
+    for (number, lie) in lies.iter().enumerate() {
+        let mut rounds = decode_part(&sound).unwrap().1;
+        lie(rounds.iter_mut().skip(5).find(|round| round.certificate.is_some()).unwrap());
+        let filled = new.archive.fill_history(&MANIFEST, &encode_part(&rounds).unwrap().1).unwrap();
+        assert!(matches!(filled, Filled::False(_)), "lie {number}: {filled:?}");
+    }
+    for offset in (0..sound.len()).step_by(41) {
+        let mut bytes = sound.clone();
+        bytes[offset] ^= 1;
+        for bytes in [&bytes, &sound[..offset]] {
+            assert!(matches!(
+                new.archive.fill_history(&MANIFEST, bytes).unwrap(),
+                Filled::False(_)
+            ));
+        }
+    }
+    assert_eq!(new.archive.wanted_history(), wanted);
+}
+
+#[test]
+fn a_false_part_is_refused() {
+    refuse_lies(Head::busy(), &LIES);
+    refuse_lies(Head::of_version_1(), &LIES[2..]);
+    assert!(with_mutant("trust-filled-history", || refuse_lies(Head::busy(), &LIES)).is_none());
+}
+
+#[test]
+fn a_certified_rival_of_the_members_own_chain_is_refused() {
+    let past = Past::new(Head::busy(), 100);
+    let (new, mut rival) = (past.newcomer(), Head::busy());
+    while rival.save(&[]) < past.last() {}
+    let part = offer(&rival.archive, &new.archive).unwrap();
+    assert!(matches!(new.archive.fill_history(&MANIFEST, &part).unwrap(), Filled::False(_)));
+}
+
+#[test]
+fn rot_anywhere_in_history_gives_no_wrong_answer_and_is_mended() {
+    let past = Past::new(Head::busy(), 100);
+    let names = [files(&past.head, ".part"), files(&past.head, ".index")];
+    for name in names.iter().flat_map(|names| [&names[0], &names[1]]) {
+        let size = past.head.disk.open(name).unwrap().size().unwrap();
+        for offset in [Some(30), Some(size / 2), Some(size - 30), Some(size - 1), None] {
+            let mut own = past.head.copy();
+            match offset {
+                Some(offset) => assert!(own.disk.rot_at(name, offset)),
+                None => own
+                    .disk
+                    .remove(name)
+                    .and_then(|()| own.disk.folder("history").sync_directory())
+                    .unwrap(),
+            }
+            own.restart();
+            for (transfer, snapshot) in &past.paid {
+                let answer = past.answer(&own.archive, transfer);
+                assert!([Answer::Saved { snapshot: *snapshot }, NOT_HERE_YET].contains(&answer));
+            }
+            while own.archive.scrub_history().unwrap() {}
+            fill(&past.head.archive, &own.archive);
+            own.keep_up();
+            own.restart();
+            while own.archive.scrub_history().unwrap() {}
+            assert_eq!(own.archive.wanted_history(), None, "{name} at {offset:?}");
+            past.assert_whole(&own.archive);
+        }
+    }
+}
+
+#[test]
+fn two_members_with_different_damage_mend_each_other() {
+    let past = Past::new(Head::busy(), 100);
+    let (mut both, parts) = ([past.head.copy(), past.head.copy()], files(&past.head, ".part"));
+    for (own, part) in both.iter_mut().zip(&parts[1..]) {
+        assert!(own.disk.rot_at(part, 40));
+        own.restart();
+        while own.archive.scrub_history().unwrap() {}
+        assert!(own.archive.wanted_history().is_some());
+    }
+    fill(&both[0].archive, &both[1].archive);
+    fill(&both[1].archive, &both[0].archive);
+    both.iter().for_each(|own| past.assert_whole(&own.archive));
+}
