@@ -137,3 +137,22 @@ measured 19.5, so the margin to 20 was within the noise. Release builds now use 
 
 A lone survivor of 16 took 0.5% of a core to dial its dead peers each second. Slowing to about 3 s after 60 failures gave
 0.22%, and 3 to 6 s gave 0.10%. The price is up to 6 s more at the end of a partition that lasted over a minute.
+
+## Again, under the paid window
+
+All the workloads ran again on virtual machines, with the ledger on 2 cores and TLS. Seven passed at the first try, at
+most two blocks later than before, as blocks full of disputes no longer count. Three did not.
+
+| Workload | First try | Cause | Second try |
+|---|---|---|---|
+| `pages`, 5 member hosts | The ledger stopped answering, and the run ended with no audit | It ran out of its 20,000 open files | Fixed, and passed on the same hosts with 10,081 connections at most |
+| `cooperative`, 2 hosts | One head took 5 blocks, over 4 | The hosts were overloaded: p99 was 14 s before any head ended | 2 blocks on 4 hosts. Nothing was fixed for it. |
+| `busy-neighbour`, 5 hosts | Two chained transfers ended as `unknown`, which breaks rule 5 | The busy head had 8 cores of the 17 that it needs. Transfers waited for up to 150 s, and by all signs its 512 MiB of history had been cut meanwhile. | Passed on 12 hosts. The `unknown` is a fault of pruned history, and more hosts only hide it. |
+
+The guess that was dismissed [above](#a-collapse-that-fed-itself) was right after all: a member could have 8 offers in
+flight, and 3,000 times 9 is over 20,000. On a fast ledger they never pile up. On a slow one they do, and a listener
+that is out of files accepts nobody, so no guard could have contested either. Routine offers now take two connections,
+disputes never wait behind them, and the listener's limit stays below the system's, where it shares its room by address.
+The second try never reached that limit, so it tested only the first two.
+
+The run at full size, 2 million entries a head on 122 machines, was made at `f09cd06` only. It paid all in W + 3.
