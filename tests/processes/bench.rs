@@ -243,28 +243,42 @@ fn bad_files_are_refused() {
     assert_fails(folder.path(), &format!("bench {} --dir .", workload("mishaps")), "not empty");
 }
 
-/// Starts of port ranges that are free now, and below those that the system hands out.
-fn free_port_ranges(count: usize) -> Vec<u16> {
+/// Starts of port ranges that are free now, and below those that the system hands out. Tests that
+/// run at once take different `lane`s.
+fn free_port_ranges(count: usize, lane: u16) -> Vec<u16> {
     const WIDTH: u16 = 10;
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let first = 20_000 + (std::process::id() % 300) as u16 * 3 * WIDTH;
+    let first = 20_000 + lane * 6000 + (std::process::id() % 150) as u16 * 3 * WIDTH;
     let starts = (first..32_000).step_by(WIDTH.into());
     starts.filter(|&start| (start..start + WIDTH).all(is_free)).take(count).collect()
+}
+
+/// Leaves each host's findings in a file that is named by its number, and returns them merged.
+fn run_on_three_hosts(folder: &Path, name: &str, lane: u16, options: &[&str]) -> Value {
+    let ports = free_port_ranges(3, lane);
+    let hosts: Vec<_> = ports.iter().map(|at| format!("127.0.0.1:{at}")).collect();
+    let (hosts, file, secret) = (hosts.join(","), workload(name), format!("{folder:?}"));
+    let children = ["0", "1", "2"].map(|index| {
+        let place = ["--hosts", &hosts, "--host-index", index, "--secret", &secret];
+        start(folder, &[&["bench", &file, "--findings", index], &place[..], options].concat())
+    });
+    children.into_iter().for_each(|child| drop(report(child)));
+    report(start(folder, &["audit", "0", "1", "2"]))
+}
+
+#[test]
+fn groups_across_three_hosts_survive_every_fault_and_one_answers_a_stale_close_on_two_nodes() {
+    let folder = tempfile::tempdir().unwrap();
+    let merged = run_on_three_hosts(folder.path(), "groups", 1, &["--share-first-host"]);
+    assert_eq!(merged["violations"], json!([]));
+    assert_eq!(merged["heads"][0]["unpaid_pages"], 0, "{merged}");
+    assert!(merged["notes"].to_string().contains("struck head 0 member"), "{merged}");
 }
 
 #[test]
 fn three_hosts_share_a_run_with_every_survivable_fault() {
     let folder = tempfile::tempdir().unwrap();
-    let hosts: Vec<_> = free_port_ranges(3).iter().map(|at| format!("127.0.0.1:{at}")).collect();
-    let (hosts, file) = (hosts.join(","), workload("mishaps"));
-    let secret = format!("{:?}", folder.path());
-    let children = ["0", "1", "2"].map(|index| {
-        let place = ["--hosts", &hosts, "--host-index", index, "--secret", &secret];
-        start(folder.path(), &[&["bench", &file, "--findings", index], &place[..]].concat())
-    });
-    children.into_iter().for_each(|child| drop(report(child)));
-
-    let merged = report(start(folder.path(), &["audit", "0", "1", "2"]));
+    let merged = run_on_three_hosts(folder.path(), "mishaps", 0, &[]);
     assert_eq!(merged["violations"], json!([]));
     assert_eq!(merged["missed"], json!([]));
     assert_eq!(merged["heads"].as_array().unwrap().len(), 2);

@@ -51,8 +51,8 @@ async fn a_changed_peer_address_is_taken_up_at_sighup() {
     let mut plan = Plan::new(spec(2)).unwrap();
     let [first, second] = [0, 1].map(|number| plan.member(member(number)).peer_address());
     // Each is told that the other is where it is itself.
-    plan.member_mut(member(0)).routes.insert(1, first.clone());
-    plan.member_mut(member(1)).routes.insert(0, second.clone());
+    plan.member_mut(member(0)).routes.insert(second.clone(), first.clone());
+    plan.member_mut(member(1)).routes.insert(first.clone(), second.clone());
     let net = Net::lay_out(plan);
     net.start_ledger().await.unwrap();
     net.start_members().unwrap();

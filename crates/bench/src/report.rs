@@ -7,10 +7,12 @@ use serde::Serialize;
 
 use crate::audit::{Findings, HeadSummary, Recovery, Second};
 use crate::history::{BlockUse, Usage};
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{Fault, FaultKind, Workload};
 
 /// The JSON has them all.
 const LINES_PER_LIST: usize = 30;
+/// Long enough for a node that is back to catch up.
+const AFTERMATH_S: f64 = 8.0;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -29,6 +31,7 @@ pub struct Report {
     pub member_cpu_us_per_transfer: f64,
     pub driver_cores: f64,
     pub recoveries: Vec<RecoveryReport>,
+    pub faults: Vec<FaultReport>,
     pub heads: Vec<HeadSummary>,
     pub seconds: Vec<Second>,
     pub usage: Vec<Usage>,
@@ -55,6 +58,28 @@ pub struct RecoveryReport {
     pub at_s: f64,
     #[serde(flatten)]
     pub recovery: Recovery,
+}
+
+/// Of the transfers that were due from a second before the fault until `AFTERMATH_S` after it.
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    pub at_s: f64,
+    pub longest_wait_ms: f64,
+    pub refused: u64,
+}
+
+impl FaultReport {
+    fn new(fault: &Fault, seconds: &[Second]) -> Self {
+        let span = fault.at_s.floor() - 1.0..fault.at_s + fault.for_s + AFTERMATH_S;
+        let seconds = (0..).zip(seconds).filter(|(at_s, _)| span.contains(&f64::from(*at_s)));
+        Self {
+            kind: fault.kind,
+            at_s: fault.at_s,
+            longest_wait_ms: seconds.clone().map(|(_, second)| second.max_ms).fold(0.0, f64::max),
+            refused: seconds.map(|(_, second)| second.refused).sum(),
+        }
+    }
 }
 
 impl Report {
@@ -120,6 +145,7 @@ impl Report {
             member_cpu_us_per_transfer: per(record.member_cpu_us, checks),
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
             recoveries: recoveries.collect(),
+            faults: workload.faults.iter().map(|it| FaultReport::new(it, &all.seconds)).collect(),
             heads,
             seconds: all.seconds,
             usage: record.usage,
@@ -142,6 +168,14 @@ impl Report {
             writeln!(f)?;
         }
         writeln!(f)?;
+        for FaultReport { kind, at_s, longest_wait_ms, refused } in
+            self.faults.iter().take(LINES_PER_LIST)
+        {
+            writeln!(
+                f,
+                "{kind} at {at_s} s: longest wait {longest_wait_ms:.0} ms, {refused} refused"
+            )?;
+        }
         for RecoveryReport { kinds, at_s, recovery } in &self.recoveries {
             let kinds: Vec<_> = kinds.iter().map(ToString::to_string).collect();
             let again = recovery.saving_again_ms.map_or("never".into(), |ms| format!("{ms:.0} ms"));

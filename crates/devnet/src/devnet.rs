@@ -9,7 +9,7 @@ use headwater_client::{Client, api::Condition};
 use headwater_ledger_net::{LedgerAdmin, LedgerClient};
 use tokio::time::Instant;
 
-use crate::{MemberId, Plan, Process, layout};
+use crate::{MachineId, MemberId, Plan, Process, layout};
 
 /// For each wait. Thousands of processes on a few cores start slowly.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -23,8 +23,7 @@ const CROWD_NICENESS: i32 = 19;
 pub struct Devnet {
     plan: Plan,
     root: PathBuf,
-    /// By member and machine.
-    members: BTreeMap<(MemberId, usize), Process>,
+    members: BTreeMap<MachineId, Process>,
     ledger: Option<Process>,
     ledger_client: LedgerClient,
 }
@@ -45,10 +44,10 @@ impl Devnet {
         let root = std::path::absolute(root)?;
         let mut members = BTreeMap::new();
         for member in plan.local_machines() {
-            let folder = layout::machine_folder(&root, member.id, member.machine);
+            let folder = layout::machine_folder(&root, member.machine_id());
             let arguments = layout::member(&folder, &plan, member)?;
             let process = Process::new(binary, arguments, folder.join("node.log"));
-            members.insert((member.id, member.machine), process);
+            members.insert(member.machine_id(), process);
         }
         let mut ledger = None;
         if plan.ledger_is_local() {
@@ -82,47 +81,45 @@ impl Devnet {
     }
 
     pub async fn wait_until_all_saving(&self) -> Result<()> {
-        for &(id, machine) in self.members.keys() {
-            self.wait_until_machine_saves(id, machine).await?;
+        for &id in self.members.keys() {
+            self.wait_until_machine_saves(id).await?;
         }
         Ok(())
     }
 
     pub async fn wait_until_saving(&self, id: MemberId) -> Result<()> {
-        self.wait_until_machine_saves(id, 0).await
+        self.wait_until_machine_saves(id.machine(0)).await
     }
 
-    pub async fn wait_until_machine_saves(&self, id: MemberId, machine: usize) -> Result<()> {
-        let client = self.machine_client(id, machine)?;
+    pub async fn wait_until_machine_saves(&self, id: MachineId) -> Result<()> {
+        let client = self.machine_client(id)?;
         let probe = || async {
             let status = client.status().await?.member;
             ensure!(status.condition == Condition::Saving, "its status is {status:?}");
             Ok(())
         };
-        wait_for(self.members.get(&(id, machine)), probe)
+        wait_for(self.members.get(&id), probe)
             .await
-            .with_context(|| format!("{id} is not saving"))
+            .with_context(|| format!("{} is not saving", self.plan.name(id)))
     }
 
-    /// A new client with every scope. For another host's member, its `tls` must be the plan's.
+    /// A new client of all the member's machines, with every scope.
     pub fn client(&self, id: MemberId) -> Result<Client> {
-        self.client_at(id, &self.plan.member(id).api_url())
+        let urls: Vec<_> = self.plan.machines(id).map(|machine| machine.api_url()).collect();
+        self.client_at(id, &urls.join(","))
     }
 
-    /// A client of that one machine.
-    pub fn machine_client(&self, id: MemberId, machine: usize) -> Result<Client> {
-        let plan = self.plan.machines(id).nth(machine).context("there is no such machine")?;
-        self.client_at(id, &plan.api_url())
+    pub fn machine_client(&self, id: MachineId) -> Result<Client> {
+        self.client_at(id.member, &self.plan.machine(id).api_url())
     }
 
-    /// For reaching the member through a proxy.
-    pub fn client_at(&self, id: MemberId, url: &str) -> Result<Client> {
-        let member = self.plan.member(id);
-        let ca_file = member.tls.as_ref().map(|_| match member.is_local {
-            true => self.folder(id).join(layout::TLS_CERTIFICATE),
-            false => self.root.join(layout::LEDGER_CA),
+    /// For reaching the member through proxies. With several hosts, its `tls` must be the plan's.
+    pub fn client_at(&self, id: MemberId, urls: &str) -> Result<Client> {
+        let ca_file = urls.contains("https://").then(|| match self.plan.tls {
+            Some(_) => self.root.join(layout::LEDGER_CA),
+            None => self.folder(id).join(layout::TLS_CERTIFICATE),
         });
-        Ok(Client::new(url, &member.token, ca_file.as_deref())?)
+        Ok(Client::new(urls, &self.plan.member(id).token, ca_file.as_deref())?)
     }
 
     pub fn ledger_client(&self) -> &LedgerClient {
@@ -148,45 +145,45 @@ impl Devnet {
 
     /// Its first machine. Panics if that runs on another host.
     pub fn member(&self, id: MemberId) -> &Process {
-        self.machine(id, 0)
+        self.machine(id.machine(0))
     }
 
-    pub fn machine(&self, id: MemberId, machine: usize) -> &Process {
-        &self.members[&(id, machine)]
+    pub fn machine(&self, id: MachineId) -> &Process {
+        &self.members[&id]
+    }
+
+    /// The local ones.
+    pub fn machines(&self) -> impl Iterator<Item = (MachineId, &Process)> {
+        self.members.iter().map(|(&id, process)| (id, process))
     }
 
     /// Every local machine, with its member.
     pub fn members(&self) -> impl Iterator<Item = (MemberId, &Process)> {
-        self.members.iter().map(|(&(id, _), process)| (id, process))
+        self.machines().map(|(id, process)| (id.member, process))
     }
 
     /// Holds `node.toml`, `manifest.json`, `token`, and `head.key`, `fuel.key` and `funds.key`.
     pub fn folder(&self, id: MemberId) -> PathBuf {
-        self.machine_folder(id, 0)
+        self.machine_folder(id.machine(0))
     }
 
-    pub fn machine_folder(&self, id: MemberId, machine: usize) -> PathBuf {
-        layout::machine_folder(&self.root, id, machine)
+    pub fn machine_folder(&self, id: MachineId) -> PathBuf {
+        layout::machine_folder(&self.root, id)
     }
 
     /// All that the member itself writes.
     pub fn data_folder(&self, id: MemberId) -> PathBuf {
-        self.folder(id).join(layout::DATA)
+        self.machine_data_folder(id.machine(0))
     }
 
-    /// Makes each of the member's syncs take longer, until called with zero. Needs `disk_faults`,
+    pub fn machine_data_folder(&self, id: MachineId) -> PathBuf {
+        self.machine_folder(id).join(layout::DATA)
+    }
+
+    /// Makes each of the machine's syncs take longer, until called with zero. Needs `disk_faults`,
     /// with which a kill also loses every write that was not synced.
-    pub fn set_sync_delay(&self, id: MemberId, delay: Duration) -> Result<()> {
-        self.set_machine_sync_delay(id, 0, delay)
-    }
-
-    pub fn set_machine_sync_delay(
-        &self,
-        id: MemberId,
-        machine: usize,
-        delay: Duration,
-    ) -> Result<()> {
-        let folder = self.machine_folder(id, machine);
+    pub fn set_sync_delay(&self, id: MachineId, delay: Duration) -> Result<()> {
+        let folder = self.machine_folder(id);
         layout::write(&folder, layout::SYNC_DELAY, &delay.as_millis().to_string())
     }
 }

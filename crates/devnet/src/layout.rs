@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use headwater_files::{key_text, pretty_json};
 use toml::{Table, toml};
 
-use crate::{ApiTls, MACHINE_NAMES, MemberId, MemberPlan, Plan};
+use crate::{ApiTls, MACHINE_NAMES, MachineId, MemberPlan, Plan};
 
 pub const CONFIG: &str = "node.toml";
 pub const DATA: &str = "data";
@@ -18,7 +18,10 @@ pub const TLS_CERTIFICATE: &str = "tls.pem";
 const TLS_KEY: &str = "tls.key";
 pub const SYNC_DELAY: &str = "sync-delay-ms";
 
-pub fn machine_folder(root: &Path, id: MemberId, machine: usize) -> PathBuf {
+pub fn machine_folder(
+    root: &Path,
+    MachineId { member: id, number: machine }: MachineId,
+) -> PathBuf {
     let suffix = if machine == 0 { String::new() } else { format!("-{}", MACHINE_NAMES[machine]) };
     root.join(format!("head-{}/member-{}{suffix}", id.head, id.member))
 }
@@ -70,12 +73,13 @@ pub fn member(folder: &Path, plan: &Plan, member: &MemberPlan) -> Result<Vec<OsS
 }
 
 fn config(plan: &Plan, member: &MemberPlan) -> Table {
+    let route = |address: String| member.routes.get(&address).cloned().unwrap_or(address);
+    let listen = |port| own_address(member, plan.spec.hosts.is_some(), port);
     let others = plan.head(member.id.head).iter().filter(|peer| peer.id != member.id);
     let peers: Table = others
         .map(|peer| {
-            let route = member.routes.get(&peer.id.member).cloned();
-            let direct = || plan.machines(peer.id).map(MemberPlan::peer_address).collect();
-            let addresses: Vec<String> = route.map_or_else(direct, |route| vec![route]);
+            let addresses: Vec<_> =
+                plan.machines(peer.id).map(MemberPlan::peer_address).map(route).collect();
             let value = match &addresses[..] {
                 [lone] => lone.as_str().into(),
                 _ => addresses.into(),
@@ -92,21 +96,20 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
         head_key = "head.key"
         fuel_key = "fuel.key"
         data = DATA
-        ledger = (plan.ledger_url())
-        listen = (listen_address(plan.spec.hosts.is_some(), member.peer_port))
+        ledger = (plan.ledger_url().replace(&plan.ledger_address(), &route(plan.ledger_address())))
+        listen = (listen(member.peer_port))
         cores = (cores as i64)
         peers = peers
         api = (api(member))
     };
     if let Some(port) = member.group_port {
         let node = |it: &MemberPlan| {
-            let address = format!("{}:{}", it.host, it.group_port?);
-            Some((MACHINE_NAMES[it.machine].to_owned(), address.into()))
+            Some((MACHINE_NAMES[it.machine].to_owned(), route(it.group_address()?).into()))
         };
         let nodes: Table = plan.machines(member.id).filter_map(node).collect();
         let group = toml! {
             name = (MACHINE_NAMES[member.machine])
-            listen = (listen_address(plan.spec.hosts.is_some(), port))
+            listen = (listen(port))
             nodes = nodes
         };
         config.insert("group".into(), group.into());
@@ -135,13 +138,20 @@ fn config(plan: &Plan, member: &MemberPlan) -> Table {
 
 fn api(member: &MemberPlan) -> Table {
     let mut api = toml! {
-        listen = (listen_address(member.tls.is_some(), member.api_port))
+        listen = (own_address(member, member.tls.is_some(), member.api_port))
         tokens = [{ file = "token", scope = "admin" }]
     };
     if member.tls.is_some() {
         api.extend(toml! { tls = { certificate = TLS_CERTIFICATE, key = TLS_KEY } });
     }
     api
+}
+
+fn own_address(member: &MemberPlan, for_other_hosts: bool, port: u16) -> String {
+    match member.inner_ports.get(&port) {
+        Some(&inner) => listen_address(false, inner),
+        None => listen_address(for_other_hosts, port),
+    }
 }
 
 fn listen_address(for_other_hosts: bool, port: u16) -> String {

@@ -48,8 +48,8 @@ pub struct Hosts {
     /// An index into `names`, as are the next two.
     pub this_host: usize,
     pub ledger_host: usize,
-    /// The host of each member of each head.
-    pub placement: Vec<Vec<usize>>,
+    /// The host of each machine, by head and member.
+    pub placement: Vec<Vec<Vec<usize>>>,
     /// Each host uses ports from here up: one for the ledger, then two for each lone
     /// member, and three for each machine of a group.
     pub first_port: u16,
@@ -86,6 +86,19 @@ impl fmt::Display for MemberId {
     }
 }
 
+impl MemberId {
+    pub fn machine(self, number: usize) -> MachineId {
+        MachineId { member: self, number }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MachineId {
+    pub member: MemberId,
+    /// Counted from 0. A lone member has only that one.
+    pub number: usize,
+}
+
 /// The names of a group's nodes.
 pub const MACHINE_NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -111,11 +124,21 @@ pub struct MemberPlan {
     pub tower: Option<(String, String)>,
     /// Has every scope.
     pub token: String,
-    /// Where it dials a peer, if not at the peer's own address. For putting a proxy in between.
-    pub routes: BTreeMap<usize, String>,
+    /// What it dials in place of an address. For putting a proxy in between.
+    pub routes: BTreeMap<String, String>,
+    /// The loopback port that it listens on in place of one of its own, which a proxy then takes.
+    pub inner_ports: BTreeMap<u16, u16>,
 }
 
 impl MemberPlan {
+    pub fn machine_id(&self) -> MachineId {
+        self.id.machine(self.machine)
+    }
+
+    pub fn group_address(&self) -> Option<String> {
+        self.group_port.map(|port| format!("{}:{port}", self.host))
+    }
+
     pub fn peer_address(&self) -> String {
         format!("{}:{}", self.host, self.peer_port)
     }
@@ -162,8 +185,9 @@ pub struct Plan {
     pub manifests: Vec<Manifest>,
     /// The first machine of each.
     members: Vec<Vec<MemberPlan>>,
-    other_machines: Vec<MemberPlan>,
+    other_machines: BTreeMap<MemberId, Vec<MemberPlan>>,
     _reserved: Ports,
+    inner_ports: Ports,
 }
 
 impl Plan {
@@ -176,43 +200,41 @@ impl Plan {
         let mut ports = Ports::new(spec.hosts.as_ref());
         let (ledger_host, ledger_port) =
             ports.take(spec.hosts.as_ref().map_or(0, |hosts| hosts.ledger_host))?;
-        let (mut manifests, mut members, mut other_machines) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut manifests, mut members) = (Vec::new(), Vec::new());
+        let mut other_machines = BTreeMap::new();
         for (head, &size) in spec.heads.iter().enumerate() {
             let mut plans = Vec::new();
             for member in 0..size {
                 let id = MemberId { head, member };
-                let (host_index, is_local) = place(spec.hosts.as_ref(), id)?;
                 let key = |purpose| SecretKey::from_seed(derive(purpose, head, member).0);
-                let ((host, peer_port), (_, api_port)) =
-                    (ports.take(host_index)?, ports.take(host_index)?);
                 let is_group = spec.groups.contains(&id);
-                let first = MemberPlan {
-                    id,
-                    machine: 0,
-                    group_port: is_group
-                        .then(|| ports.take(host_index))
-                        .transpose()?
-                        .map(|it| it.1),
-                    head_key: key("head"),
-                    fuel_key: key("fuel"),
-                    funds_key: key("funds"),
-                    is_local,
-                    host,
-                    peer_port,
-                    api_port,
-                    tls: None,
-                    tower: None,
-                    token: derive("token", head, member).to_string(),
-                    routes: BTreeMap::new(),
-                };
-                for machine in (1..MACHINE_NAMES.len()).filter(|_| is_group) {
+                let mut plan = |machine| -> Result<MemberPlan> {
+                    let (host_index, is_local) = place(spec.hosts.as_ref(), id.machine(machine))?;
+                    let (host, peer_port) = ports.take(host_index)?;
                     let mut port = || ports.take(host_index).map(|(_, port)| port);
-                    let (peer_port, api_port, group_port) = (port()?, port()?, Some(port()?));
-                    let plan =
-                        MemberPlan { machine, peer_port, api_port, group_port, ..first.clone() };
-                    other_machines.push(plan);
+                    Ok(MemberPlan {
+                        id,
+                        machine,
+                        head_key: key("head"),
+                        fuel_key: key("fuel"),
+                        funds_key: key("funds"),
+                        is_local,
+                        host,
+                        peer_port,
+                        api_port: port()?,
+                        group_port: is_group.then(port).transpose()?,
+                        tls: None,
+                        tower: None,
+                        token: derive("token", head, member).to_string(),
+                        routes: BTreeMap::new(),
+                        inner_ports: BTreeMap::new(),
+                    })
+                };
+                plans.push(plan(0)?);
+                if is_group {
+                    let others = (1..MACHINE_NAMES.len()).map(plan);
+                    other_machines.insert(id, others.collect::<Result<_>>()?);
                 }
-                plans.push(first);
             }
             let card = |m: &MemberPlan| MemberCard::new(&m.head_key, &m.fuel_key, &m.funds_key);
             let manifest = Manifest {
@@ -241,12 +263,17 @@ impl Plan {
             members,
             other_machines,
             _reserved: ports,
+            inner_ports: Ports::new(None),
         })
     }
 
     pub fn ledger_url(&self) -> String {
         let scheme = if self.tls.is_some() { "https" } else { "http" };
-        format!("{scheme}://{}:{}", self.ledger_host, self.ledger_port)
+        format!("{scheme}://{}", self.ledger_address())
+    }
+
+    pub fn ledger_address(&self) -> String {
+        format!("{}:{}", self.ledger_host, self.ledger_port)
     }
 
     pub fn ledger_is_local(&self) -> bool {
@@ -271,16 +298,39 @@ impl Plan {
 
     /// One for a lone member, and three for a group.
     pub fn machines(&self, id: MemberId) -> impl Iterator<Item = &MemberPlan> {
-        let others = self.other_machines.iter().filter(move |machine| machine.id == id);
-        std::iter::once(self.member(id)).chain(others)
+        std::iter::once(self.member(id)).chain(self.other_machines.get(&id).into_iter().flatten())
+    }
+
+    pub fn machine(&self, id: MachineId) -> &MemberPlan {
+        self.machines(id.member).nth(id.number).expect("the member has that machine")
+    }
+
+    pub fn machine_mut(&mut self, id: MachineId) -> &mut MemberPlan {
+        let Some(other) = id.number.checked_sub(1) else { return self.member_mut(id.member) };
+        &mut self.other_machines.get_mut(&id.member).expect("the member is a group")[other]
+    }
+
+    pub fn all_machines(&self) -> impl Iterator<Item = &MemberPlan> {
+        self.members().flat_map(|member| self.machines(member.id))
     }
 
     pub fn local_machines(&self) -> impl Iterator<Item = &MemberPlan> {
-        self.members().chain(&self.other_machines).filter(|machine| machine.is_local)
+        self.all_machines().filter(|machine| machine.is_local)
     }
 
-    pub fn local_members(&self) -> impl Iterator<Item = &MemberPlan> {
-        self.members().filter(|member| member.is_local)
+    /// Names the machine for a person.
+    pub fn name(&self, id: MachineId) -> String {
+        match self.other_machines.contains_key(&id.member) {
+            true => format!("{} node {}", id.member, MACHINE_NAMES[id.number]),
+            false => id.member.to_string(),
+        }
+    }
+
+    /// Leaves one of the machine's ports to a proxy, and returns the address behind it.
+    pub fn move_behind_proxy(&mut self, id: MachineId, port: u16) -> Result<String> {
+        let (loopback, inner) = self.inner_ports.take(0)?;
+        self.machine_mut(id).inner_ports.insert(port, inner);
+        Ok(format!("{loopback}:{inner}"))
     }
 
     /// The money that the ledger starts with: `extra_genesis`, then each member's fuel and funds.
@@ -299,10 +349,11 @@ impl Plan {
     }
 }
 
-/// A member's host, and whether that is this one.
-fn place(hosts: Option<&Hosts>, id: MemberId) -> Result<(usize, bool)> {
+/// A machine's host, and whether that is this one.
+fn place(hosts: Option<&Hosts>, id: MachineId) -> Result<(usize, bool)> {
     let Some(hosts) = hosts else { return Ok((0, true)) };
-    let host = hosts.placement.get(id.head).and_then(|head| head.get(id.member));
-    let host = *host.with_context(|| format!("{id} is placed on no host"))?;
+    let MemberId { head, member } = id.member;
+    let host = hosts.placement.get(head).and_then(|head| head.get(member)?.get(id.number));
+    let host = *host.with_context(|| format!("a machine of {} is placed on no host", id.member))?;
     Ok((host, host == hosts.this_host))
 }

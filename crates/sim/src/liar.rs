@@ -222,13 +222,13 @@ impl World {
                 vec![self.seal_as(node, seal)]
             }
             (Lie::TwoLeaders, Message::Seal { mut seal, .. }) => {
-                seal.clock_ms += to as u64;
+                seal.clock_ms ^= to as u64;
                 vec![self.seal_as(node, seal)]
             }
             (Lie::TwoLeaders, Message::Part { member, mut part })
                 if usize::from(member) == self.nodes[node].member =>
             {
-                part.seal.clock_ms += to as u64;
+                part.seal.clock_ms ^= to as u64;
                 let digest = part.seal.digest(self.heads[head].id);
                 part.signature = self.head_key(node).sign(Domain::Seal, &digest);
                 vec![Message::Part { member, part }]

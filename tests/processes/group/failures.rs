@@ -37,7 +37,7 @@ async fn a_machine_with_an_empty_disk_catches_up_from_a_checkpoint_and_can_lead(
         for lost in MACHINES {
             leader_with_slack(net).await;
             machine(net, lost).kill();
-            std::fs::remove_dir_all(net.machine_folder(GROUP, lost).join("data")).unwrap();
+            std::fs::remove_dir_all(net.machine_data_folder(GROUP.machine(lost))).unwrap();
             wait_for_progress(net, others(lost)[0]).await;
             machine(net, lost).start().unwrap();
         }
@@ -67,7 +67,7 @@ async fn a_leader_with_a_slow_disk_hands_over() {
     let net = &Net::funded(group_spec()).await;
     pay_through(net, async |_| {
         let leader = leader_with_slack(net).await;
-        net.set_machine_sync_delay(GROUP, leader, Duration::from_millis(500)).unwrap();
+        net.set_sync_delay(GROUP.machine(leader), Duration::from_millis(500)).unwrap();
         wait_for_log(machine(net, leader), "because its disk is slow").await;
         wait_for_progress(net, leader_among(net, &others(leader)).await).await;
         others(leader).into()

@@ -27,11 +27,11 @@ fn group_spec() -> Spec {
 }
 
 fn machine(net: &Net, machine: usize) -> &Process {
-    net.machine(GROUP, machine)
+    net.machine(GROUP.machine(machine))
 }
 
 fn client(net: &Net, machine: usize) -> Client {
-    net.machine_client(GROUP, machine).unwrap()
+    net.machine_client(GROUP.machine(machine)).unwrap()
 }
 
 fn others(machine: usize) -> [usize; 2] {
@@ -101,7 +101,7 @@ async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize
             let send = || async {
                 let at = if from == 0 { entrance.get() } else { 0 };
                 let answer = net
-                    .machine_client(member(from), at)?
+                    .machine_client(member(from).machine(at))?
                     .submit(&encode(&transfer), PATIENCE)
                     .await;
                 if from == 0 && answer.is_err() && entrance.get() == at {

@@ -14,7 +14,7 @@ fn edit_config(folder: &Path, edit: impl FnOnce(&mut toml::Table)) {
 }
 
 fn order(net: &Net, at: usize, action: &str) -> Result<serde_json::Value, String> {
-    let url = net.plan().machines(GROUP).nth(at).unwrap().api_url();
+    let url = net.plan().machine(GROUP.machine(at)).api_url();
     try_run(&net.folder(GROUP), &format!("group {action} --url {url} --token-file token"))
 }
 
@@ -61,7 +61,7 @@ async fn a_machine_is_retired_and_replaced_and_never_taken_back() {
 
         // The same files, ports and old disk, under a new name.
         for at in MACHINES {
-            edit_config(&net.machine_folder(GROUP, at), |config| {
+            edit_config(&net.machine_folder(GROUP.machine(at)), |config| {
                 let nodes = config["group"]["nodes"].as_table_mut().unwrap();
                 let address = nodes.remove(name).unwrap();
                 nodes.insert("new".into(), address);
@@ -115,13 +115,13 @@ async fn a_group_that_was_rebuilt_from_nothing_outranks_what_peers_remember() {
         wait_for_machine(net, leader, |status| group_of(status).has_slack).await;
         machine(net, leader).stop().await.unwrap();
         machine(net, leader).start().unwrap();
-        net.wait_until_machine_saves(GROUP, leader).await.unwrap();
+        net.wait_until_machine_saves(GROUP.machine(leader)).await.unwrap();
     }
     net.send(1, 0, 7).await;
     let term = group_of(&wait_for_machine(net, 0, |_| true).await).term;
     MACHINES.iter().for_each(|&at| machine(net, at).kill());
     for at in MACHINES {
-        std::fs::remove_dir_all(net.machine_folder(GROUP, at).join("data")).unwrap();
+        std::fs::remove_dir_all(net.machine_data_folder(GROUP.machine(at))).unwrap();
         machine(net, at).start().unwrap();
     }
     net.send(1, 0, 7).await;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
-use headwater_client::Client;
 use headwater_format::{Entry, HeadId, HeadView, Phase, TransferId, ViewQuery};
 use parking_lot::Mutex;
 
@@ -15,6 +14,7 @@ use super::board::Board;
 use super::clock::Clock;
 use super::ledger::patiently;
 use super::line::Line;
+use super::network::Entrances;
 use super::observer::Observer;
 use super::outbox::Outbox;
 use super::purse::{self, Grant, Purse};
@@ -34,7 +34,7 @@ pub struct Clients {
     id: HeadId,
     pub board: Arc<Board>,
     /// By member.
-    clients: Vec<Client>,
+    clients: Vec<Entrances>,
     purse: Purse,
     observer: Observer,
     /// By step.
@@ -49,7 +49,7 @@ impl Clients {
         stage: &Stage,
         head: usize,
         board: Arc<Board>,
-        clients: Vec<Client>,
+        clients: Vec<Entrances>,
         purse: Purse,
         observer: Observer,
         first_deposit: (TransferId, DepositRecord),
@@ -110,9 +110,9 @@ impl Clients {
     ) -> Result<Vec<Heard>> {
         let spawn = |(index, outbox)| {
             let member = usize::from(self.board.signed.plan.lines[index]);
-            let (board, client) = (self.board.clone(), self.clients[member].clone());
+            let (board, nodes) = (self.board.clone(), self.clients[member].each.clone());
             let give_up_us = give_up_us(member);
-            let line = Line { board, index, client, clock, wind_up_us, give_up_us };
+            let line = Line { board, index, nodes, clock, wind_up_us, give_up_us };
             stage.punctual.spawn(line.run(outbox))
         };
         let lines = try_join_all(outboxes.into_iter().enumerate().map(spawn)).await?;
@@ -170,7 +170,7 @@ impl Clients {
             return self.close_stale(stage, fault, members.next().unwrap_or(0)).await;
         }
         let ask = async |member: usize| {
-            let client = &self.clients[member];
+            let client = &self.clients[member].any;
             for attempt in 0.. {
                 let outcome = match fault.kind {
                     FaultKind::End => client.end(self.id).await,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
+use headwater_devnet::MemberId;
 use headwater_ledger_net::ConfigChange;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -94,7 +95,7 @@ impl Host<'_> {
         let starter = Arc::clone(stage);
         spawn_blocking(move || starter.devnet.start_members()).await??;
         milestones.reach(Milestone::Up).await?;
-        say(&format!("started {} members", stage.devnet.members().count()));
+        say(&format!("started {} nodes", stage.devnet.members().count()));
 
         let clients = async {
             let heads = stage.client_heads.iter().zip(plans);
@@ -127,7 +128,7 @@ impl Host<'_> {
             return Ok(());
         }
         milestones.wait_for(Milestone::Up, &self.all_hosts).await?;
-        let members = stage.devnet.plan().members().count() as u32;
+        let members = stage.devnet.plan().all_machines().count() as u32;
         let hurry = async {
             loop {
                 tokio::time::sleep(SET_UP_BLOCK + SET_UP_BLOCK_PER_MEMBER * members).await;
@@ -168,13 +169,14 @@ impl Host<'_> {
             let mut targets = Vec::new();
             if fault.kind.is_on_ledger() {
                 targets.extend(self.stage.devnet.ledger().map(|_| None));
-            } else if !matches!(
-                fault.kind,
-                FaultKind::Partition | FaultKind::Close | FaultKind::End
-            ) {
-                let ids = self.stage.devnet.members().map(|(id, _)| id);
-                let hit = ids.filter(|id| fault.hits_head(id.head) && fault.hits_member(id.member));
-                targets.extend(hit.map(Some));
+            } else if !matches!(fault.kind, FaultKind::Close | FaultKind::End) {
+                let ids: BTreeSet<_> = self.stage.devnet.members().map(|(id, _)| id).collect();
+                let is_hit = |id: &MemberId| {
+                    let is_planned = fault.kind == FaultKind::Partition
+                        && !self.stage.workload.has_groups(id.head);
+                    !is_planned && fault.hits_head(id.head) && fault.hits_member(id.member)
+                };
+                targets.extend(ids.into_iter().filter(is_hit).map(Some));
             }
             for target in targets {
                 let stage = Arc::clone(&self.stage);

@@ -2,13 +2,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use headwater_client::api::ServerFrame;
+use futures_util::future::select_all;
+use headwater_client::api::{NodeRole, ServerFrame};
 use headwater_client::{Client, Error, StreamReceiver, StreamSender};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use super::board::{Board, Inbox};
 use super::clock::{Clock, PreciseTimer};
@@ -18,11 +21,17 @@ use crate::history::Heard;
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 /// A host that is gone answers nothing, and its replacement should not be kept waiting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a group's node may leave transfers unanswered before the others are asked who leads.
+const SILENCE: Duration = Duration::from_millis(50);
+/// They are also asked after this many looks that found answers, to notice a hand-over.
+const LOOKS_BETWEEN_ASKING: u32 = 20;
+const ASK_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Line {
     pub board: Arc<Board>,
     pub index: usize,
-    pub client: Client,
+    /// A client of each of the member's nodes.
+    pub nodes: Vec<Client>,
     pub clock: Clock,
     /// From now on it waits only for answers to what it has sent.
     pub wind_up_us: u64,
@@ -33,11 +42,16 @@ pub struct Line {
 struct Desk {
     outbox: Mutex<Outbox>,
     has_queued: Notify,
+    /// Whether an answer has come since the last look.
+    has_heard: AtomicBool,
 }
+
+type Stream = (StreamSender, StreamReceiver);
 
 impl Line {
     pub async fn run(self, outbox: Outbox) -> Result<Vec<Heard>> {
-        let desk = Desk { outbox: Mutex::new(outbox), has_queued: Notify::new() };
+        let desk =
+            Desk { outbox: Mutex::new(outbox), has_queued: Notify::new(), has_heard: true.into() };
         tokio::select! {
             biased;
             ended = self.keep_time(&desk) => ended?,
@@ -84,25 +98,81 @@ impl Line {
     }
 
     async fn stay_connected(&self, desk: &Desk) -> Result<Infallible, Error> {
+        // The term is the one in which this node was seen to lead.
+        let (mut node, mut term, mut opened) = (0, 0, None);
         loop {
-            if let Ok(stream) = tokio::time::timeout(CONNECT_PATIENCE, self.client.stream()).await {
-                let Err(error) = match stream {
-                    Ok((sender, receiver)) => {
-                        desk.outbox.lock().reconnected();
-                        // Answers first: a long queue to write would leave them unread.
-                        tokio::select! {
-                            biased;
-                            broken = self.read(desk, receiver) => broken,
-                            broken = self.write(desk, sender) => broken,
-                        }
+            let stream = opened.take();
+            tokio::select! {
+                biased;
+                Err(error) = self.talk(desk, node, stream) => {
+                    if matches!(error, Error::Setup(_)) {
+                        return Err(error);
                     }
-                    Err(error) => Err(error),
-                };
-                if matches!(error, Error::Setup(_)) {
-                    return Err(error);
+                    (node, term) = ((node + 1) % self.nodes.len(), 0);
+                    if node == 0 {
+                        sleep(RECONNECT_DELAY).await;
+                    }
+                }
+                (leader, newer, stream) = self.find_newer_leader(desk, node, term), if self.nodes.len() > 1 => {
+                    (node, term, opened) = (leader, newer, Some(stream));
                 }
             }
-            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn talk(
+        &self,
+        desk: &Desk,
+        node: usize,
+        opened: Option<Stream>,
+    ) -> Result<Infallible, Error> {
+        let (sender, receiver) = match opened {
+            Some(stream) => stream,
+            None => timeout(CONNECT_PATIENCE, self.nodes[node].stream())
+                .await
+                .map_err(|_| Error::StreamBroken("it did not open".into()))??,
+        };
+        desk.outbox.lock().reconnected();
+        // Answers first: a long queue to write would leave them unread.
+        tokio::select! {
+            biased;
+            broken = self.read(desk, receiver) => broken,
+            broken = self.write(desk, sender) => broken,
+        }
+    }
+
+    /// Returns another node that leads in a later term, with that term and a stream to it.
+    async fn find_newer_leader(&self, desk: &Desk, node: usize, term: u64) -> (usize, u64, Stream) {
+        let watch = async |other: usize, is_due: &Notify| loop {
+            is_due.notified().await;
+            let open = async {
+                let group = self.nodes[other].status().await.ok()?.member.group?;
+                (group.role == NodeRole::Leader && group.term > term).then_some(())?;
+                Some((other, group.term, self.nodes[other].stream().await.ok()?))
+            };
+            if let Ok(Some(found)) = timeout(ASK_PATIENCE, open).await {
+                return found;
+            }
+        };
+        let is_due = Notify::new();
+        let others = (0..self.nodes.len()).filter(|&other| other != node);
+        let watches = select_all(others.map(|other| Box::pin(watch(other, &is_due))));
+        let look = async {
+            let mut busy_looks = 0;
+            loop {
+                let (has_heard, is_owed) =
+                    (desk.has_heard.swap(false, Relaxed), desk.outbox.lock().has_open());
+                if has_heard && busy_looks % LOOKS_BETWEEN_ASKING == 0 || !has_heard && is_owed {
+                    is_due.notify_waiters();
+                }
+                busy_looks += u32::from(has_heard);
+                sleep(SILENCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            (found, ..) = watches => found,
+            never = look => never,
         }
     }
 
@@ -129,6 +199,7 @@ impl Line {
     async fn read(&self, desk: &Desk, mut receiver: StreamReceiver) -> Result<Infallible, Error> {
         loop {
             let ServerFrame::Answers(answers) = receiver.next().await? else { continue };
+            desk.has_heard.store(true, Relaxed);
             let mut outbox = desk.outbox.lock();
             if outbox.take_answers(answers, self.clock.now_us()) || outbox.is_finished() {
                 self.inbox().wake.notify_one();

@@ -7,18 +7,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use headwater_devnet::MemberId;
+use futures_util::future::try_join_all;
+use headwater_devnet::{MachineId, MemberId};
 use rustix::process::Signal;
 use tokio::task::spawn_blocking;
 
-use super::Stage;
 use super::clock::Clock;
-use crate::workload::{Fault, FaultKind, micros};
+use super::{Stage, victims};
+use crate::workload::{Fault, FaultKind};
 
 /// A file's time of change is only this fine, so a file that changed this lately may change unseen.
 const MTIME_GRAIN: Duration = Duration::from_millis(20);
 
-/// How many faults are in force on a member. Overlapping ones end with the last.
+/// How many faults are in force on a machine. Overlapping ones end with the last.
 #[derive(Default)]
 pub struct Afflictions {
     down: usize,
@@ -34,14 +35,26 @@ impl Afflictions {
 
 pub async fn inflict(stage: Arc<Stage>, clock: Clock, index: usize, id: MemberId) -> Result<()> {
     let fault = &stage.workload.faults[index];
-    let (process, data) = (stage.devnet.member(id), stage.devnet.data_folder(id));
-    let copy = stage.devnet.folder(id).join(format!("old-disk-{index}"));
+    let victims = victims::choose(&stage, clock, fault, id).await?;
+    let strikes = victims.into_iter().map(|id| strike(Arc::clone(&stage), clock, index, id));
+    try_join_all(strikes).await.map(drop)
+}
+
+async fn strike(stage: Arc<Stage>, clock: Clock, index: usize, id: MachineId) -> Result<()> {
+    let fault = &stage.workload.faults[index];
+    let (process, data) = (stage.devnet.machine(id), stage.devnet.machine_data_folder(id));
+    let copy = stage.devnet.machine_folder(id).join(format!("old-disk-{index}"));
+    let name = stage.devnet.plan().name(id);
     if fault.kind == FaultKind::OldDisk {
-        clock.sleep_until(fault.at_us().saturating_sub(micros(fault.value))).await;
+        clock.sleep_until(fault.first_touch_us()).await;
         let (stage, copy) = (Arc::clone(&stage), copy.clone());
         spawn_blocking(move || copy_disk(&stage, &stage.workload.faults[index], id, &copy))
             .await?
-            .with_context(|| format!("cannot copy the disk of {id}"))?;
+            .with_context(|| format!("cannot copy the disk of {name}"))?;
+    }
+    if fault.kind == FaultKind::Partition {
+        stage.fences[&id].add(fault.at_us()..fault.end_us());
+        return Ok(());
     }
     clock.sleep_until(fault.at_us()).await;
     match fault.kind {
@@ -50,6 +63,7 @@ pub async fn inflict(stage: Arc<Stage>, clock: Clock, index: usize, id: MemberId
             clock.sleep_until(fault.end_us()).await;
             resume(&stage, id);
         }
+        FaultKind::HandOver => drop(stage.devnet.machine_client(id)?.hand_over().await?),
         FaultKind::SlowDisk => {
             let delay_ms = fault.value.round() as u64;
             slow_disk(&stage, id, |delays| delays.push(delay_ms))?;
@@ -66,14 +80,14 @@ pub async fn inflict(stage: Arc<Stage>, clock: Clock, index: usize, id: MemberId
             let discarded = copy.with_extension("discarded");
             let doomed = discarded.clone();
             spawn_blocking(move || {
-                dying.devnet.member(id).kill();
+                dying.devnet.machine(id).kill();
                 if matches!(kind, FaultKind::OldDisk | FaultKind::EmptyDisk) && data.exists() {
                     std::fs::rename(&data, doomed)?;
                 }
                 if kind == FaultKind::OldDisk { std::fs::rename(copy, data) } else { Ok(()) }
             })
             .await??;
-            if !kind.removes_member() {
+            if !kind.is_for_good() {
                 clock.sleep_until(fault.end_us()).await;
                 restart(&stage, id)?;
                 // Only now, as deleting gigabytes would put off the restart.
@@ -84,10 +98,10 @@ pub async fn inflict(stage: Arc<Stage>, clock: Clock, index: usize, id: MemberId
     Ok(())
 }
 
-fn restart(stage: &Stage, id: MemberId) -> Result<()> {
+fn restart(stage: &Stage, id: MachineId) -> Result<()> {
     stage.afflict(id, |state| {
         state.down -= 1;
-        let process = stage.devnet.member(id);
+        let process = stage.devnet.machine(id);
         if !state.is_down() {
             process.start()?;
         }
@@ -98,23 +112,23 @@ fn restart(stage: &Stage, id: MemberId) -> Result<()> {
     })
 }
 
-fn pause(stage: &Stage, id: MemberId) {
+fn pause(stage: &Stage, id: MachineId) {
     stage.afflict(id, |state| {
         state.paused += 1;
-        stage.devnet.member(id).pause();
+        stage.devnet.machine(id).pause();
     });
 }
 
-fn resume(stage: &Stage, id: MemberId) {
+fn resume(stage: &Stage, id: MachineId) {
     stage.afflict(id, |state| {
         state.paused -= 1;
         if state.paused == 0 {
-            stage.devnet.member(id).resume();
+            stage.devnet.machine(id).resume();
         }
     });
 }
 
-fn slow_disk(stage: &Stage, id: MemberId, change: impl FnOnce(&mut Vec<u64>)) -> Result<()> {
+fn slow_disk(stage: &Stage, id: MachineId, change: impl FnOnce(&mut Vec<u64>)) -> Result<()> {
     stage.afflict(id, |state| {
         change(&mut state.slow_syncs_ms);
         stage.devnet.set_sync_delay(id, Duration::from_millis(state.slow_syncs_ms.iter().sum()))
@@ -122,19 +136,20 @@ fn slow_disk(stage: &Stage, id: MemberId, change: impl FnOnce(&mut Vec<u64>)) ->
 }
 
 /// Copies the running member's data, then freezes it just long enough to copy what changed.
-fn copy_disk(stage: &Stage, fault: &Fault, id: MemberId, copy: &Path) -> io::Result<()> {
-    let data = stage.devnet.data_folder(id);
+fn copy_disk(stage: &Stage, fault: &Fault, id: MachineId, copy: &Path) -> io::Result<()> {
+    let data = stage.devnet.machine_data_folder(id);
     let mut copied = BTreeMap::new();
     for _ in 0..2 {
         mirror(&data, copy, &mut copied)?;
     }
     let began = Instant::now();
     pause(stage, id);
-    stage.devnet.member(id).pid().into_iter().for_each(wait_until_frozen);
+    stage.devnet.machine(id).pid().into_iter().for_each(wait_until_frozen);
     let outcome = mirror(&data, copy, &mut copied);
     resume(stage, id);
     let (frozen_ms, at_s) = (began.elapsed().as_millis(), (fault.at_s - fault.value).max(0.0));
-    stage.note(format!("old_disk: {id} was frozen for {frozen_ms} ms near {at_s} s, to copy it"));
+    let name = stage.devnet.plan().name(id);
+    stage.note(format!("old_disk: {name} was frozen for {frozen_ms} ms near {at_s} s, to copy it"));
     outcome
 }
 

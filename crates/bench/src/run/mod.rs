@@ -17,6 +17,7 @@ mod purse;
 mod setup;
 mod stage;
 mod usage;
+mod victims;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -106,10 +107,10 @@ impl Driver<'_> {
 
         let (mut plan, clock) =
             (network::devnet_plan(&workload, options, &placement)?, Arc::default());
-        {
+        let fences = {
             let _runtime = punctual.enter();
-            network::route(&mut plan, &workload, &clock)?;
-        }
+            network::route(&mut plan, &workload, &clock)?
+        };
         let devnet = Devnet::lay_out(&options.binary, folder, plan)?;
         let ledger = devnet.ledger_client().clone();
         let admin = devnet.ledger_admin()?;
@@ -122,6 +123,7 @@ impl Driver<'_> {
             ledger,
             admin,
             client_heads,
+            fences,
             tips: Default::default(),
             meter: Default::default(),
             afflictions: Default::default(),

@@ -1,20 +1,35 @@
 //! The devnet that a workload needs: its terms, addresses, TLS certificate and proxies.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use headwater_client::Client;
-use headwater_devnet::{Devnet, Hosts, LedgerSettings, MemberId, Plan, Spec};
+use headwater_devnet::{
+    Devnet, Hosts, LedgerSettings, MachineId, MemberId, MemberPlan, Plan, Spec,
+};
 use headwater_format::{decode, hash_of};
 
+use super::Options;
 use super::clock::Clock;
 use super::placement::{LEDGER_HOST, Placement};
-use super::{Options, proxy};
+use super::proxy::{Cuts, Path};
 use crate::workload::{FaultKind, Workload};
+
+/// The ways in to one member.
+#[derive(Clone)]
+pub struct Entrances {
+    pub any: Client,
+    /// By machine.
+    pub each: Vec<Client>,
+}
 
 pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Result<Plan> {
     let mut spec = Spec::new(workload.groups().map(|group| group.members).collect());
+    for (head, group) in workload.groups().enumerate().filter(|(_, group)| group.machines > 1) {
+        spec.groups.extend((0..group.members).map(|member| MemberId { head, member }));
+    }
     spec.terms.window_blocks = workload.ledger.contest_blocks;
     let most_entries = workload.heads.iter().map(|group| group.entries as u64).max().unwrap_or(0);
     spec.terms.max_entries = spec.terms.max_entries.max(2 * most_entries).min(1 << 30);
@@ -50,36 +65,81 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
     };
     shift(&mut plan.ledger_port, LEDGER_HOST)?;
     let tls = plan.tls.clone();
-    for id in plan.members().map(|member| member.id).collect::<Vec<_>>() {
-        let (host, member) = (at.members[id.head][id.member], plan.member_mut(id));
-        shift(&mut member.peer_port, host)?;
-        shift(&mut member.api_port, host)?;
-        member.tls = tls.clone().filter(|_| host != at.clients[id.head]);
+    for id in plan.all_machines().map(MemberPlan::machine_id).collect::<Vec<_>>() {
+        let (head, machine) = (id.member.head, plan.machine_mut(id));
+        let host = at.members[head][id.member.member][id.number];
+        let ports = [&mut machine.peer_port, &mut machine.api_port].into_iter();
+        ports.chain(&mut machine.group_port).try_for_each(|port| shift(port, host))?;
+        // All machines of a group alike, as one client reaches them.
+        machine.tls = tls.clone().filter(|_| host != at.clients[head] || workload.has_groups(head));
     }
     Ok(plan)
 }
 
-/// Sends this host's members through a proxy to each peer that the workload delays or cuts off.
-pub fn route(plan: &mut Plan, workload: &Workload, clock: &Arc<OnceLock<Clock>>) -> Result<()> {
-    for id in plan.local_members().map(|member| member.id).collect::<Vec<_>>() {
-        for peer in (0..plan.head(id.head).len()).filter(|&peer| peer != id.member) {
-            if let Some(path) = proxy::Path::between(workload, id.head, (id.member, peer), clock) {
-                let target = plan.member(MemberId { member: peer, ..id }).peer_address();
-                let address = path.open(target).context("cannot open a proxy")?;
-                plan.member_mut(id).routes.insert(peer, address.to_string());
+/// Sends this host's machines through a proxy wherever the workload delays them or cuts them off.
+/// Returns the means to cut off each machine of a group that a partition may strike.
+pub fn route(
+    plan: &mut Plan,
+    workload: &Workload,
+    clock: &Arc<OnceLock<Clock>>,
+) -> Result<BTreeMap<MachineId, Cuts>> {
+    let mut fences = BTreeMap::new();
+    for id in plan.local_machines().map(MemberPlan::machine_id).collect::<Vec<_>>() {
+        let MemberId { head, member } = id.member;
+        let partitions = || workload.faults_of(head).filter(|it| it.kind == FaultKind::Partition);
+        let has_groups = workload.has_groups(head);
+        let may_be_cut = has_groups && partitions().any(|fault| fault.hits_member(member));
+        let fence = may_be_cut.then(|| Cuts::new(clock, []));
+        let mut paths = Vec::new();
+        for peer in (0..plan.head(head).len()).filter(|&peer| peer != member) {
+            let between = partitions().filter(|it| it.hits_member(member) != it.hits_member(peer));
+            let spans: Vec<_> = between.map(|fault| fault.at_us()..fault.end_us()).collect();
+            let fixed = (!has_groups && !spans.is_empty()).then(|| Cuts::new(clock, spans));
+            if let Some(path) = Path::between(workload, (member, peer), fixed.or(fence.clone())) {
+                let machines = plan.machines(MemberId { head, member: peer });
+                paths.extend(machines.map(|peer| (peer.peer_address(), path.clone())));
             }
         }
+        if let Some(cuts) = fence {
+            let path = Path::undelayed(cuts.clone());
+            let mates = plan.machines(id.member).filter(|mate| mate.machine != id.number);
+            let targets =
+                mates.filter_map(MemberPlan::group_address).chain([plan.ledger_address()]);
+            paths.extend(targets.map(|target| (target, path.clone())));
+            guard_ports(plan, id, &path)?;
+            fences.insert(id, cuts);
+        }
+        for (target, path) in paths {
+            let address = path.open(target.clone()).context("cannot open a proxy")?;
+            plan.machine_mut(id).routes.insert(target, address.to_string());
+        }
+    }
+    Ok(fences)
+}
+
+/// Makes all who dial the machine pass through `path`, whichever host they are on.
+fn guard_ports(plan: &mut Plan, id: MachineId, path: &Path) -> Result<()> {
+    let MemberPlan { peer_port, api_port, group_port, .. } = *plan.machine(id);
+    let interface = if plan.tls.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+    for port in [peer_port, api_port].into_iter().chain(group_port) {
+        let inner = plan.move_behind_proxy(id, port)?;
+        let opened = path.clone().open_at((interface, port).into(), inner);
+        opened.with_context(|| format!("cannot open a proxy on port {port}"))?;
     }
     Ok(())
 }
 
-/// Puts a proxy between a member and its clients, if their site has a delay of its own.
-pub fn client(devnet: &Devnet, id: MemberId, workload: &Workload) -> Result<Client> {
-    let member = devnet.plan().member(id);
-    let path = proxy::Path::between(workload, id.head, (id.member, id.member), &Arc::default());
-    let url = member.api_url();
-    let Some((path, (scheme, target))) = path.zip(url.split_once("://")) else {
-        return devnet.client(id);
+/// Puts proxies between a member and its clients, if their site has a delay of its own.
+pub fn entrances(devnet: &Devnet, id: MemberId, workload: &Workload) -> Result<Entrances> {
+    let path = Path::between(workload, (id.member, id.member), None);
+    let url = |machine: &MemberPlan| -> Result<String> {
+        let url = machine.api_url();
+        let Some((path, (scheme, target))) = path.clone().zip(url.split_once("://")) else {
+            return Ok(url);
+        };
+        Ok(format!("{scheme}://{}", path.open(target.to_owned())?))
     };
-    devnet.client_at(id, &format!("{scheme}://{}", path.open(target.to_owned())?))
+    let urls = devnet.plan().machines(id).map(url).collect::<Result<Vec<_>>>()?;
+    let each = urls.iter().map(|url| devnet.client_at(id, url)).collect::<Result<_>>()?;
+    Ok(Entrances { any: devnet.client_at(id, &urls.join(","))?, each })
 }

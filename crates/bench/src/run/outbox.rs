@@ -261,6 +261,10 @@ impl Outbox {
         self.schedule.is_empty() && self.open.is_empty() && !has_more_to_send
     }
 
+    pub fn has_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
     }

@@ -36,7 +36,7 @@ pub struct Host {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Spread {
-    /// Members are dealt out in turn. All clients run on the first host.
+    /// Members' machines are dealt out in turn. All clients run on the first host.
     Members,
     /// Each head runs on one host, with its clients, unless it is a load for several.
     Heads,
@@ -44,8 +44,8 @@ pub enum Spread {
 
 #[derive(Debug)]
 pub struct Placement {
-    /// The host of each member of each head.
-    pub members: Vec<Vec<usize>>,
+    /// The host of each machine, by head and member.
+    pub members: Vec<Vec<Vec<usize>>>,
     /// The host of each head's clients.
     pub clients: Vec<usize>,
 }
@@ -65,7 +65,8 @@ impl FromStr for Host {
 
 impl Placement {
     pub fn new(workload: &Workload, cluster: Option<&Cluster>) -> Result<Self> {
-        let mut members: Vec<_> = workload.groups().map(|group| vec![0; group.members]).collect();
+        let on_first_host = |group: &HeadGroup| vec![vec![0; group.machines]; group.members];
+        let mut members: Vec<_> = workload.groups().map(on_first_host).collect();
         let mut clients = vec![0; members.len()];
         let Some(cluster) = cluster else { return Ok(Self { members, clients }) };
         let count = cluster.hosts.len();
@@ -76,7 +77,12 @@ impl Placement {
         }
         let workers = usize::from(!cluster.share_first_host && count > 1)..count;
         if cluster.spread == Spread::Members {
-            members.iter_mut().flatten().zip(workers.cycle()).for_each(|(at, host)| *at = host);
+            members
+                .iter_mut()
+                .flatten()
+                .flatten()
+                .zip(workers.cycle())
+                .for_each(|(at, host)| *at = host);
             return Ok(Self { members, clients });
         }
         // The heaviest head goes to the lightest host. Of equal heads, earlier ones get a host first.
@@ -84,19 +90,25 @@ impl Placement {
             let for_traffic = workload.top_rate() * group.rate_scale * RATE_WEIGHT_ENTRIES;
             group.entries + MEMBER_WEIGHT_ENTRIES + for_traffic as usize
         };
-        let weights = workload.groups().map(|group| group.members * member_weight(group));
+        let weights =
+            workload.groups().map(|group| group.members * group.machines * member_weight(group));
         let mut heads: Vec<_> = weights.enumerate().collect();
         heads.sort_by_key(|&(_, weight)| Reverse(weight));
         let mut loads = vec![0; count];
         let fair_share = heads.iter().map(|(_, weight)| weight).sum::<usize>() / workers.len();
         for (head, weight) in heads {
-            let parts = (weight / fair_share.max(1)).clamp(1, members[head].len());
+            let machines = members[head].iter().flatten().count();
+            let parts = (weight / fair_share.max(1)).clamp(1, machines);
             let mut hosts: Vec<_> = workers.clone().collect();
             hosts.sort_by_key(|&host| loads[host]);
             hosts.truncate(parts);
             // Each bears the whole weight, which keeps other heads away from a busy one.
             hosts.iter().for_each(|&host| loads[host] += weight);
-            members[head].iter_mut().zip(hosts.iter().cycle()).for_each(|(at, host)| *at = *host);
+            members[head]
+                .iter_mut()
+                .flatten()
+                .zip(hosts.iter().cycle())
+                .for_each(|(at, host)| *at = *host);
             clients[head] = hosts[hosts.len() - 1];
         }
         Ok(Self { members, clients })
@@ -119,11 +131,11 @@ mod tests {
         };
         let placement = Placement::new(&Workload::parse(text, 1.0).unwrap(), Some(&cluster));
         let Placement { members, clients } = placement.unwrap();
-        let members_at = |host| members.iter().flatten().filter(|&&at| at == host).count();
+        let members_at = |host| members.iter().flatten().filter(|&at| *at == [host]).count();
         assert_eq!(members_at(LEDGER_HOST), 0);
         assert_eq!(clients[..4], [5, 10, 15, 20]);
         assert!((1..=20).all(|host| (3..=4).contains(&members_at(host))));
         assert!((21..122).all(|host| (25..=32).contains(&members_at(host))));
-        assert!((4..400).all(|head| members[head].iter().all(|&host| host == clients[head])));
+        assert!((4..400).all(|head| members[head].iter().all(|at| *at == [clients[head]])));
     }
 }

@@ -6,54 +6,89 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 use super::clock::{Clock, PreciseTimer};
-use crate::workload::{FaultKind, Workload};
+use crate::workload::Workload;
 
 const READ_BYTES: usize = 64 * 1024;
 /// Reads on their way, in each direction. Beyond this the sender is slowed, as by a TCP window.
 const READS_IN_FLIGHT: usize = 1024;
 
-/// What lies between two members.
+/// Times in which nothing arrives. What was sent arrives afterwards, as TCP would have it.
 #[derive(Clone)]
-pub struct Path {
-    one_way_ms: f64,
-    one_way_jitter_ms: f64,
-    /// Nothing arrives during these. What was sent arrives afterwards, as TCP would have it.
-    cuts_us: Vec<Range<u64>>,
+pub struct Cuts {
+    /// In order of their starts. Clones share them.
+    spans_us: Arc<RwLock<Vec<Range<u64>>>>,
     /// Set once the start of traffic is known.
     clock: Arc<OnceLock<Clock>>,
 }
 
+impl Cuts {
+    pub fn new(
+        clock: &Arc<OnceLock<Clock>>,
+        spans_us: impl IntoIterator<Item = Range<u64>>,
+    ) -> Self {
+        let cuts = Self { spans_us: Arc::default(), clock: Arc::clone(clock) };
+        spans_us.into_iter().for_each(|span_us| cuts.add(span_us));
+        cuts
+    }
+
+    pub fn add(&self, span_us: Range<u64>) {
+        let mut spans_us = self.spans_us.write();
+        spans_us.push(span_us);
+        spans_us.sort_by_key(|span| span.start);
+    }
+
+    fn put_off(&self, arrival: Instant) -> Instant {
+        let (Some(clock), spans_us) = (self.clock.get(), self.spans_us.read()) else {
+            return arrival;
+        };
+        let cuts = spans_us.iter().map(|cut| clock.instant(cut.start)..clock.instant(cut.end));
+        cuts.fold(arrival, |arrival, cut| if cut.contains(&arrival) { cut.end } else { arrival })
+    }
+}
+
+/// What lies between two machines.
+#[derive(Clone)]
+pub struct Path {
+    one_way_ms: f64,
+    one_way_jitter_ms: f64,
+    cuts: Option<Cuts>,
+}
+
 impl Path {
-    /// None if the two can talk directly. A member's path to itself is that of its clients.
+    /// None if the two members can talk directly. A member's path to itself is that of its clients.
     pub fn between(
         workload: &Workload,
-        head: usize,
         (from, to): (usize, usize),
-        clock: &Arc<OnceLock<Clock>>,
+        cuts: Option<Cuts>,
     ) -> Option<Self> {
-        let cuts = workload.faults_of(head).filter(|fault| {
-            fault.kind == FaultKind::Partition && fault.hits_member(from) != fault.hits_member(to)
-        });
-        let mut cuts_us: Vec<_> = cuts.map(|fault| fault.at_us()..fault.end_us()).collect();
-        cuts_us.sort_by_key(|cut| cut.start);
-        let rtt_ms = workload.network.added_rtt_ms(from, to);
-        (rtt_ms.is_some() || !cuts_us.is_empty()).then(|| Self {
-            one_way_ms: rtt_ms.unwrap_or(0.0) / 2.0,
-            one_way_jitter_ms: rtt_ms.map_or(0.0, |_| workload.network.jitter_ms / 2.0),
-            cuts_us,
-            clock: Arc::clone(clock),
+        let Some(rtt_ms) = workload.network.added_rtt_ms(from, to) else {
+            return cuts.map(Self::undelayed);
+        };
+        Some(Self {
+            one_way_ms: rtt_ms / 2.0,
+            one_way_jitter_ms: workload.network.jitter_ms / 2.0,
+            cuts,
         })
+    }
+
+    pub fn undelayed(cuts: Cuts) -> Self {
+        Self { one_way_ms: 0.0, one_way_jitter_ms: 0.0, cuts: Some(cuts) }
     }
 
     /// Returns the local address that leads to `target`. Needs a Tokio runtime.
     pub fn open(self, target: String) -> io::Result<SocketAddr> {
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        self.open_at((Ipv4Addr::LOCALHOST, 0).into(), target)
+    }
+
+    pub fn open_at(self, address: SocketAddr, target: String) -> io::Result<SocketAddr> {
+        let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
         tokio::spawn(async move {
@@ -105,8 +140,6 @@ impl Path {
     fn arrival(&self) -> Instant {
         let delay_ms = self.one_way_ms + self.one_way_jitter_ms * rand::random::<f64>();
         let arrival = Instant::now() + Duration::from_secs_f64(delay_ms / 1e3);
-        let Some(clock) = self.clock.get() else { return arrival };
-        let cuts = self.cuts_us.iter().map(|cut| clock.instant(cut.start)..clock.instant(cut.end));
-        cuts.fold(arrival, |arrival, cut| if cut.contains(&arrival) { cut.end } else { arrival })
+        self.cuts.as_ref().map_or(arrival, |cuts| cuts.put_off(arrival))
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_devnet::MemberPlan;
 use headwater_format::{Entry, TransferId};
@@ -15,6 +14,7 @@ use super::board::Board;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::ledger::patiently;
+use super::network::Entrances;
 use super::observer::Observer;
 use super::purse::{self, Purse};
 use super::{Stage, network};
@@ -35,7 +35,7 @@ pub struct Funded {
     head: usize,
     plan: Plan,
     keys: KeyRing,
-    clients: Vec<Client>,
+    clients: Vec<Entrances>,
     purse: Purse,
     deposit: (TransferId, DepositRecord),
     valid_from: u64,
@@ -48,16 +48,19 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
     let clients = {
         let _runtime = stage.punctual.enter();
         let client =
-            |member: &MemberPlan| network::client(&stage.devnet, member.id, &stage.workload);
+            |member: &MemberPlan| network::entrances(&stage.devnet, member.id, &stage.workload);
         members.iter().map(client).collect::<Result<Vec<_>>>()?
     };
-    for (member, client) in members.iter().zip(&clients) {
+    let machines = members.iter().flat_map(|member| stage.devnet.plan().machines(member.id));
+    for (machine, client) in machines.zip(clients.iter().flat_map(|member| &member.each)) {
         let is_saving = async || {
             let status = client.status().await?.member;
             ensure!(status.condition == Condition::Saving, "it is {:?}", status.condition);
             Ok(())
         };
-        until(is_saving).await.with_context(|| format!("{} is not saving", member.id))?;
+        until(is_saving).await.with_context(|| {
+            format!("{} is not saving", stage.devnet.plan().name(machine.machine_id()))
+        })?;
     }
 
     let purse = Purse::new(stage.devnet.plan().manifests[head].head_id());
@@ -69,8 +72,8 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
     let transfer = purse.deposit(grant, entry, deadline);
     purse::queue(&stage, &transfer).await?;
     let is_credited = async || {
-        ensure!(clients[0].balance(&entry.address).await?.amount > 0, "it is not credited");
-        Ok(clients[0].status().await?.member.snapshot_height)
+        ensure!(clients[0].any.balance(&entry.address).await?.amount > 0, "it is not credited");
+        Ok(clients[0].any.status().await?.member.snapshot_height)
     };
     let valid_from = until(is_credited).await.context("the first deposit did not arrive")?;
     let refund = purse.address();
@@ -91,7 +94,8 @@ pub async fn load(stage: Arc<Stage>, funded: Funded, turns: Arc<Semaphore>) -> R
 
     let vanishes_us = (0..clients.len()).map(|m| workload.vanishes_us(head, m).unwrap_or(NEVER));
     let heads = stage.client_heads.len();
-    let observer = Observer::new(board.clone(), clients.clone(), vanishes_us.collect(), heads);
+    let readers = clients.iter().map(|member| member.any.clone()).collect();
+    let observer = Observer::new(board.clone(), readers, vanishes_us.collect(), heads);
     let mut loaded = Clients::new(&stage, head, board, clients, purse, observer, deposit).await?;
     let give_up_us = micros(PATIENCE.as_secs_f64());
     loaded.send_load(&stage, Clock::starting_now(), give_up_us).await?;

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use headwater_devnet::{Devnet, MemberId};
+use headwater_devnet::{Devnet, MachineId};
 use headwater_ledger_net::{LedgerAdmin, LedgerClient};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::members::Afflictions;
+use super::proxy::Cuts;
 use super::usage::Meter;
 use crate::history::HostRecord;
 use crate::workload::Workload;
@@ -26,7 +27,9 @@ pub struct Stage {
     /// The time and height of each tip since traffic was announced.
     pub tips: watch::Sender<Vec<(u64, u64)>>,
     pub meter: Mutex<Meter>,
-    pub afflictions: Mutex<BTreeMap<MemberId, Afflictions>>,
+    pub afflictions: Mutex<BTreeMap<MachineId, Afflictions>>,
+    /// For the machines of groups that a partition may strike.
+    pub fences: BTreeMap<MachineId, Cuts>,
     pub record: Mutex<HostRecord>,
 }
 
@@ -39,7 +42,7 @@ impl Stage {
         self.record.lock().failures.push(text);
     }
 
-    pub fn afflict<T>(&self, id: MemberId, change: impl FnOnce(&mut Afflictions) -> T) -> T {
+    pub fn afflict<T>(&self, id: MachineId, change: impl FnOnce(&mut Afflictions) -> T) -> T {
         change(self.afflictions.lock().entry(id).or_default())
     }
 
@@ -54,8 +57,8 @@ impl Stage {
 
     /// Says which of this host's processes have ended though no fault struck them.
     pub fn crashes(&self) -> Vec<String> {
-        let members = self.devnet.members().filter(|&(id, _)| !self.afflict(id, |a| a.is_down()));
-        let members = members.map(|(id, process)| (id.to_string(), process));
+        let members = self.devnet.machines().filter(|&(id, _)| !self.afflict(id, |a| a.is_down()));
+        let members = members.map(|(id, process)| (self.devnet.plan().name(id), process));
         let ledger = self.devnet.ledger().map(|process| ("the ledger".to_owned(), process));
         let ended = members.chain(ledger).filter_map(|(name, process)| {
             let status = process.exit_status()?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use headwater_devnet::{Devnet, MemberId};
+use headwater_devnet::{Devnet, MachineId};
 
 use crate::history::Usage;
 
@@ -13,14 +13,14 @@ const KIB_PER_MIB: f64 = 1024.0;
 #[derive(Default)]
 pub struct Meter {
     /// Of every process that a member has had, by member and process id.
-    cpu_us: BTreeMap<(MemberId, u32), u64>,
+    cpu_us: BTreeMap<(MachineId, u32), u64>,
     pub peak_rss_mib: f64,
 }
 
 impl Meter {
     /// Returns the member's resident memory in MiB, if it is running.
-    pub fn read(&mut self, devnet: &Devnet, id: MemberId) -> Option<f64> {
-        let pid = devnet.member(id).pid()?;
+    pub fn read(&mut self, devnet: &Devnet, id: MachineId) -> Option<f64> {
+        let pid = devnet.machine(id).pid()?;
         self.cpu_us.insert((id, pid), cpu_us(pid)?);
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let mib = |field: &str| {
@@ -33,9 +33,9 @@ impl Meter {
 
     pub fn read_all(&mut self, devnet: &Devnet, at_s: u64) -> Usage {
         let mut most = Usage { at_s, ..Usage::default() };
-        for (id, _) in devnet.members() {
+        for (id, _) in devnet.machines() {
             most.rss_mib = most.rss_mib.max(self.read(devnet, id).unwrap_or(0.0));
-            most.disk_mib = most.disk_mib.max(disk_mib(&devnet.data_folder(id)));
+            most.disk_mib = most.disk_mib.max(disk_mib(&devnet.machine_data_folder(id)));
         }
         most
     }

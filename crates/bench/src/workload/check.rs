@@ -4,11 +4,12 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
+use headwater_devnet::MACHINE_NAMES;
 use headwater_format::limits::{
     FINALITY_BLOCKS, MAX_INPUTS, MAX_MEMBERS, MAX_TRANSFER_BYTES, MIN_MEMBERS, MIN_WINDOW_BLOCKS,
 };
 
-use super::{Fault, FaultKind, HeadGroup, Phase, Traffic, Workload, micros};
+use super::{Fault, FaultKind, HeadGroup, Machine, Phase, Traffic, Workload, micros};
 
 const SECONDS: RangeInclusive<f64> = 0.0..=1e6;
 const MILLISECONDS: RangeInclusive<f64> = 0.0..=1e9;
@@ -86,6 +87,7 @@ pub(super) fn size(workload: &Workload) -> Result<()> {
 fn head_group(group: &HeadGroup) -> Result<()> {
     within("count", group.count, 0..=100_000)?;
     within("members", group.members, MIN_MEMBERS..=MAX_MEMBERS)?;
+    ensure!([1, MACHINE_NAMES.len()].contains(&group.machines), "machines must be 1 or 3");
     ensure!(group.weights.len() == group.members, "weights needs one value for each member");
     ensure!(group.owners.len() == group.members, "owners needs one value for each member");
     weights("weights", group.weights.iter().copied())?;
@@ -143,6 +145,8 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
         "heads must be [first, last, step], with first <= last < {heads} and a step above 0"
     );
     for (_, group) in workload.groups().enumerate().filter(|(head, _)| fault.hits_head(*head)) {
+        let needs_group = fault.kind == FaultKind::HandOver || fault.machine() == Machine::Follower;
+        ensure!(!needs_group || group.machines > 1, "a hand-over or a follower needs machines = 3");
         for &member in &fault.members {
             within("a member's number", member, 0..=group.members - 1)?;
         }

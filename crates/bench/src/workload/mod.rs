@@ -51,6 +51,9 @@ pub struct Network {
 pub struct HeadGroup {
     pub count: usize,
     pub members: usize,
+    /// Of each member: one, or a group's three.
+    #[serde(default = "one")]
+    pub machines: usize,
     pub weights: Vec<f64>,
     pub owners: Vec<usize>,
     #[serde(default)]
@@ -103,8 +106,22 @@ pub struct Fault {
     pub heads: [usize; 3],
     #[serde(default)]
     pub members: Vec<usize>,
+    pub machine: Option<Machine>,
     #[serde(default)]
     pub recover_ms: f64,
+}
+
+/// Which machines of a group a fault strikes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Machine {
+    Leader,
+    Follower,
+    All,
+}
+
+fn one() -> usize {
+    1
 }
 
 fn first_head_only() -> [usize; 3] {
@@ -122,6 +139,7 @@ pub enum FaultKind {
     SlowDisk,
     Partition,
     Vanish,
+    HandOver,
     Rollback,
     RollbackDrop,
     Close,
@@ -204,15 +222,24 @@ impl Workload {
         self.faults.iter().filter(move |fault| fault.hits_head(head))
     }
 
+    pub fn has_groups(&self, head: usize) -> bool {
+        self.group(head).machines > 1
+    }
+
+    /// Whether it leaves the members that it hits no machine, for good.
+    fn removes_member(&self, head: usize, fault: &Fault) -> bool {
+        fault.kind.is_for_good() && (fault.machine() == Machine::All || !self.has_groups(head))
+    }
+
     /// When the member is gone for good, if ever.
     pub fn vanishes_us(&self, head: usize, member: usize) -> Option<u64> {
-        let fatal = |fault: &&Fault| fault.kind.removes_member() && fault.hits_member(member);
+        let fatal = |fault: &&Fault| self.removes_member(head, fault) && fault.hits_member(member);
         self.faults_of(head).filter(fatal).map(Fault::at_us).min()
     }
 
     /// The first close or vanish, after which the head cannot save again.
     pub fn stops_us(&self, head: usize) -> Option<u64> {
-        let stops = |fault: &&Fault| fault.kind.removes_member() || fault.kind.asks_to_close();
+        let stops = |fault: &&Fault| self.removes_member(head, fault) || fault.kind.asks_to_close();
         self.faults_of(head).filter(stops).map(Fault::at_us).min()
     }
 
@@ -241,8 +268,18 @@ impl Fault {
         micros(self.at_s)
     }
 
+    /// An old disk must be copied beforehand.
+    pub fn first_touch_us(&self) -> u64 {
+        let age_s = if self.kind == FaultKind::OldDisk { self.value } else { 0.0 };
+        self.at_us().saturating_sub(micros(age_s))
+    }
+
     pub fn end_us(&self) -> u64 {
         micros(self.at_s + self.for_s)
+    }
+
+    pub fn machine(&self) -> Machine {
+        self.machine.unwrap_or(if self.kind.is_for_good() { Machine::All } else { Machine::Leader })
     }
 
     pub fn hits_head(&self, head: usize) -> bool {
@@ -261,7 +298,7 @@ impl FaultKind {
         matches!(self, Self::Rollback | Self::RollbackDrop | Self::Flood)
     }
 
-    pub fn removes_member(self) -> bool {
+    pub fn is_for_good(self) -> bool {
         matches!(self, Self::Vanish | Self::StaleClose)
     }
 

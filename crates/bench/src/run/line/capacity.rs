@@ -54,15 +54,9 @@ async fn the_driver_alone() {
         let cpu_us = || crate::run::usage::cpu_us(std::process::id()).unwrap() as f64;
         let cpu_before_us = cpu_us();
         let lines = outboxes.into_iter().enumerate().map(|(index, outbox)| {
-            let (board, client) = (board.clone(), client.clone());
-            let line = Line {
-                board,
-                index,
-                client,
-                clock,
-                wind_up_us: 60_000_000,
-                give_up_us: 60_000_000,
-            };
+            let (board, nodes) = (board.clone(), vec![client.clone()]);
+            let line =
+                Line { board, index, nodes, clock, wind_up_us: 60_000_000, give_up_us: 60_000_000 };
             tokio::spawn(line.run(outbox))
         });
         futures_util::future::try_join_all(lines).await.unwrap();
