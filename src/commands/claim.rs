@@ -1,10 +1,12 @@
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use headwater_files::read_key;
-use headwater_format::{Address, PublicKey};
+use anyhow::{Context, Result};
+use headwater_claim::{Pages, pay_all, pay_page, rebuild};
+use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
+use headwater_format::{Address, Manifest, Page, PublicKey, SecretKey};
 use headwater_ledger_net::Views;
-use headwater_tower::{claim, describe};
+use headwater_reconcile::Archive;
+use headwater_tower::describe;
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -12,8 +14,10 @@ use crate::output::Output;
 
 /// Pay the fee for an outside owner's payout from a settled head, instead of waiting its turn.
 ///
-/// The owner's page comes from any member's node, and is checked against the main ledger.
+/// The owner's page comes from any member's node, data folder or archive, and is checked against
+/// the main ledger.
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("files").multiple(true).args(["data", "archive"])))]
 pub struct Args {
     /// The key that pays the fee on the main ledger.
     #[arg(long, value_name = "FILE", env = "HEADWATER_KEY_FILE")]
@@ -24,6 +28,18 @@ pub struct Args {
     /// The most to bid on a crowded ledger. [default: just below the head's dispute fee]
     #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<u64>,
+    /// Ask no node: use a member's data folder, or a copy of it. Nothing there is changed.
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Ask no node: use an archive that starts at snapshot 1, or where --data ends.
+    #[arg(long, value_name = "FOLDER")]
+    archive: Option<PathBuf>,
+    /// The head's manifest. [default: the archive's, or that of the data folder's exit kit]
+    #[arg(long, value_name = "FILE", requires = "files")]
+    manifest: Option<PathBuf>,
+    /// Pay every page that is still unpaid, at the least fee.
+    #[arg(long, requires = "files", conflicts_with_all = ["owner", "max_fee"])]
+    all: bool,
     #[command(flatten)]
     node: NodeArgs,
     #[command(flatten)]
@@ -32,33 +48,77 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     out.start_logging();
-    let (payer, node, ledger) = (read_key(&args.key)?, args.node.client()?, args.ledger.client()?);
+    super::block_on(claim(args, out))
+}
+
+async fn claim(args: Args, out: Output) -> Result<()> {
+    let (payer, ledger) = (read_key(&args.key)?, args.ledger.client()?);
+    let archive = args.archive.as_deref().map(Archive::open).transpose()?;
+    let manifest = match (&args.manifest, &archive, &args.data) {
+        (Some(path), ..) => read_manifest(path)?,
+        (_, Some(archive), _) => archive.manifest().clone(),
+        (.., Some(data)) => {
+            ExitKit::read(&data.join(KIT_FILE)).context("give --manifest")?.manifest
+        }
+        _ => args.node.client()?.manifest().await?,
+    };
+    let mut views = Views::new(&ledger, &manifest, payer.public());
+    let view = views.look().await?;
+    let last = view.final_certificate().with_context(|| {
+        let phase = describe(&view);
+        format!("the head is {phase}: a page can be claimed once the head's settlement is final")
+    })?;
+
     let owner = args.owner.unwrap_or(payer.public());
-    super::block_on(async {
-        let manifest = node.manifest().await?;
-        let mut views = Views::new(&ledger, &manifest, payer.public());
-        let view = views.look().await?;
-        ensure!(
-            view.final_certificate().is_some(),
-            "the head is {}: a page can be claimed once the head's settlement is final",
-            describe(&view)
-        );
-        let no_page = || {
-            format!(
-                "{owner} has no page: it owned nothing in the head, or is a member and was paid with the others"
-            )
-        };
-        let page = node.fanout_page(&owner).await?.page.with_context(no_page)?;
-        let amount =
-            page.owners.iter().find(|leaf| leaf.owner == owner).with_context(no_page)?.total;
-        out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
-        let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
-        claim(&mut views, &page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
-        let paid_to = Address::owner_only(owner);
-        out.result(
-            &json!({ "head": manifest.head_id(), "page": page.index, "amount": amount.to_string(), "paid_to": paid_to }),
-            format_args!("paid {amount} to {paid_to}. The payout is final."),
-        );
-        Ok(())
-    })
+    let page = if args.data.is_some() || archive.is_some() {
+        out.progress(format_args!("rebuilding the pages of snapshot {}", last.number()));
+        let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref())?;
+        if args.all {
+            return claim_all(&mut views, &manifest, &pages, &payer, out).await;
+        }
+        pages.page_of(&owner)
+    } else {
+        args.node.client()?.fanout_page(&owner).await?.page
+    };
+    let (page, amount) = find_owner(page, owner).with_context(|| {
+        format!("{owner} has no page: it owned nothing in the head, or is a member and was paid with the others")
+    })?;
+    out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
+    let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
+    pay_page(&mut views, &page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
+    let paid_to = Address::owner_only(owner);
+    out.result(
+        &json!({ "head": manifest.head_id(), "page": page.index, "amount": amount.to_string(), "paid_to": paid_to }),
+        format_args!("paid {amount} to {paid_to}. The payout is final."),
+    );
+    Ok(())
+}
+
+fn find_owner(page: Option<Page>, owner: PublicKey) -> Option<(Page, u64)> {
+    let page = page?;
+    let amount = page.owners.iter().find(|leaf| leaf.owner == owner)?.total;
+    Some((page, amount))
+}
+
+async fn claim_all(
+    views: &mut Views,
+    manifest: &Manifest,
+    pages: &Pages,
+    payer: &SecretKey,
+    out: Output,
+) -> Result<()> {
+    let mut reported = None;
+    let report = |unpaid| {
+        if reported.replace(unpaid) != Some(unpaid) {
+            out.progress(format_args!("{unpaid} pages are unpaid"));
+        }
+    };
+    pay_all(views, manifest, pages, payer, report).await?;
+    let owners = pages.header().other_owners;
+    let (count, amount) = (owners.count, owners.total);
+    out.result(
+        &json!({ "head": manifest.head_id(), "pages": owners.page_count(), "owners": count, "amount": amount.to_string() }),
+        format_args!("all {count} outside owners are paid, {amount} in all. The payouts are final."),
+    );
+    Ok(())
 }

@@ -255,7 +255,7 @@ fn print_payout(paid: &Forecast, best: u64, out: Output) {
         ));
     }
     if *pages_unpaid > 0 {
-        out.progress(format_args!("{pages_unpaid} pages of other owners are unpaid: a running node of any member pays them"));
+        out.progress(format_args!("{pages_unpaid} pages of other owners are unpaid: any member's node pays them, and so does `headwater claim --all`"));
     }
     out.result(
         &json!({

@@ -1,5 +1,8 @@
 //! Getting money out with real processes: the lone exit, the watchtower, and an owner's claim.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, wait_for};
@@ -291,4 +294,60 @@ async fn an_owner_claims_its_page_while_a_flood_holds_up_the_members() -> Result
     assert_eq!(stage.result_of(&claim).await?["amount"], PAYMENT.to_string());
     assert_eq!(stage.payouts(Address::owner_only(owner)).await?, [PAYMENT]);
     Ok(())
+}
+
+#[tokio::test]
+async fn with_no_node_left_pages_are_claimed_from_a_data_folder_or_an_archive() -> Result<()> {
+    let mut spec = spec(3);
+    (spec.terms.window_blocks, spec.terms.checkpoint_transfers) = (WINDOW_BLOCKS, 1);
+    let stage = Stage::start(Plan::new(spec)?).await?;
+    let (net, folder) = (&stage.devnet, stage.devnet.folder(HONEST));
+    let node = format!("--url {} --token-file token", net.plan().member(HONEST).api_url());
+    let owners: Vec<_> = (0..900).map(|_| SecretKey::generate().public()).collect();
+    let key = read_key(&net.folder(CHEAT).join("funds.key"))?;
+    for (number, some) in owners.chunks(60).enumerate() {
+        let coins = net.client(CHEAT)?.entries(&net.address(CHEAT), Default::default()).await?;
+        let change = Output::new(coins.entries[0].amount - 60, net.address(CHEAT));
+        let outputs = some.iter().map(|&owner| Output::new(1, Address::owner_only(owner)));
+        let body = Body::new(vec![coins.entries[0].id], outputs.chain([change]).collect());
+        net.save(CHEAT, &body.sign([&key])).await?;
+        if number == 0 {
+            run(&folder, &format!("archive save early {node}"));
+        }
+    }
+    run(&folder, &format!("archive save books {node}"));
+    stage.save_kit("kit.json").await?;
+    stage.kill_nodes();
+    let kit = ExitKit::read(&folder.join("kit.json"))?;
+    let (saved, data) = (kit.certificate.number(), net.data_folder(CHEAT));
+    let from_data = format!("--data {} --manifest manifest.json", data.display());
+    let claim = |owner: usize, from: &str| {
+        format!("claim --key funds.key --owner {} {from}", owners[owner])
+    };
+    assert!(stage.complaint_of(&claim(0, &from_data)).await?.contains("the head is open"));
+    let exiting = stage.result_of("exit kit.json --key funds.key --fuel-key fuel.key --yes");
+    let (left, ()) = tokio::try_join!(exiting, stage.see_dispute_through(saved))?;
+    assert_eq!(left["pages_unpaid"], 4);
+
+    let paid = async |owner: usize| stage.payouts(Address::owner_only(owners[owner])).await;
+    let before = files_in(&data)?;
+    assert!(stage.complaint_of(&claim(0, "--archive early")).await?.contains("only as far as"));
+    assert_eq!(stage.result_of(&claim(0, &from_data)).await?["page"], 0);
+    assert_eq!(stage.result_of(&claim(300, "--archive books")).await?["page"], 1);
+    assert_eq!((paid(0).await?, paid(300).await?, paid(899).await?), (vec![1], vec![1], vec![]));
+    let all = stage.result_of(&format!("claim --key funds.key --all {from_data}")).await?;
+    assert_eq!(
+        (&all["owners"], paid(600).await?, paid(899).await?),
+        (&900.into(), vec![1], vec![1])
+    );
+    assert!(files_in(&data)? == before, "the data folder was changed");
+    Ok(())
+}
+
+/// Those directly in it.
+fn files_in(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let paths =
+        std::fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
+    let read = |path: PathBuf| Ok((path.clone(), std::fs::read(path)?));
+    paths.into_iter().filter(|path| path.is_file()).map(read).collect()
 }

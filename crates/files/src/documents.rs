@@ -25,6 +25,9 @@ pub fn fingerprint(head: HeadId) -> String {
     (0..8).map(|group| &digits[group * 5..][..5]).collect::<Vec<_>>().join("-")
 }
 
+/// Its name in the data folder of a node or a watchtower.
+pub const KIT_FILE: &str = "exit-kit.json";
+
 /// With a member's key and some fuel, all that it needs to leave the head. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

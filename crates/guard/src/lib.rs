@@ -123,6 +123,19 @@ struct Context<'a> {
     fuel: FuelSplit,
 }
 
+impl<'a> Context<'a> {
+    fn new(
+        manifest: &'a Manifest,
+        head: HeadId,
+        view: &'a HeadView,
+        knows: &'a Knowledge<'a>,
+    ) -> Self {
+        let (fees, fuel) =
+            (Fees::new(view, &manifest.terms), FuelSplit::new(view, &manifest.terms));
+        Self { manifest, head, view, knows, fees, fuel }
+    }
+}
+
 impl Guard {
     /// `closer` is the member's head or funds key. A watchtower has none, and so cannot close.
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
@@ -149,10 +162,7 @@ impl Guard {
         if self.last_inputs.as_ref() == Some(&inputs) || view.ledger != self.manifest.ledger {
             return Vec::new();
         }
-        let terms = &self.manifest.terms;
-        let (fees, fuel) = (Fees::new(view, terms), FuelSplit::new(view, terms));
-        let context =
-            Context { manifest: &self.manifest, head: self.head, view, knows, fees, fuel };
+        let context = Context::new(&self.manifest, self.head, view, knows);
         let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
         let (outbox, waits) = (&mut self.outbox, &mut self.waits);
         if is_new_tip {
@@ -182,6 +192,20 @@ impl Guard {
             }
         }
         outbox.take_outgoing()
+    }
+
+    /// In place of [`Self::offers`], for someone who only pays a settled head's pages. Call it once
+    /// for each tip.
+    pub fn page_offers(
+        &mut self,
+        view: &HeadView,
+        page: &dyn Fn(u64) -> Option<Page>,
+    ) -> Vec<Transfer> {
+        let knows = &Knowledge { page, ..Knowledge::of_certificate(None, false) };
+        let context = Context::new(&self.manifest, self.head, view, knows);
+        self.outbox.begin_tip(&context.fuel);
+        self.fanout.offer(&context, DutyOrder::new(0, 1), &mut self.outbox);
+        self.outbox.take_outgoing()
     }
 
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must

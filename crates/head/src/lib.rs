@@ -48,6 +48,7 @@ pub use headwater_api::{
 };
 pub use headwater_marks::Contact;
 pub use interface::*;
+pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};
 pub use member::Member;
 pub use message::*;

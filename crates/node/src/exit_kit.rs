@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_files::ExitKit;
+use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
@@ -14,7 +14,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
 
-const FILE: &str = "exit-kit.json";
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -27,7 +26,7 @@ pub struct KitFile {
 impl KitFile {
     /// Also returns the file's certificate, which outlives any damage to the log.
     pub fn open(data: &Path, manifest: Arc<Manifest>) -> Result<(Self, Option<Certificate>)> {
-        let path = data.join(FILE);
+        let path = data.join(KIT_FILE);
         let kit = path.exists().then(|| ExitKit::read(&path)).transpose();
         let kit =
             kit.inspect_err(|error| warn!(why = format!("{error:#}"), "replacing the exit kit"));

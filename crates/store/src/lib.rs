@@ -24,7 +24,7 @@ mod verdict;
 
 pub use archive::Archive;
 pub use checkpoint::{checkpoint_digest, piece_hash};
-pub use disk::{Disk, DiskFile, FakeDisk, RealDisk, SlowDisk};
+pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Thinning, check_rounds,
     decode_part, encode_part,

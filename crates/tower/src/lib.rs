@@ -1,7 +1,5 @@
-//! The guard away from a member's node: the watchtower, its client, a lone exit, and an
-//! outside owner's claim.
+//! The guard away from a member's node: the watchtower, its client, and a lone exit.
 
-mod claim;
 mod client;
 mod exit;
 mod follow;
@@ -10,7 +8,6 @@ mod routes;
 mod tower;
 mod vault;
 
-pub use claim::claim;
 pub use client::{Connection, TowerClient};
 pub use exit::{Exit, Forecast, Step};
 pub use follow::{Best, describe};

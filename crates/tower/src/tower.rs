@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use headwater_files::KIT_FILE;
 use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::{Listener, TlsFiles, Token};
@@ -50,7 +51,7 @@ impl Tower {
             token,
             views: Views::new(&ledger, &manifest, fuel_key.public()),
             guard: Guard::new(manifest.clone(), fuel_key, None),
-            kit_path: data.join("exit-kit.json"),
+            kit_path: data.join(KIT_FILE),
             keeper: Arc::new(Keeper::new(manifest, vault)),
         })
     }

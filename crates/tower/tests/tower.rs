@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use headwater_claim::pay_page;
 use headwater_files::ExitKit;
 use headwater_format::{
     Certificate, Entry, Hash, Operation, OwnerTotal, SecretKey, TransferId, encode,
@@ -15,7 +16,7 @@ use headwater_ledger_net::{
     Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions, Views,
 };
 use headwater_marks::{Contact, Memory, Reply};
-use headwater_tower::{Exit, Step, Tower, TowerClient, TowerConfig, TowerStatus, claim};
+use headwater_tower::{Exit, Step, Tower, TowerClient, TowerConfig, TowerStatus};
 use tempfile::TempDir;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -303,11 +304,11 @@ async fn an_owner_claims_its_page_through_a_flood() {
     let mut views = Views::new(&stage.ledger, &stage.head.manifest, payer.public());
     let mut forged = page.clone();
     forged.owners[0].total += 1;
-    assert!(claim(&mut views, &forged, &payer, 100).await.is_err());
+    assert!(pay_page(&mut views, &forged, &payer, 100).await.is_err());
     let ledger_does = async {
         stage.mine_offer(1).await;
         until(async || stage.admin.mine(1).await.is_err()).await;
     };
-    tokio::select! { claimed = claim(&mut views, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
+    tokio::select! { claimed = pay_page(&mut views, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
     assert_eq!(stage.balance(&owner).await, 77);
 }

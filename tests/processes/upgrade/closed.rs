@@ -5,7 +5,7 @@ use headwater_client::api::Condition;
 use headwater_devnet::wait_for;
 
 use super::fixture::{BOLT, FIRMS, Upgraded};
-use crate::support::{background, member};
+use crate::support::{background, member, run};
 
 #[tokio::test]
 async fn the_only_firm_that_upgraded_leaves_alone() -> Result<()> {
@@ -50,6 +50,17 @@ async fn members_beat_a_stale_close_from_before_the_upgrade() -> Result<()> {
     assert_eq!(old.settle_on_at_least(certified).await?, certified);
     old.wait_until_all_paid(certified).await?;
     old.check_old_payments(certified).await
+}
+
+#[tokio::test]
+async fn an_old_data_folder_pays_the_pages_with_no_node() -> Result<()> {
+    let old = Upgraded::start("settled").await?;
+    let (at, ledger) = (old.files.root().to_owned(), old.net.plan().ledger_url());
+    let data = old.net.data_folder(member(BOLT));
+    let claim =
+        format!("claim --all --key bolt/fuel.key --data {} --ledger {ledger}", data.display());
+    tokio::task::spawn_blocking(move || run(&at, &claim)).await?;
+    old.wait_until_all_paid(old.facts().ledgers["settled"]["snapshot"].as_u64().unwrap()).await
 }
 
 #[tokio::test]

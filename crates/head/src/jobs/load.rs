@@ -72,6 +72,11 @@ pub(crate) fn load(
     Loaded { needs_rebase: true, troubles, ..loaded }
 }
 
+/// The state after round `through`, or as near below it as the store allows.
+pub fn load_state(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
+    load_through(archive, manifest, hash_seed, through).state
+}
+
 /// A follower's uncertified rounds may be replaced at any moment, also while they are being read.
 pub(crate) fn last_to_load(archive: &Archive, is_follower: bool) -> u64 {
     let certified = archive.certified().unwrap_or(0).max(anchor(archive, u64::MAX));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::*;
 use headwater_model::Model;
-use headwater_state::State;
+use headwater_state::{Pages, State};
 use proptest::prelude::*;
 
 use crate::fixture::*;
@@ -111,6 +111,26 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
         assert!(state.header().number < 500);
     }
     assert_eq!(state.header().other_owners, OtherOwners::default());
+}
+
+#[test]
+fn history_alone_gives_the_pages_of_both_versions_and_a_changed_round_is_noticed() {
+    let manifest = manifest(3_000, 50);
+    let (mut state, mut pages) = (State::new(&manifest, 3), Pages::from(State::new(&manifest, 4)));
+    let mut traffic = Traffic::new(&manifest, 3, 1_500, 150);
+    traffic.last_of_version_1 = 20;
+    for round in 0..60 {
+        traffic.merging = round % 20 >= 15;
+        let inputs = traffic.next_round(&state).0;
+        assert!(pages.run(&AppliedRound::new(&state.replay(inputs), None)));
+        assert!((0..8).all(|index| pages.page(index) == state.page(index)));
+    }
+    assert!(pages.page(1).is_some());
+    traffic.merging = false;
+    let inputs = traffic.next_round(&state).0;
+    let mut changed = AppliedRound::new(&state.replay(inputs), None);
+    changed.transfers.truncate(1);
+    assert!(!pages.run(&changed));
 }
 
 #[test]

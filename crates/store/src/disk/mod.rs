@@ -2,6 +2,7 @@
 
 mod fake;
 mod fake_folder;
+mod read_only;
 mod real;
 mod slow;
 mod unsynced;
@@ -9,6 +10,7 @@ mod unsynced;
 use std::{io, sync::Arc};
 
 pub use fake::FakeDisk;
+pub use read_only::ReadOnlyDisk;
 pub use real::RealDisk;
 pub use slow::SlowDisk;
 

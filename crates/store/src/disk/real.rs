@@ -58,17 +58,22 @@ fn create_folder(path: &Path) -> io::Result<()> {
         .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))
 }
 
+/// An inner directory is made only with its first file.
+pub(super) fn list_names(path: &Path, is_inner: bool) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    if is_inner && !path.try_exists()? {
+        return Ok(names);
+    }
+    for entry in fs::read_dir(path)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.sort();
+    Ok(names)
+}
+
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        if self.is_inner && !self.path.try_exists()? {
-            return Ok(names);
-        }
-        for entry in fs::read_dir(&self.path)? {
-            names.extend(entry?.file_name().into_string());
-        }
-        names.sort();
-        Ok(names)
+        list_names(&self.path, self.is_inner)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -111,7 +116,7 @@ impl Disk for RealDisk {
     }
 }
 
-struct RealFile(File);
+pub(super) struct RealFile(pub File);
 
 impl DiskFile for RealFile {
     fn size(&self) -> io::Result<u64> {

@@ -1,0 +1,84 @@
+//! Offering pages to the ledger until they are paid, by anyone, and that is final.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{HeadView, Manifest, Operation, Page, Phase, SecretKey, Transfer};
+use headwater_guard::{Guard, pay_for};
+use headwater_ledger_net::{Views, start_offering};
+
+use crate::Pages;
+
+const NOT_FINAL: &str = "the head's settlement is not final yet";
+
+/// Each bid beats the members' and the crowd's, up to `max_fee`. `views` lists `payer`'s entries.
+pub async fn pay_page(
+    views: &mut Views,
+    page: &Page,
+    payer: &SecretKey,
+    max_fee: u64,
+) -> Result<()> {
+    let view = views.look().await?;
+    let header = &view.final_certificate().context(NOT_FINAL)?.header;
+    ensure!(
+        page.belongs_to(&header.other_owners),
+        "the page is not of the final snapshot: ask another member"
+    );
+    let (head, least, mut fee) = (header.head, view.min_fee, 0);
+    ensure!(max_fee >= least, "the main ledger's least fee is {least}: raise --max-fee");
+    let is_paid = |view: &HeadView| matches!(view.phase(), Some(Phase::Settled { paid_pages, .. }) if paid_pages.contains(&page.index));
+    let offers = |view: &HeadView| {
+        fee = view.min_fee.max(view.crowded_out_fee).saturating_add(1).clamp(fee, max_fee);
+        let fanout = Operation::Fanout { head, page: page.clone() };
+        let body = pay_for(fanout, fee, &view.fuel).with_context(|| lacks_money(fee))?;
+        Ok(vec![body.sign([payer])])
+    };
+    offer_until_final(views, view, is_paid, offers).await
+}
+
+/// Pays every unpaid page as a member's node would: many at a time, at the least fee.
+/// `at_tip` is told how many are left.
+pub async fn pay_all(
+    views: &mut Views,
+    manifest: &Manifest,
+    pages: &Pages,
+    payer: &SecretKey,
+    mut at_tip: impl FnMut(u64),
+) -> Result<()> {
+    let view = views.look().await?;
+    let count = view.final_certificate().context(NOT_FINAL)?.header.other_owners.page_count();
+    let unpaid = |view: &HeadView| match view.phase() {
+        Some(Phase::Settled { paid_pages, .. }) => count - paid_pages.len() as u64,
+        _ => count,
+    };
+    let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
+    let offers = |view: &HeadView| {
+        at_tip(unpaid(view));
+        let offers = guard.page_offers(view, &|index| pages.page(index));
+        ensure!(!offers.is_empty(), lacks_money(view.min_fee));
+        Ok(offers)
+    };
+    offer_until_final(views, view, |view| unpaid(view) == 0, offers).await
+}
+
+fn lacks_money(fee: u64) -> String {
+    format!("the key needs {fee} on the main ledger for a page's fee: fund it, and run this again")
+}
+
+async fn offer_until_final(
+    views: &mut Views,
+    mut view: HeadView,
+    is_paid: impl Fn(&HeadView) -> bool,
+    mut offers: impl FnMut(&HeadView) -> Result<Vec<Transfer>>,
+) -> Result<()> {
+    let (ledger, mut seen_paid_at) = (start_offering(views.client()), None);
+    loop {
+        if !is_paid(&view) {
+            seen_paid_at = None;
+            offers(&view)?.into_iter().for_each(|offer| _ = ledger.send(Arc::new(offer)));
+        } else if *seen_paid_at.get_or_insert(view.tip.height) <= view.last_final.height {
+            return Ok(());
+        }
+        view = views.past(view.tip).await;
+    }
+}

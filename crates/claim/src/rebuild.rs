@@ -1,0 +1,75 @@
+//! Rebuilds the final snapshot's pages from a data folder, an archive, or one and then the other.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{AppliedRound, Header, Manifest};
+use headwater_head::load_state;
+use headwater_reconcile::Archive;
+use headwater_state::{Pages, State};
+use headwater_store::{ReadOnlyDisk, StoreConfig};
+
+/// The pages of `last`, the header that the head settled on.
+pub fn rebuild(
+    manifest: &Manifest,
+    last: &Header,
+    data: Option<&Path>,
+    archive: Option<&Archive>,
+) -> Result<Pages> {
+    let mut pages = match data {
+        Some(folder) => from_data(manifest, last, folder)
+            .with_context(|| format!("cannot use the data folder {}", folder.display()))?,
+        None => Pages::from(State::new(manifest, rand::random())),
+    };
+    if let Some(archive) = archive {
+        ensure!(archive.manifest() == manifest, "the archive is of another head");
+        run_archive(&mut pages, last, archive).context("cannot use the archive")?;
+    }
+    let (reached, wanted) = (pages.header().number, last.number);
+    ensure!(
+        pages.header().other_owners == last.other_owners,
+        "the head settled on snapshot {wanted}, and this data gets only as far as {reached}: \
+         try another member's data folder, or a later archive"
+    );
+    Ok(pages)
+}
+
+/// Gets as near to `last` as the folder allows.
+fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages> {
+    let disk = Arc::new(ReadOnlyDisk::new(folder));
+    let (_, store, _) = headwater_store::open(disk, manifest.head_id(), StoreConfig::default())?;
+    let load = |through| load_state(&store, manifest, rand::random(), through);
+    let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
+    // A round with no certificate here may be a version that the head gave up.
+    if state.header() != last && state.header().number > certified {
+        drop(state);
+        state = load(certified);
+    }
+    // If the checkpoints are damaged, or later than a stale close that won, history still leads there.
+    let mut pages = Pages::from(state);
+    while pages.header().number < last.number
+        && let Ok(round) = store.applied_round(pages.header().number + 1)
+    {
+        run(&mut pages, &round)?;
+    }
+    Ok(pages)
+}
+
+fn run_archive(pages: &mut Pages, last: &Header, archive: &Archive) -> Result<()> {
+    while pages.header().number < last.number {
+        let after = pages.header().number;
+        let rounds = archive.rounds_after(after)?;
+        let Some(first) = rounds.first().map(|round| round.header.number) else { break };
+        ensure!(first == after + 1, "it starts at snapshot {first}, and lacks {}", after + 1);
+        let mut wanted = rounds.iter().take_while(|round| round.header.number <= last.number);
+        wanted.try_for_each(|round| run(pages, round))?;
+    }
+    Ok(())
+}
+
+fn run(pages: &mut Pages, round: &AppliedRound) -> Result<()> {
+    let number = round.header.number;
+    ensure!(pages.run(round), "snapshot {number} gives other results when run again");
+    Ok(())
+}

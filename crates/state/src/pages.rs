@@ -1,0 +1,80 @@
+//! The owners' pages, carried forward by history alone.
+//!
+//! History has what each round applied, but not its lanes. That is too little to run the head's
+//! rules again, and enough to move the same entries in the same order.
+
+use headwater_format::{
+    AppliedRound, EntryId, EventKind, Header, Page, PublicKey, Transfer, Venue, check_shape,
+    check_spend,
+};
+
+use crate::State;
+use crate::book::Book;
+use crate::records::Charge;
+
+pub struct Pages {
+    header: Header,
+    book: Book,
+}
+
+impl From<State> for Pages {
+    fn from(mut state: State) -> Self {
+        state.thaw();
+        Self { header: state.header, book: state.book }
+    }
+}
+
+impl Pages {
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn page(&self, index: u64) -> Option<Page> {
+        self.book.page(index)
+    }
+
+    pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
+        self.book.page_of(owner)
+    }
+
+    /// False if the round does not follow on, or gives another header. That spoils the pages.
+    #[must_use]
+    pub fn run(&mut self, round: &AppliedRound) -> bool {
+        if round.header.previous != self.header.hash() {
+            return false;
+        }
+        let mut credited = self.header.deposits.count;
+        for event in &round.events {
+            if let EventKind::Absorbed { number, id, entries } = &event.kind
+                && *number == credited
+            {
+                credited += 1;
+                for (index, entry) in entries.iter().enumerate() {
+                    let id = EntryId::of_deposit(*id, index);
+                    self.book.add(&id, entry.amount, &entry.address, Charge::NONE);
+                }
+            }
+        }
+        let height = round.header.ledger_height;
+        let is_applied =
+            round.transfers.iter().all(|it| self.apply(&it.transfer, height).is_some());
+        self.header = round.header.clone();
+        self.book.close_round(&mut self.header);
+        self.book.forget_pages_below(self.header.number);
+        is_applied && self.header == round.header
+    }
+
+    fn apply(&mut self, transfer: &Transfer, height: u64) -> Option<()> {
+        check_shape(transfer, Venue::Head).ok()?;
+        let mut slots = Vec::new();
+        let find = |id: &EntryId| self.book.find(id).inspect(|it| slots.push(it.0)).map(|it| it.1);
+        check_spend(transfer, height, find).ok()?;
+        let (id, outputs) = (transfer.id(), transfer.body.outputs.iter().enumerate());
+        for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
+            let id = EntryId::of_output(id, index);
+            self.book.add(&id, output.amount, &output.address, Charge::NONE);
+        }
+        slots.into_iter().for_each(|slot| self.book.spend(slot));
+        Some(())
+    }
+}
