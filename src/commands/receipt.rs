@@ -3,7 +3,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
-use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId, reference_text};
+use headwater_format::{
+    BadReceipt, Header, Manifest, Receipt, Transfer, TransferId, reference_text,
+};
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -75,8 +77,8 @@ fn verify(
 ) -> Result<()> {
     let verdict = match receipt.verify(manifest, None) {
         Err(BadReceipt::NeedsSettlement) => {
-            let settled = super::block_on(settled_number(manifest, ledger));
-            receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?)
+            let settled = super::block_on(settled_header(manifest, ledger));
+            receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?.as_ref())
         }
         verdict => verdict,
     };
@@ -104,11 +106,11 @@ fn verify(
     Ok(())
 }
 
-/// The snapshot that the head settled on, if that is final.
-async fn settled_number(manifest: &Manifest, ledger: &LedgerArgs) -> Result<Option<u64>> {
+/// The header that the head settled on, if that is final.
+async fn settled_header(manifest: &Manifest, ledger: &LedgerArgs) -> Result<Option<Header>> {
     let ledger = ledger.client()?;
     let final_height = ledger.info().await?.final_height;
     let head = ledger.head(manifest.head_id()).await?;
     let settled = head.filter(|head| head.settled_height.is_some_and(|at| at <= final_height));
-    Ok(settled.map(|head| head.certificate.number()))
+    Ok(settled.map(|head| head.certificate.header.clone()))
 }

@@ -173,7 +173,9 @@ def test_receipt(case):
     assert json.loads(receipt.model_dump_json()) == case["receipt"]
 
     def verify():
-        assert receipt.verify(manifest, receipt.id, case["settled"]) == case["snapshot"]
+        settled = case["settled"]
+        settled = parse(header.Header, settled) if isinstance(settled, dict) else settled
+        assert receipt.verify(manifest, receipt.id, settled) == case["snapshot"]
 
     assert broken_rule(verify) == expected_rule(case)
     assert broken_rule(lambda: receipt.verify(manifest, "ff" * 32)) == "OtherTransfer"

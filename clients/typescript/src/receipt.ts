@@ -4,7 +4,7 @@ import * as P from "micro-packed";
 import { z } from "zod";
 
 import { ensure } from "./errors.js";
-import { chainedHash, headerHash, ShownHeader } from "./header.js";
+import { chainedHash, type Header, headerHash, ShownHeader } from "./header.js";
 import { fromJson, Hex32, Signature, toJson, U32, U64 } from "./json.js";
 import { isSigned } from "./keys.js";
 import { merkleRoot, parent } from "./merkle.js";
@@ -42,14 +42,14 @@ export const receiptToJson = (receipt: Receipt): string => toJson(Receipt, recei
 /**
  * Returns the snapshot that saved that transfer, or throws `Invalid`. It needs no network.
  *
- * `manifest` must be one that you trust. `settled` is the number that the head finally settled
- * on, if you have seen that on the main ledger.
+ * `manifest` must be one that you trust. `settled` is the header that the head finally settled
+ * on, if you have seen that on the main ledger. For version 1, its number will do.
  */
 export function verifyReceipt(
   receipt: Receipt,
   manifest: Manifest,
   transferId: string,
-  settled?: number,
+  settled?: Header | number,
 ): number {
   const { id, transfer, salt } = receipt;
   ensure(id === transferId.toLowerCase(), "OtherTransfer", "it is for another transfer");
@@ -66,21 +66,23 @@ export function verifyReceipt(
   const isIn = root === own.transfers_root && isV1(own) === (salt === undefined);
   ensure(isIn, "Proof", "the transfer is not in that snapshot");
   // A certificate alone may be one that a liar hid from the other members.
-  const isFar = certified.number - own.number >= MAX_OPEN_ROUNDS;
-  if (!isFar && !(settled !== undefined && settled >= certified.number)) {
-    verifyHolds(receipt, manifest);
-  }
+  if (certified.number - own.number < MAX_OPEN_ROUNDS) verifySaved(receipt, manifest, settled);
   return Number(own.number);
 }
 
-function verifyHolds({ certificate, later = [], holds }: Receipt, manifest: Manifest): void {
-  ensure(holds.length > 0, "NeedsSettlement", "it has no holds, so it needs `settled`");
+function verifySaved(receipt: Receipt, manifest: Manifest, settled?: Header | number): void {
+  const { certificate, later = [], holds } = receipt;
   const certified = certificate.header;
   const chain = follow(certified, later);
-  const areHeld = everyPair(manifest.members, holds, (card, { number, header, signature }) => {
-    const covers = isV1(certified)
+  const isCovered = (number: bigint, hash?: string) =>
+    isV1(certified)
       ? number >= certified.number
-      : chain.some((place) => place.number === number && place.hash === header);
+      : chain.some((place) => place.number === number && place.hash === hash);
+  if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return;
+  if (typeof settled === "number" && isCovered(BigInt(settled))) return;
+  ensure(holds.length > 0, "NeedsSettlement", "it has no holds: give the settled header");
+  const areHeld = everyPair(manifest.members, holds, (card, { number, header, signature }) => {
+    const covers = isCovered(number, header);
     const digest =
       header === undefined
         ? hashOf("hold", HOLD_V1, [certified.head, number])

@@ -23,7 +23,7 @@ pub const MAX_UNCREDITED: usize = 128;
 /// Owners paid by one `Fanout`.
 pub const PAGE_OWNERS: usize = 256;
 
-/// Rounds that a member may seal beyond its newest certificate.
+/// Rounds that a member may seal beyond its newest saved snapshot. Receipts rest on this number.
 pub const MAX_OPEN_ROUNDS: u64 = 64;
 pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 /// The most that one member may put into one round.

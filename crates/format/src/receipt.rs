@@ -27,7 +27,7 @@ pub struct Receipt {
     pub proof: Vec<Hash>,
     #[serde(flatten)]
     pub snapshot: HeaderProof,
-    /// The headers after the certified one, up to the highest hold.
+    /// The headers after the certified one, up to the highest hold or the settled one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub later: Vec<Link>,
     /// One from each member, or none if a much later certificate or a settlement stands in.
@@ -82,7 +82,14 @@ impl Receipt {
             Some(far) => (far, Default::default()),
             None => {
                 let held = link_holds(&nearest.header, holds, snapshots)?;
-                (nearest, held.unwrap_or_default())
+                let ending = match held {
+                    Some(held) => held,
+                    // Only a settlement saves a snapshot that the holds do not cover.
+                    None => {
+                        (links_after(&nearest.header, snapshots.saved(), snapshots)?, Vec::new())
+                    }
+                };
+                (nearest, ending)
             }
         };
         let Some(headers) = headers(snapshots, header.number..certificate.number())? else {
@@ -100,9 +107,9 @@ impl Receipt {
         }))
     }
 
-    /// Returns the number of the snapshot that saved the transfer. `settled` is the number that the
+    /// Returns the number of the snapshot that saved the transfer. `settled` is the header that the
     /// head finally settled on, if the caller has seen that on the main ledger.
-    pub fn verify(&self, manifest: &Manifest, settled: Option<u64>) -> Result<u64, BadReceipt> {
+    pub fn verify(&self, manifest: &Manifest, settled: Option<&Header>) -> Result<u64, BadReceipt> {
         let (own, certified) = self.snapshot.ends(manifest)?;
         if self.transfer.as_ref().is_some_and(|body| body.id() != self.id) {
             return Err(BadReceipt::Transfer);
@@ -112,11 +119,26 @@ impl Receipt {
         }
         // A certificate alone may be one that a liar hid from the other members. But no member
         // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
-        let is_far = certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS;
-        if !is_far && settled.is_none_or(|last| last < certified.number) {
-            self.check_holds(manifest, certified)?;
+        if certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS {
+            return Ok(own.number);
         }
-        Ok(own.number)
+        let chain = follow(certified, &self.later).ok_or(BadReceipt::Links)?;
+        let is_covered = |number, hash| match self.snapshot.certificate.header.is_v1() {
+            true => number >= certified.number,
+            false => is_on(&chain, number, hash),
+        };
+        if settled.is_some_and(|last| is_covered(last.number, Some(last.hash()))) {
+            return Ok(own.number);
+        }
+        if self.holds.is_empty() {
+            return Err(BadReceipt::NeedsSettlement);
+        }
+        let holders = self.holds.iter().zip(&manifest.members);
+        let claims: Vec<_> =
+            holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
+        let all_cover = self.holds.len() == manifest.members.len()
+            && self.holds.iter().all(|hold| is_covered(hold.number, hold.header));
+        if all_cover && all_true(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
     }
 
     fn is_in_its_snapshot(&self) -> bool {
@@ -131,22 +153,6 @@ impl Receipt {
             && merkle::root_from_proof(leaf, self.index.into(), count.into(), &self.proof)
                 == Some(root)
     }
-
-    fn check_holds(&self, manifest: &Manifest, certified: Place) -> Result<(), BadReceipt> {
-        if self.holds.is_empty() {
-            return Err(BadReceipt::NeedsSettlement);
-        }
-        let chain = follow(certified, &self.later).ok_or(BadReceipt::Links)?;
-        let covers = |hold: &Hold| match self.snapshot.certificate.header.is_v1() {
-            true => hold.number >= certified.number,
-            false => is_on(&chain, hold),
-        };
-        let holders = self.holds.iter().zip(&manifest.members);
-        let claims: Vec<_> =
-            holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
-        let all_cover = self.holds.len() == manifest.members.len() && self.holds.iter().all(covers);
-        if all_cover && all_true(&claims) { Ok(()) } else { Err(BadReceipt::Holds) }
-    }
 }
 
 fn follow(start: Place, links: &[Link]) -> Option<Vec<Place>> {
@@ -157,8 +163,8 @@ fn follow(start: Place, links: &[Link]) -> Option<Vec<Place>> {
     Some(chain)
 }
 
-fn is_on(chain: &[Place], hold: &Hold) -> bool {
-    chain.iter().any(|place| (place.number, Some(place.hash)) == (hold.number, hold.header))
+fn is_on(chain: &[Place], number: u64, hash: Option<Hash>) -> bool {
+    chain.iter().any(|place| (place.number, Some(place.hash)) == (number, hash))
 }
 
 /// The holds with the links that lead to them, if they all cover `certified`.
@@ -172,10 +178,15 @@ fn link_holds(
         return Ok(holds.iter().all(|hold| hold.number >= number).then_some((Vec::new(), holds)));
     }
     let highest = holds.iter().map(|hold| hold.number).max().unwrap_or(0);
-    let Some(later) = headers(snapshots, number + 1..=highest)? else { return Ok(None) };
-    let later: Vec<_> = later.iter().map(Link::digest).collect();
+    let later = links_after(certified, highest, snapshots)?;
     let chain = follow(Place { head, number, hash: certified.hash() }, &later).unwrap_or_default();
-    Ok(holds.iter().all(|hold| is_on(&chain, hold)).then_some((later, holds)))
+    Ok(holds.iter().all(|hold| is_on(&chain, hold.number, hold.header)).then_some((later, holds)))
+}
+
+/// Empty after a version 1 header, which is covered by number.
+fn links_after(certified: &Header, last: u64, snapshots: &impl Snapshots) -> io::Result<Vec<Link>> {
+    let numbers = (certified.number + 1..=last).take_while(|_| !certified.is_v1());
+    Ok(headers(snapshots, numbers)?.iter().flatten().map(Link::digest).collect())
 }
 
 fn first_certificate(

@@ -199,7 +199,9 @@ impl History {
             (Request::Receipt { id }, Reply::Receipt(Ok(receipt))) => {
                 truth.paths.reach("receipt");
                 truth.paths.reach_if(receipt.holds.is_empty(), "receipt backed by the settlement");
-                match receipt.verify(truth.manifest, truth.settled) {
+                let settled =
+                    truth.settled.map(|number| truth.model.snapshot(number)).transpose()?;
+                match receipt.verify(truth.manifest, settled.map(|it| &it.header)) {
                     Ok(snapshot) if receipt.id == *id => {
                         truth.check_answer(*id, None, Answer::Saved { snapshot })?;
                     }

@@ -54,11 +54,13 @@ class Receipt(SparseModel):
     later: tuple[Link, ...] | None = None
     holds: tuple[Hold, ...]
 
-    def verify(self, manifest: Manifest, transfer_id: str, settled: int | None = None) -> int:
+    def verify(
+        self, manifest: Manifest, transfer_id: str, settled: Header | int | None = None
+    ) -> int:
         """Returns the snapshot that saved that transfer, or raises `Invalid`. It needs no network.
 
-        `manifest` must be one that you trust. `settled` is the number that the head finally
-        settled on, if you have seen that on the main ledger.
+        `manifest` must be one that you trust. `settled` is the header that the head finally
+        settled on, if you have seen that on the main ledger. For version 1, its number will do.
         """
         require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
         manifest.check()
@@ -75,23 +77,24 @@ class Receipt(SparseModel):
         is_in = root == own.transfers_root and _is_v1(own) == (self.salt is None)
         require(is_in, "Proof", "the transfer is not in that snapshot")
         # A certificate alone may be one that a liar hid from the other members.
-        is_far = certified.number - own.number >= _MAX_OPEN_ROUNDS
-        if not is_far and (settled is None or settled < certified.number):
-            self._verify_holds(manifest)
+        if certified.number - own.number < _MAX_OPEN_ROUNDS:
+            self._verify_saved(manifest, settled)
         return own.number
 
-    def _verify_holds(self, manifest: Manifest) -> None:
-        require(bool(self.holds), "NeedsSettlement", "it has no holds, so it needs `settled`")
+    def _verify_saved(self, manifest: Manifest, settled: Header | int | None) -> None:
         certified = self.certificate.header
         chain = {(place.number, place.hash) for place in _follow(certified, self.later or ())}
 
-        def covers(hold: Hold) -> bool:
-            if _is_v1(certified):
-                return hold.number >= certified.number
-            return (hold.number, hold.header) in chain
+        def is_covered(number: int, header: str | None) -> bool:
+            return number >= certified.number if _is_v1(certified) else (number, header) in chain
 
+        if isinstance(settled, Header) and is_covered(settled.number, settled.hash):
+            return
+        if isinstance(settled, int) and is_covered(settled, None):
+            return
+        require(bool(self.holds), "NeedsSettlement", "it has no holds: give the settled header")
         are_held = len(self.holds) == len(manifest.members) and all(
-            covers(hold) and hold.is_by(card.keys.head, certified.head)
+            is_covered(hold.number, hold.header) and hold.is_by(card.keys.head, certified.head)
             for hold, card in zip(self.holds, manifest.members, strict=True)
         )
         require(are_held, "Holds", "not every member has a valid hold for that snapshot")

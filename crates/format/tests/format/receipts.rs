@@ -86,12 +86,12 @@ fn linked() -> Receipt {
     Chain { uncertified: vec![7], ..recent() }.held([8; 3])
 }
 
-/// Each with the number that the head settled on, if the verifier knows one. The valid ones prove
+/// Each with the header that the head settled on, if the verifier knows one. The valid ones prove
 /// snapshot 7.
-pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<u64>)> {
+pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<Header>)> {
     use BadReceipt::*;
-    let settled = |name, number, expected, change| {
-        (Case::new(name, recent().held([7; 3]), expected, change), number)
+    let settled = |name, header, expected, change| {
+        (Case::new(name, recent().held([7; 3]), expected, change), header)
     };
     let open = |name, expected, change| settled(name, None, expected, change);
     vec![
@@ -106,10 +106,24 @@ pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<u64>)> {
         open("a version 1 header linked to a version 2 certificate", Ok(()), |it| {
             *it = Chain { uncertified: vec![7], ..Chain::new(header(), 9) }.held([8, 9, 8])
         }),
-        settled("no holds, settled at it", Some(7), Ok(()), |it| it.holds.clear()),
-        settled("no holds, settled before it", Some(6), Err(NeedsSettlement), |it| {
+        settled("no holds, settled at it", Some(recent().headers[0].clone()), Ok(()), |it| {
             it.holds.clear()
         }),
+        settled("no holds, settled after it", Some(recent().headers[1].clone()), Ok(()), |it| {
+            *it = recent().receipt(rival().holds([8; 3]))
+        }),
+        settled(
+            "no holds, settled before it",
+            Some(Header { number: 6, ..header_v2() }),
+            Err(NeedsSettlement),
+            |it| it.holds.clear(),
+        ),
+        settled(
+            "no holds, settled on a rival chain",
+            Some(rival().headers[1].clone()),
+            Err(NeedsSettlement),
+            |it| *it = recent().receipt(rival().holds([8; 3])),
+        ),
         open("no holds", Err(NeedsSettlement), |it| it.holds.clear()),
         open("63 snapshots before a certificate", Err(NeedsSettlement), |it| {
             let Chain { headers, .. } = Chain::new(header_v2(), 6 + MAX_OPEN_ROUNDS);
@@ -171,7 +185,7 @@ fn receipts_are_checked_also_after_a_trip_through_json() {
     for (Case { name, value, expected }, settled) in cases() {
         let read: Receipt = serde_json::from_str(&serde_json::to_string(&value).unwrap()).unwrap();
         assert_eq!(read, value, "{name}");
-        assert_eq!(read.verify(&manifest(), settled), expected.map(|()| 7), "{name}");
+        assert_eq!(read.verify(&manifest(), settled.as_ref()), expected.map(|()| 7), "{name}");
     }
 }
 
@@ -181,7 +195,8 @@ fn receipts_of_release_0_4_get_the_same_verdicts() {
     let vectors: serde_json::Value = serde_json::from_str(text).unwrap();
     for case in vectors["receipts"].as_array().unwrap() {
         let receipt: Receipt = serde_json::from_value(case["receipt"].clone()).unwrap();
-        let verdict = receipt.verify(&manifest(), case["settled"].as_u64());
+        let settled = case["settled"].as_u64().map(|number| Header { number, ..header() });
+        let verdict = receipt.verify(&manifest(), settled.as_ref());
         let error = verdict.err().map(|error| format!("{error:?}"));
         assert_eq!(
             (verdict.ok(), error.as_deref()),
