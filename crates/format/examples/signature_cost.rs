@@ -32,7 +32,7 @@ fn main() {
     let claims: Vec<_> = (0..2048).map(|_| claim(&SecretKey::generate())).collect();
     for verifier in [Verifier::Commonware, Verifier::Zebra, Verifier::CachedZebra] {
         for size in BATCH_SIZES {
-            let cost = micros_each(size, || verifier.all_true(&claims[..size]));
+            let cost = micros_each(size, || verifier.all_valid(&claims[..size]));
             println!("{verifier:?}, {size} at once: {cost:.1}");
         }
         for false_count in [1, 5, 26, 102] {
@@ -40,7 +40,7 @@ fn main() {
             for position in rand::seq::index::sample(&mut rand::rng(), 512, false_count) {
                 batch[position].hash.0[0] ^= 1;
             }
-            let cost = micros_each(512, || verifier.false_claims(&batch));
+            let cost = micros_each(512, || verifier.invalid_claims(&batch));
             println!("{verifier:?}, {false_count} false in 512: {cost:.1}");
         }
     }

@@ -10,7 +10,7 @@ use crate::limits::MAX_UNPAID;
 use crate::version::{read_start, write_start};
 use crate::{
     Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey, Signature,
-    all_true, hash_of, unpaid_hash,
+    all_valid, hash_of, unpaid_hash,
 };
 
 /// A header with every member's signature, and the withdrawals that it leaves unpaid.
@@ -43,7 +43,7 @@ impl Certificate {
 
     pub fn verify(&self, manifest: &Manifest) -> Result<(), BadCertificate> {
         let claims = self.claims(manifest.head_id(), manifest)?;
-        if all_true(&claims) { Ok(()) } else { Err(BadCertificate::Signature) }
+        if all_valid(&claims) { Ok(()) } else { Err(BadCertificate::Signature) }
     }
 
     /// Checks all but the signatures, and returns those for a batch. `head` is the manifest's id.

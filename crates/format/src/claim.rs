@@ -12,7 +12,7 @@ use crate::{Domain, Hash, PublicKey, Signature};
 /// How many claims are checked together again after a larger batch fails.
 const RETRY_BATCH: usize = 16;
 
-/// The claim that `key` signed `hash` for `domain`.
+/// A signature to check: the claim that `key` signed `hash` for `domain`.
 #[derive(Debug, Clone, Copy)]
 pub struct Claim {
     pub domain: Domain,
@@ -22,8 +22,8 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn is_true(&self) -> bool {
-        Verifier::fastest().is_true(self)
+    pub fn is_valid(&self) -> bool {
+        Verifier::fastest().is_valid(self)
     }
 
     /// The bytes that Ed25519 signs: the domain's length, the domain, and the hash.
@@ -43,13 +43,13 @@ impl Claim {
 }
 
 /// Checks all the claims at once, which costs a fraction of checking each.
-pub fn all_true(claims: &[Claim]) -> bool {
-    Verifier::fastest().all_true(claims)
+pub fn all_valid(claims: &[Claim]) -> bool {
+    Verifier::fastest().all_valid(claims)
 }
 
-/// The positions of the false claims, in order.
-pub fn false_claims(claims: &[Claim]) -> Vec<usize> {
-    Verifier::fastest().false_claims(claims)
+/// The positions of the invalid claims, in order.
+pub fn invalid_claims(claims: &[Claim]) -> Vec<usize> {
+    Verifier::fastest().invalid_claims(claims)
 }
 
 /// A library that checks signatures. Each works on every processor, and they differ only in speed.
@@ -72,7 +72,7 @@ impl Verifier {
         Self::Commonware
     }
 
-    pub fn is_true(self, claim: &Claim) -> bool {
+    pub fn is_valid(self, claim: &Claim) -> bool {
         match self {
             Self::Commonware => {
                 let (key, signature) = claim.for_commonware();
@@ -82,36 +82,36 @@ impl Verifier {
         }
     }
 
-    pub fn all_true(self, claims: &[Claim]) -> bool {
+    pub fn all_valid(self, claims: &[Claim]) -> bool {
         if claims.len() < self.smallest_batch() {
-            return claims.iter().all(|claim| self.is_true(claim));
+            return claims.iter().all(|claim| self.is_valid(claim));
         }
         match self {
             Self::Commonware => commonware_batch(claims),
             Self::Zebra => zebra_batch(claims),
-            Self::CachedZebra => crate::claim_batch::all_true(claims),
+            Self::CachedZebra => crate::claim_batch::all_valid(claims),
         }
     }
 
-    /// However many are false, this costs little more than one batch and one check of each.
-    pub fn false_claims(self, claims: &[Claim]) -> Vec<usize> {
+    /// However many are invalid, this costs little more than one batch and one check of each.
+    pub fn invalid_claims(self, claims: &[Claim]) -> Vec<usize> {
         let is_batch = |claims: &[Claim]| claims.len() >= self.smallest_batch();
         let mut positions = Vec::new();
-        if is_batch(claims) && self.all_true(claims) {
+        if is_batch(claims) && self.all_valid(claims) {
             return positions;
         }
         let (mut passed, mut failed) = (0, 0);
         for (group, start) in claims.chunks(RETRY_BATCH).zip((0..).step_by(RETRY_BATCH)) {
             // Smaller batches pay only while at least one in three passes.
             if group.len() < claims.len() && is_batch(group) && failed < 2 * (passed + 1) {
-                if self.all_true(group) {
+                if self.all_valid(group) {
                     passed += 1;
                     continue;
                 }
                 failed += 1;
             }
-            let false_ones = (start..).zip(group).filter(|(_, claim)| !self.is_true(claim));
-            positions.extend(false_ones.map(|(position, _)| position));
+            let invalid = (start..).zip(group).filter(|(_, claim)| !self.is_valid(claim));
+            positions.extend(invalid.map(|(position, _)| position));
         }
         positions
     }

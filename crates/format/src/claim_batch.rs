@@ -20,7 +20,7 @@ const KEPT_KEYS: usize = 65_536;
 
 static KEYS: LazyLock<Cache<PublicKey, EdwardsPoint>> = LazyLock::new(|| Cache::new(KEPT_KEYS));
 
-pub fn all_true(claims: &[Claim]) -> bool {
+pub fn all_valid(claims: &[Claim]) -> bool {
     weighted_sum(claims).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::header_hash::total_leaf;
 use crate::{
     BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header, HeaderSummary,
-    Manifest, Signature, TotalProof, all_true, chained_hash, merkle,
+    Manifest, Signature, TotalProof, all_valid, chained_hash, merkle,
 };
 
 /// A version 2 header with no amounts in it.
@@ -155,7 +155,7 @@ impl HeaderProof {
         if signatures.len() != manifest.members.len() {
             return Err(BadCertificate::MemberCount.into());
         }
-        if !all_true(&header_claims(certified.hash, signatures, manifest)) {
+        if !all_valid(&header_claims(certified.hash, signatures, manifest)) {
             return Err(BadCertificate::Signature.into());
         }
         let mut chain = self.links.iter().chain([header]);

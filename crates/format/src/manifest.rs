@@ -8,7 +8,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::limits::{MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
 use crate::{
-    Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, VERSION, all_true,
+    Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, VERSION, all_valid,
     hash_of,
 };
 
@@ -64,7 +64,7 @@ impl MemberCard {
         let (domain, hash) = (Domain::Possession, self.keys.digest());
         let pairs = self.keys.all().into_iter().zip(self.proofs);
         let claims = pairs.map(|(key, signature)| Claim { domain, hash, key, signature });
-        all_true(&claims.collect::<Vec<_>>())
+        all_valid(&claims.collect::<Vec<_>>())
     }
 }
 

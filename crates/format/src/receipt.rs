@@ -10,7 +10,7 @@ use crate::header_proof::Place;
 use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
     BadCertificate, Body, Certificate, Hash, Header, HeaderProof, Hold, Link, Manifest, TransferId,
-    all_true, merkle,
+    all_valid, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -138,7 +138,7 @@ impl Receipt {
             holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
         let all_cover = self.holds.len() == manifest.members.len()
             && self.holds.iter().all(|hold| is_covered(hold.number, hold.header));
-        if all_cover && all_true(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
+        if all_cover && all_valid(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
     }
 
     fn is_in_its_snapshot(&self) -> bool {

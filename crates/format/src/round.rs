@@ -148,7 +148,7 @@ pub struct RoundInputs {
     pub parts: Vec<Part>,
     /// The final events above the previous ledger height, up to the new one.
     pub events: Vec<HeadEvent>,
-    /// Rising positions of the well-formed transfers with a false signature. Headers pin this, so
+    /// Rising positions of the well-formed transfers with a wrong signature. Headers pin this, so
     /// a certified round can be replayed without checking its signatures a second time.
     pub forged: Vec<u32>,
 }

@@ -115,7 +115,7 @@ impl Transfer {
         Ok((TransferId(hash_bytes(ID_DOMAIN, &[body]).0), transfer))
     }
 
-    /// The signatures that must all be true, given this transfer's `id`.
+    /// The signatures that must all be valid, given this transfer's `id`.
     pub fn claims(&self, id: TransferId) -> impl Iterator<Item = Claim> + '_ {
         self.witnesses.iter().map(move |witness| Claim {
             domain: Domain::Transfer,

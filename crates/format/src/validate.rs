@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID};
-use crate::{Entry, EntryId, Transfer, VERSION, all_true, encoded_len};
+use crate::{Entry, EntryId, Transfer, VERSION, all_valid, encoded_len};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Venue {
@@ -83,7 +83,7 @@ pub fn validate(
 ) -> Result<(), Invalid> {
     check_shape(transfer, venue)?;
     let claims: Vec<_> = transfer.claims(transfer.id()).collect();
-    require(all_true(&claims), Invalid::BadWitness)?;
+    require(all_valid(&claims), Invalid::BadWitness)?;
     check_spend(transfer, height, find)
 }
 

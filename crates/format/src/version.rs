@@ -15,7 +15,7 @@ use crate::{Hash, TimeFall};
 #[serde(try_from = "VersionFields", into = "VersionFields")]
 #[repr(u8)]
 pub enum HeaderVersion {
-    /// Hashed in one piece. Header 0 of every head, and all that release 0.4 signed.
+    /// Hashed in one piece. Header 0 of every head, and all that earlier releases signed.
     V1 = 1,
     /// Hashed in parts, so that one can be shown without the others.
     V2 {

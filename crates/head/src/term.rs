@@ -17,7 +17,7 @@ impl Term {
 
     pub(crate) fn is_signed_by(&self, head: HeadId, key: PublicKey) -> bool {
         let hash = digest(head, self.number);
-        Claim { domain: Domain::Link, hash, key, signature: self.signature }.is_true()
+        Claim { domain: Domain::Link, hash, key, signature: self.signature }.is_valid()
     }
 }
 

@@ -7,7 +7,7 @@ use headwater_format::limits::{
 };
 use headwater_format::{
     BadCertificate, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest, Operation,
-    OtherOwners, Page, Transfer, TransferId, Venue, all_true, approved_hash, check_shape,
+    OtherOwners, Page, Transfer, TransferId, Venue, all_valid, approved_hash, check_shape,
     encoded_len,
 };
 
@@ -56,13 +56,13 @@ impl Candidate {
     /// manifest, so the result holds on every fork.
     pub(crate) fn verify(self, manifest: Option<&Manifest>) -> Result<Verified, OfferError> {
         let witnesses: Vec<_> = self.transfer.claims(self.id).collect();
-        require(all_true(&witnesses), Invalid::BadWitness)?;
+        require(all_valid(&witnesses), Invalid::BadWitness)?;
         if let Some(Operation::Open { manifest, certificate }) = self.operation() {
             manifest.check().map_err(|bad| Violation::Manifest(bad.to_string()))?;
             certificate.verify(manifest)?;
         } else if let Some((head, certificate)) = self.head().zip(self.certificate()) {
             let claims = certificate.claims(head, manifest.ok_or(Violation::UnknownHead)?)?;
-            require(all_true(&claims), BadCertificate::Signature)?;
+            require(all_valid(&claims), BadCertificate::Signature)?;
         }
         Ok(Verified(self))
     }

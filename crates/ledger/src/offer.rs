@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer, all_true};
+use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer, all_valid};
 
 use crate::contract::Plan;
 use crate::error::require;
@@ -40,7 +40,7 @@ impl Unverified {
     pub fn verify_payer(&self) -> Result<PublicKey, OfferError> {
         let mut claims = self.candidate.transfer.claims(self.candidate.id);
         let claim = claims.find(|it| self.address.is_some_and(|at| at.is_spendable_by(&it.key)));
-        let proven = claim.filter(|claim| all_true(std::slice::from_ref(claim)));
+        let proven = claim.filter(|claim| all_valid(std::slice::from_ref(claim)));
         Ok(proven.ok_or(Invalid::BadWitness)?.key)
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::{
-    AppliedRound, AppliedTransfer, Entry, EntryId, HeadId, Manifest, Venue, all_true, check_shape,
+    AppliedRound, AppliedTransfer, Entry, EntryId, HeadId, Manifest, Venue, all_valid, check_shape,
     check_spend,
 };
 use headwater_store::{MovementKind, Party, movements};
@@ -34,7 +34,7 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
         for round in &rounds {
             let (number, all) = (round.header.number, round.transfers.iter());
             let claims: Vec<_> = all.flat_map(|it| it.transfer.claims(it.transfer.id())).collect();
-            ensure!(all_true(&claims), "a payer's signature is wrong in snapshot {number}");
+            ensure!(all_valid(&claims), "a payer's signature is wrong in snapshot {number}");
             let ran = unspent.as_mut().map_or(Ok(()), |unspent| unspent.run(round));
             ran.with_context(|| format!("snapshot {number} gives other results when run again"))?;
             transfers += u64::from(round.header.transfer_count);

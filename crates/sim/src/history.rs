@@ -162,7 +162,7 @@ impl History {
             !(sent.was_pending && dropped),
             "ticket {ticket} was pending, then {answer:?}"
         );
-        let is_genuine = transfer.claims(transfer.id()).all(|claim| claim.is_true());
+        let is_genuine = transfer.claims(transfer.id()).all(|claim| claim.is_valid());
         let is_conclusive =
             matches!(answer, Answer::Unknown | Answer::Refused(Refusal::Invalid(_)));
         if is_genuine && is_conclusive {

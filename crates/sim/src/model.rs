@@ -30,7 +30,7 @@ impl Deref for Snapshot {
 }
 
 fn is_forged(transfer: &Transfer) -> bool {
-    !transfer.claims(transfer.id()).all(|claim| claim.is_true())
+    !transfer.claims(transfer.id()).all(|claim| claim.is_valid())
 }
 
 impl Snapshot {

@@ -123,7 +123,7 @@ impl World {
             return Ok(());
         };
         let key = head.cast.firms[member].head.public();
-        let is_signed = |hash| Claim { domain: Domain::Header, hash, key, signature }.is_true();
+        let is_signed = |hash| Claim { domain: Domain::Header, hash, key, signature }.is_valid();
         let mut versions = head.versions.get(&number).into_iter().flatten();
         let is_marked =
             versions.any(|&hash| tower.memory.has_mark(number, hash) && is_signed(hash));

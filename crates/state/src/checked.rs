@@ -2,7 +2,7 @@
 
 use headwater_format::{
     EntryId, Flaw, Invalid, Output, RoundInputs, Transfer, TransferId, Venue, check_shape,
-    false_claims,
+    invalid_claims,
 };
 use headwater_mutants::mutant;
 
@@ -87,7 +87,7 @@ pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec
         .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
         .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
         .unzip();
-    for claim in false_claims(&claims).into_iter().filter(|_| !mutant("no-signature-check")) {
+    for claim in invalid_claims(&claims).into_iter().filter(|_| !mutant("no-signature-check")) {
         checked[positions[claim]].mark_forged();
     }
     checked

@@ -1,6 +1,6 @@
 //! Rules 1, 2, 3 and 8, as far as they concern snapshots: one certified chain that all stay on.
 
-use headwater_format::{Hash, Header, false_claims, merkle};
+use headwater_format::{Hash, Header, invalid_claims, merkle};
 use rayon::prelude::*;
 
 use super::{Breaches, Case};
@@ -57,7 +57,7 @@ fn flaws(case: Case, batch: &[Snapshot]) -> Vec<String> {
         claimed_by.resize(claims.len(), number);
     }
     let forged = |claim: usize| format!("snapshot {} has a false signature", claimed_by[claim]);
-    flaws.extend(false_claims(&claims).into_iter().map(forged));
+    flaws.extend(invalid_claims(&claims).into_iter().map(forged));
     flaws
 }
 

@@ -121,8 +121,8 @@ fn assert_verdict(claim: Claim, is_true: bool, name: &str) {
     let mut batch = honest_claims(16, 4);
     batch.insert(5, claim);
     for verifier in VERIFIERS {
-        assert_eq!(verifier.is_true(&claim), is_true, "{name}, by {verifier:?}");
-        assert_eq!(verifier.all_true(&batch), is_true, "{name}, in a batch by {verifier:?}");
+        assert_eq!(verifier.is_valid(&claim), is_true, "{name}, by {verifier:?}");
+        assert_eq!(verifier.all_valid(&batch), is_true, "{name}, in a batch by {verifier:?}");
     }
 }
 
@@ -165,7 +165,7 @@ fn errors_that_cancel_out_do_not_pass_a_batch() {
         claim.signature.0[32..].copy_from_slice((s + error).as_bytes());
     }
     for verifier in VERIFIERS {
-        assert_eq!(verifier.false_claims(&claims), [0, 1]);
+        assert_eq!(verifier.invalid_claims(&claims), [0, 1]);
     }
 }
 
@@ -179,7 +179,7 @@ fn no_two_places_in_a_batch_share_a_weight() {
             let wrong = Scalar::from_bytes_mod_order((&*s).try_into().unwrap()) + error;
             s.copy_from_slice(wrong.as_bytes());
         }
-        assert!(!Verifier::CachedZebra.all_true(&claims), "places 0 and {far}");
+        assert!(!Verifier::CachedZebra.all_valid(&claims), "places 0 and {far}");
     }
 }
 
@@ -218,10 +218,10 @@ fn edge_cases_get_the_same_verdicts_together_in_a_large_batch() {
         if case.expected.is_ok() { claims.push(case.value) } else { invalid.push(case) }
     }
     for verifier in VERIFIERS {
-        assert!(verifier.all_true(&claims), "{verifier:?}");
+        assert!(verifier.all_valid(&claims), "{verifier:?}");
         for Case { name, value, .. } in &invalid {
             assert!(
-                !verifier.all_true(&[&claims[..], &[*value]].concat()),
+                !verifier.all_valid(&[&claims[..], &[*value]].concat()),
                 "{name}, by {verifier:?}"
             );
         }
@@ -232,12 +232,12 @@ fn edge_cases_get_the_same_verdicts_together_in_a_large_batch() {
 fn batches_of_every_size_pass_and_notice_their_last_claim() {
     let claims = honest_claims(2_100, 200);
     for verifier in VERIFIERS {
-        assert!(verifier.all_true(&[]));
+        assert!(verifier.all_valid(&[]));
         for size in (1..=40).chain([127, 513, 2_100]) {
             let mut batch = claims[..size].to_vec();
-            assert!(verifier.all_true(&batch));
+            assert!(verifier.all_valid(&batch));
             batch[size - 1].hash.0[0] ^= 1;
-            assert_eq!(verifier.false_claims(&batch), [size - 1]);
+            assert_eq!(verifier.invalid_claims(&batch), [size - 1]);
         }
     }
 }
@@ -268,7 +268,7 @@ proptest! {
         }
         let damaged: Vec<_> = damage.range(..count).map(|(position, _)| *position).collect();
         for verifier in VERIFIERS {
-            prop_assert_eq!(&verifier.false_claims(&claims), &damaged);
+            prop_assert_eq!(&verifier.invalid_claims(&claims), &damaged);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use headwater_format::{Manifest, Part, all_true, encoded_len};
+use headwater_format::{Manifest, Part, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Archive;
@@ -77,5 +77,5 @@ fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
     }
     rounds.last().is_some_and(|last| last.certificate.is_some())
         && rounds.windows(2).all(|pair| pair[0].header.hash() == pair[1].header.previous)
-        && (all_true(&claims) || mutant("trust-fetched-rounds"))
+        && (all_valid(&claims) || mutant("trust-fetched-rounds"))
 }

@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, CheckpointRef, Chunk, Claim, Hash, Manifest, false_claims};
+use headwater_format::{Answer, CheckpointRef, Chunk, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
 
@@ -181,7 +181,7 @@ impl Job {
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
-            Task::CheckVotes(claims) => Finished::Votes(false_claims(&claims)),
+            Task::CheckVotes(claims) => Finished::Votes(invalid_claims(&claims)),
             Task::Free(_checked) => Finished::Freed,
             Task::Judge { asker, questions, at } => {
                 let verdicts = questions.iter().map(|it| it.judge(archive, at)).collect();

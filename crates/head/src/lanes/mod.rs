@@ -255,7 +255,7 @@ impl Lanes {
         if is_own {
             let (hash, key) = (part.seal.digest(self.identity.head), self.identity.key.public());
             let claim = Claim { domain: Domain::Seal, hash, key, signature: part.signature };
-            if !claim.is_true() || !part.matches_seal() {
+            if !claim.is_valid() || !part.matches_seal() {
                 return Err("it handed back a part that this member never sealed");
             }
         }

@@ -67,7 +67,7 @@ impl MateIdentity {
 
     fn check(&self, Hello { from, to, signature }: Hello, binding: &Binding) -> Result<String> {
         let (hash, key) = (self.digest(&from, &to, binding), self.key.public());
-        let is_proven = Claim { domain: Domain::Link, hash, key, signature }.is_true();
+        let is_proven = Claim { domain: Domain::Link, hash, key, signature }.is_valid();
         ensure!(is_proven, "it has another head key or manifest, so it is not of this group");
         let me = &self.name;
         ensure!(to == *me && from != *me, "node {me} is at this address: check [group.nodes]");

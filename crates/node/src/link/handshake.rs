@@ -117,7 +117,7 @@ impl Identity {
         ensure!(same_head, "the two manifests differ: compare their fingerprints");
         let card = self.manifest.members.get(from).context("the head has no such member")?;
         let (hash, key) = (introduction.digest(binding), card.keys.head);
-        let proven = Claim { domain: Domain::Link, hash, key, signature }.is_true();
+        let proven = Claim { domain: Domain::Link, hash, key, signature }.is_valid();
         ensure!(proven, "the signature is not by member {from}'s head key");
         let me = self.member;
         ensure!(to == me && from != me, "member {me} is at this address: check [peers]");

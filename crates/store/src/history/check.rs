@@ -1,7 +1,7 @@
 //! Checks rounds from anyone against their headers, and the headers against each other.
 
 use headwater_format::{
-    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, Manifest, TransferId, all_true,
+    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, Manifest, TransferId, all_valid,
     merkle, record_hash,
 };
 
@@ -52,7 +52,7 @@ pub fn check_rounds<'a>(
         all_ids.push(ids);
         previous = Some(header);
     }
-    match previous.filter(|_| !all_true(&claims)) {
+    match previous.filter(|_| !all_valid(&claims)) {
         Some(last) => {
             Err(FalseRound { number: last.number, why: "a signature up to it is wrong".into() })
         }
