@@ -26,8 +26,8 @@ Holds. A quarter of the wait buys a promise with no conditions: any one survivor
 
 ## Details that mattered
 
-- A hold names a number, not a header. There is one certificate for a number as long as one member is honest, so the
-  newest set of holds serves every receipt, and none need be kept for each round.
+- A hold first named only a number, so that the newest set served every receipt. That assumed one certificate for a number,
+  which fails once a member has lost its disk. It now names the header's hash: see [header-hashing.md](header-hashing.md).
 - A new link voids that peer's holds. It may be back with an older disk, and no longer able to do what it said.
 - The link already proves who sent a hold, so its signature matters only to receipts. Checking it lazily would take
   about 0.2 ms off each save. We check first, because a liar could otherwise leave a `saved` with no receipt.
