@@ -108,7 +108,10 @@ test("a paused member is named, with the countdown and the funds in transit", as
     await sees(page, "#members li", "Member 2 · awaited");
     await sees(page, "#countdown", /closes the head in \d+ blocks \(about /);
     await looksWhole(page, "stalled");
-    assert.match(await headwater("status"), /STALLED[^]*waiting for +member 2\n +member 2 owes[^]*closes in/);
+    assert.match(
+      await headwater("status"),
+      /STALLED[^]*waiting for +member 2\n +member 2 owes[^]*closes in/,
+    );
   });
   await paying;
   await sees(page, "#headline", "Saving");
