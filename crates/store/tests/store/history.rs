@@ -69,10 +69,11 @@ impl Past {
             Answer::Unknown
         );
         for (transfer, snapshot) in self.paid.iter().step_by(9) {
-            let settled = (snapshot + 100 > at.saved).then_some(at.saved);
+            let settled =
+                (snapshot + 100 > at.saved).then(|| archive.saved_header(at.saved).unwrap());
             let at = Horizon { settled: settled.is_some(), ..at };
             let receipt = archive.receipt(transfer.id(), at, holds(at.saved)).unwrap().unwrap();
-            assert_eq!(receipt.verify(&MANIFEST, settled), Ok(*snapshot));
+            assert_eq!(receipt.verify(&MANIFEST, settled.as_ref()), Ok(*snapshot));
         }
         let all = self.feed(archive, Party::Everyone).unwrap();
         for owner in [ALICE, BOB, CAROL] {
