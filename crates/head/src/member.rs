@@ -111,7 +111,7 @@ impl Member {
             member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
         }
         if summary.is_damaged {
-            member.votes.on_data_lost(&member.life);
+            member.votes.on_data_lost(&member.life, &mut member.out);
         }
         member.follow_ledger();
         member
@@ -374,7 +374,7 @@ impl Member {
             return;
         }
         if !loaded.troubles.is_empty() {
-            self.votes.on_data_lost(&self.life);
+            self.votes.on_data_lost(&self.life, &mut self.out);
         }
         loaded.troubles.into_iter().for_each(|trouble| self.out.notify(trouble));
         let number = loaded.state.header().number;
@@ -420,7 +420,7 @@ impl Member {
         self.executor.load_if_wanted(checkpoint, self.life.is_follower(), &mut self.out);
         let is_behind = self.votes.certificates().best_number() > self.executor.executed();
         if is_behind && self.executor.is_loaded() {
-            self.votes.on_data_lost(&self.life);
+            self.votes.on_data_lost(&self.life, &mut self.out);
         }
         if self.life.is_caught_up() && is_behind && self.ledger.final_certificate().is_none() {
             self.out.notify(Notice::FellBehind);
@@ -693,7 +693,7 @@ impl Member {
 
     fn give_way(&mut self, Outranked { number }: Outranked) {
         self.out.notify(Notice::Outranked { number });
-        self.votes.on_data_lost(&self.life);
+        self.votes.on_data_lost(&self.life, &mut self.out);
         self.reload(self.votes.certificates().certified());
     }
 

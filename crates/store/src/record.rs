@@ -30,6 +30,8 @@ pub enum Record {
     Rewind(u64),
     /// Where a node stands in its group, as of all the records before it.
     Group(Vec<u8>),
+    /// Data was lost, so the ledger must get a header with at least this number.
+    Publish(u64),
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -43,9 +45,12 @@ pub struct Summary {
     pub pending: Vec<Chunk>,
     pub closing: bool,
     pub ending: bool,
-    /// The newest `Group` record. Only a group's node has one, so it is stored after all else.
+    /// The newest `Group` record. Release 0.4 lacked this and the next, so they are stored last.
     #[borsh(skip)]
     pub group: Option<Vec<u8>>,
+    /// The highest `Publish` record.
+    #[borsh(skip)]
+    pub least_to_publish: Option<u64>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -83,6 +88,9 @@ impl Summary {
             }
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
+            Record::Publish(least) => {
+                self.least_to_publish = self.least_to_publish.max(Some(*least));
+            }
             _ => {}
         }
     }

@@ -22,7 +22,7 @@ pub struct Opening {
 impl BorshSerialize for Opening {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
-        writer.write_all(self.facts.group.as_deref().unwrap_or_default())
+        (&self.facts.group, self.facts.least_to_publish).serialize(writer)
     }
 }
 
@@ -31,8 +31,9 @@ impl BorshDeserialize for Opening {
         let (version, head, facts, logged) = BorshDeserialize::deserialize_reader(reader)?;
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
-        let group = (!rest.is_empty()).then_some(rest);
-        Ok(Self { version, head, facts: Summary { group, ..facts }, logged })
+        let (group, least_to_publish) =
+            if rest.is_empty() { (None, None) } else { borsh::from_slice(&rest)? };
+        Ok(Self { version, head, facts: Summary { group, least_to_publish, ..facts }, logged })
     }
 }
 

@@ -59,7 +59,7 @@ impl Votes {
             certificates: Certificates::new(summary),
             holds: Holds::new(identity.clone(), summary.holds.clone()),
             tower: Tower::new(has_tower),
-            loss: Loss::default(),
+            loss: Loss::new(summary),
             rivals: Rivals::default(),
             checking: Vec::new(),
             identity,
@@ -212,10 +212,10 @@ impl Votes {
     }
 
     /// This member has signed, or may have signed, what its log lacks.
-    pub fn on_data_lost(&mut self, life: &Lifecycle) {
+    pub fn on_data_lost(&mut self, life: &Lifecycle, out: &mut Outbox) {
         // What a follower lacks, the rest of its group has.
         if !life.is_follower() {
-            self.loss.on_noticed();
+            self.loss.on_noticed(self.certificates.best_number(), out);
         }
     }
 

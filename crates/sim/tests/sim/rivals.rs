@@ -131,6 +131,20 @@ fn a_lone_node_that_lost_data_outdates_a_hidden_header_at_once() {
 }
 
 #[test]
+fn a_restart_does_not_make_a_lone_node_forget_its_loss() {
+    assert_script_catches("forget-lost-data", || {
+        let (mut world, hidden) = after_hiding(Setup { members: 2, ..Setup::default() }, 1, true)?;
+        world.censor = |operation| matches!(operation, Operation::Sync { .. });
+        world.run_blocks(3)?;
+        world.crash(0, true);
+        world.run_blocks(1)?;
+        world.censor = |_| false;
+        world.start(0)?;
+        outlive(world, hidden)
+    });
+}
+
+#[test]
 fn a_rival_on_the_ledger_is_noticed_however_old_it_is() {
     assert_script_catches("ignore-rivals", || {
         let (mut world, hidden) = after_hiding(Setup { members: 2, ..Setup::default() }, 1, false)?;

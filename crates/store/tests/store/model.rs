@@ -124,6 +124,9 @@ impl Model {
             Record::Closing => self.facts.closing = true,
             Record::Ending => self.facts.ending = true,
             Record::Rewind(last) => self.rounds.truncate((last - self.base) as usize),
+            Record::Publish(least) => {
+                self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
+            }
             Record::Group(mark) => self.facts.group = Some(mark),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
@@ -227,7 +230,8 @@ impl Script {
             105 => Record::Ending,
             106 => Record::Rebase(self.0.random_range(0..model.end() + 9)),
             107..111 => Record::Rewind(self.0.random_range(model.certified()..model.end())),
-            111..125 => Record::Group(encode(&self.0.random::<u64>())),
+            111 => Record::Publish(self.0.random()),
+            112..125 => Record::Group(encode(&self.0.random::<u64>())),
             _ => self.round(model, model.end()),
         }
     }
