@@ -1,5 +1,5 @@
 # Sample Prometheus rules for a member that is scraped as the job "headwater".
-# The waits suit blocks of about a second. docs/monitoring.md says what to do about each.
+# They suit any block time. docs/monitoring.md says what to do about each.
 groups:
   - name: headwater
     interval: 5s
@@ -31,10 +31,10 @@ groups:
           summary: There is no link to member {{ $labels.member }}.
 
       - alert: HeadwaterAboutToClose
-        expr: headwater_closes_in_blocks < 90
+        expr: headwater_closes_in_blocks * headwater_ledger_block_seconds < 900 and headwater_stall_seconds > 15
         labels: { severity: page }
         annotations:
-          summary: This member closes the stalled head in {{ $value }} blocks, unless you postpone that.
+          summary: This member closes the stalled head in {{ $value | humanizeDuration }}, unless you postpone that.
 
       - alert: HeadwaterHalted
         expr: headwater_condition{condition="halted"} == 1
@@ -48,12 +48,17 @@ groups:
         annotations:
           summary: The head is closing. Keep the member or its watchtower running until it settles.
 
+      - record: headwater:starting_since:timestamp
+        expr: |
+          (headwater:starting_since:timestamp or timestamp(headwater_stall_seconds))
+          and ignoring (condition) headwater_condition{condition=~"recovering|opening"} == 1
+
+      # Opening waits for final blocks, so the allowance grows with the block time.
       - alert: HeadwaterNotStarted
-        expr: headwater_condition{condition=~"recovering|opening"} == 1
-        for: 2m
+        expr: time() - headwater:starting_since:timestamp > 90 + 30 * headwater_ledger_block_seconds
         labels: { severity: page }
         annotations:
-          summary: The member is still {{ $labels.condition }}.
+          summary: The member has been recovering or opening for {{ $value | humanizeDuration }}.
 
       - alert: HeadwaterLedgerLost
         expr: headwater_ledger_lag_seconds > 5 * headwater_ledger_block_seconds or (headwater_stall_seconds unless headwater_ledger_lag_seconds)
@@ -63,7 +68,7 @@ groups:
           summary: The member has no fresh view of the main ledger, so it can neither save nor contest.
 
       - alert: HeadwaterFuelLow
-        expr: headwater_dispute_reserve == 0 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
+        expr: headwater_needs_fuel == 1 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
         for: 1m
         labels: { severity: page }
         annotations:
@@ -75,6 +80,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the data disk is free.
+
+      - alert: HeadwaterCertificateExpiring
+        expr: headwater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificate of {{ $labels.certificate }} has {{ $value | humanizeDuration }} left.
+
+      - alert: HeadwaterCertificateAboutToExpire
+        expr: headwater_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: The certificate of {{ $labels.certificate }} has {{ $value | humanizeDuration }} left.
 
       - alert: HeadwaterSlowSaves
         expr: histogram_quantile(0.99, rate(headwater_save_seconds_bucket[5m])) > 1

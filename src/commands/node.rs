@@ -18,10 +18,12 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     if args.check {
-        let Setup { manifest, member, .. } = headwater_node::check(&args.config)?;
+        let Setup { config, manifest, member, .. } = headwater_node::check(&args.config)?;
+        let warnings = config.check_certificates()?;
+        warnings.iter().for_each(|warning| out.progress(format_args!("warning: {warning}")));
         let head = manifest.head_id();
         let text = format!("{} is good: member {member} of head {head}", args.config.display());
-        out.result(&json!({ "head": head, "member": member }), text);
+        out.result(&json!({ "head": head, "member": member, "warnings": warnings }), text);
         return Ok(());
     }
     out.start_logging();

@@ -1,11 +1,12 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use headwater_files::{read_key, read_manifest, read_secret};
-use headwater_http::{TlsFiles, Token};
+use anyhow::Result;
+use headwater_files::{read_key, read_manifest};
+use headwater_http::{TlsFiles, Token, on_hangup};
 use headwater_tower::{Tower, TowerConfig};
 use serde_json::json;
+use tokio::sync::watch;
 
 use super::client::LedgerArgs;
 use crate::output::Output;
@@ -44,8 +45,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     out.start_logging();
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
     let token_file = args.token_file.map_or_else(|| default_token_file(&args.data), Ok)?;
-    let token =
-        read_secret(&token_file)?.parse().with_context(|| token_file.display().to_string())?;
+    let (replace_token, token) = watch::channel(Token::read(&token_file)?);
     let tls = args
         .tls_certificate
         .zip(args.tls_key)
@@ -62,6 +62,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
     super::block_on(async {
         let shutdown = super::stop_signal()?;
+        let file = token_file.clone();
+        on_hangup("the token", move || {
+            let new = Token::read(&file)?;
+            replace_token.send_if_modified(|old| std::mem::replace(old, new).id() != old.id());
+            Ok(())
+        })?;
         let tower = Tower::bind(config).await?;
         let (url, token_file) = (tower.url(), token_file.display().to_string());
         out.announce(

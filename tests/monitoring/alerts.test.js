@@ -13,6 +13,8 @@ import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.j
 
 const RULES = fileURLToPath(new URL("../../deploy/alerts.yml", import.meta.url));
 const STEPS = 12;
+const TARGET = 'job="headwater",head="7"';
+const EXPIRY = "headwater_certificate_expiry_timestamp_seconds";
 const { members, stop } = await startDevnet();
 after(stop);
 const [me, payee, third] = members;
@@ -21,7 +23,9 @@ const [me, payee, third] = members;
 async function scrape(pattern) {
   for (let tries = 0; tries < 600; tries++, await sleep(100)) {
     const headers = { authorization: `Bearer ${me.token}` };
-    const text = await (await fetch(`${me.url}/metrics`, { headers })).text();
+    const labelled = await (await fetch(`${me.url}/metrics`, { headers })).text();
+    assert.doesNotMatch(labelled, /^headwater_\w+( |\{(?!head="))/m, "each series names its head");
+    const text = labelled.replaceAll(/head="[^"]*",?/g, "").replaceAll("{}", "");
     const samples = text.match(/^headwater_.*/gm).map((line) => line.split(" "));
     if (pattern.test(text)) return Object.fromEntries(samples);
   }
@@ -45,7 +49,7 @@ function assertFiring(context, samples, alerts) {
   const input_series = all
     .filter(([, value]) => value !== null)
     .map(([series, value]) => ({
-      series: series.replace(/(\{(.*)\})?$/, (_, __, labels = "") => `{job="headwater",${labels}}`),
+      series: series.replace(/(\{(.*)\})?$/, (_, __, labels = "") => `{${TARGET},${labels}}`),
       values: `${value}${`${value}`.includes("+") ? "" : "+0"}x${STEPS}`,
     }));
   const exp_samples = alerts.map((name) => ({
@@ -66,6 +70,8 @@ function assertFiring(context, samples, alerts) {
 test("the rules use only metrics that a member gives", () => {
   const given = new Set(Object.keys(stalled).map((series) => series.split("{")[0]));
   const used = readFileSync(RULES, "utf8").match(/headwater_\w+/g);
+  // A devnet has no TLS. tests/processes/upkeep.rs reads that one.
+  given.add(EXPIRY);
   const missing = used.filter((name) => !given.has(name));
   assert.deepEqual(missing, []);
 });
@@ -75,7 +81,9 @@ const condition = (name) => ({
   [`headwater_condition{condition="${name}"}`]: 1,
 });
 const cut = { 'headwater_unreachable{member="2"}': 1 };
-const spent = { headwater_dispute_reserve: 0 };
+const spent = { headwater_dispute_reserve: 0, headwater_needs_fuel: 1 };
+const slowBlocks = { headwater_ledger_block_seconds: 20 };
+const daysLeft = (days) => ({ [`${EXPIRY}{certificate="api"}`]: days * 86400 });
 const slowBuckets = Object.keys(healthy)
   .filter((series) => /_bucket{le="(\+Inf|[2-9]\.|\d\d)/.test(series))
   .map((series) => [series, "0+60"]);
@@ -85,15 +93,22 @@ const longStall = {
   headwater_stall_seconds: 100,
   headwater_closes_in_blocks: 80,
 };
+const STALLED = ["Stalled", "WaitingForMember", "PeerUnreachable"];
 
 for (const [name, samples, alerts] of [
   ["a healthy head", {}, []],
   ["a dead member", { up: 0 }, ["Down"]],
-  ["a long stall", longStall, ["Stalled", "WaitingForMember", "PeerUnreachable", "AboutToClose"]],
+  ["a long stall", longStall, [...STALLED, "AboutToClose"]],
   ["a halt", condition("halted"), ["Halted"]],
   ["a close", { ...condition("closing"), ...cut, ...spent }, ["Closing"]],
   ["a settled head", { ...condition("settled"), ...cut, ...spent }, []],
   ["a slow recovery", condition("recovering"), ["NotStarted"]],
+  ["opening on slow blocks", { ...condition("opening"), headwater_ledger_block_seconds: 30 }, []],
+  ["fuel that only waits for blocks", { headwater_dispute_reserve: 0, ...slowBlocks }, []],
+  ["a close in half an hour", { ...longStall, ...slowBlocks }, STALLED],
+  ["a certificate with a month left", daysLeft(30), []],
+  ["one with a week left", daysLeft(7), ["CertificateExpiring"]],
+  ["one with a day left", daysLeft(1), ["CertificateExpiring", "CertificateAboutToExpire"]],
   ["a lost ledger", { headwater_ledger_lag_seconds: 60 }, ["LedgerLost"]],
   ["a ledger that never answered", { headwater_ledger_lag_seconds: null }, ["LedgerLost"]],
   ["no fuel", spent, ["FuelLow"]],

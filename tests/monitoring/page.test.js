@@ -2,6 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:https";
+import { tmpdir } from "node:os";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 
@@ -163,4 +167,19 @@ test("a close shows the contest window", async (context) => {
   await sees(page, "#headline", "Closing");
   await sees(page, "#countdown", /contest window ends in \d+ blocks/);
   await looksWhole(page, "closing");
+});
+
+test("the browser can shake hands with the documented certificate", async (context) => {
+  const manual = readFileSync(new URL("../../docs/access.md", import.meta.url), "utf8");
+  const cwd = mkdtempSync(`${tmpdir()}/headwater-tls-`);
+  context.after(() => rmSync(cwd, { recursive: true }));
+  await promisify(execFile)("sh", ["-c", manual.match(/^openssl req[^`]*/m)[0]], { cwd });
+  const [cert, key] = ["api.pem", "api.key"].map((name) => readFileSync(`${cwd}/${name}`));
+  const server = createServer({ cert, key }, (_, response) => response.end("reached"));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  // This stands for the user who accepts it. No click gets past a kind of key that is unknown.
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  const response = await page.goto(`https://127.0.0.1:${server.address().port}/`);
+  assert.equal(await response.text(), "reached");
 });

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{Condition, Status};
-use headwater_devnet::{MemberId, Plan, Process, wait_for};
+use headwater_devnet::{MemberId, Plan, Process, Signal, wait_for};
 use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
 use headwater_format::{Address, Body, Certificate, Entry, Output, SecretKey};
 use headwater_guard::fuel_plan;
@@ -350,4 +350,16 @@ fn files_in(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
         std::fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
     let read = |path: PathBuf| Ok((path.clone(), std::fs::read(path)?));
     paths.into_iter().filter(|path| path.is_file()).map(read).collect()
+}
+
+#[tokio::test]
+async fn a_watchtowers_token_is_replaced_with_no_restart() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let file = tower.folder.path().join("data/token");
+    std::fs::remove_file(&file)?;
+    headwater_http::Token::create(&file)?;
+    tower.process.signal(Signal::HUP);
+    wait_for_log(stage.devnet.member(HONEST), "401").await;
+    std::fs::copy(&file, stage.devnet.folder(HONEST).join("tower.token"))?;
+    stage.pay(stage.devnet.address(HONEST)).await.map(drop)
 }

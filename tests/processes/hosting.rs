@@ -13,7 +13,7 @@ use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
 use crate::support::*;
 
 /// Killed when a test fails.
-struct Running(Child);
+pub struct Running(Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -22,7 +22,7 @@ impl Drop for Running {
 }
 
 /// Runs member 0 anew, through a shell that first runs `prelude`.
-fn rerun_member(net: &Net, prelude: &str, output: impl Fn() -> Stdio) -> Running {
+pub fn rerun_member(net: &Net, prelude: &str, output: impl Fn() -> Stdio) -> Running {
     net.member(member(0)).kill();
     let mut command = Command::new("sh");
     command.args(["-c", &format!("{prelude}; exec \"$0\" node node.toml"), BINARY]);

@@ -15,4 +15,5 @@ mod room;
 mod statements;
 mod support;
 mod upgrade;
+mod upkeep;
 mod wallet;

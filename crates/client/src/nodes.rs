@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use headwater_api::ErrorBody;
-use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Upgraded, Url};
+use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Url};
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
@@ -62,11 +62,8 @@ impl Nodes {
         self.exchange(request, Response::bytes).await
     }
 
-    pub async fn upgrade(&self, request: RequestBuilder) -> Result<Upgraded, Error> {
-        self.exchange(request, Response::upgrade).await
-    }
-
-    async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
+    /// `read` takes a successful response.
+    pub async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
         request: RequestBuilder,
         read: impl Fn(Response) -> F + Copy,

@@ -4,14 +4,10 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use headwater_api::{ErrorBody, Follow, READ_BUFFER_BYTES, ServerFrame, submit_frames};
 use headwater_format::decode;
-use reqwest::{Method, Upgraded, header};
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
-use tokio_tungstenite::tungstenite::{self, Message, handshake::client::generate_key};
+use headwater_http::websocket::{self, Message, Socket};
+use reqwest::Method;
 
 use crate::{Client, Error};
-
-type Socket = WebSocketStream<Upgraded>;
 
 pub struct StreamSender(SplitSink<Socket, Message>);
 pub struct StreamReceiver(SplitStream<Socket>);
@@ -20,15 +16,9 @@ impl Client {
     /// Opens a WebSocket. Keep receiving while sending: the server stops reading from a client
     /// that does not take its answers.
     pub async fn stream(&self) -> Result<(StreamSender, StreamReceiver), Error> {
-        let request = self
-            .request(Method::GET, "/v1/stream")
-            .header(header::CONNECTION, "upgrade")
-            .header(header::UPGRADE, "websocket")
-            .header(header::SEC_WEBSOCKET_VERSION, "13")
-            .header(header::SEC_WEBSOCKET_KEY, generate_key());
-        let upgraded = self.nodes.upgrade(request).await?;
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-        let socket = Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await;
+        let request = websocket::request(self.request(Method::GET, "/v1/stream"));
+        let accept = |response| websocket::accept(response, READ_BUFFER_BYTES);
+        let socket = self.nodes.exchange(request, accept).await?;
         let (sink, stream) = socket.split();
         Ok((StreamSender(sink), StreamReceiver(stream)))
     }
@@ -69,7 +59,7 @@ impl StreamReceiver {
     }
 }
 
-fn broken(error: tungstenite::Error) -> Error {
+fn broken(error: impl ToString) -> Error {
     Error::StreamBroken(error.to_string())
 }
 

@@ -1,6 +1,7 @@
 //! Who may do what, and how often.
 
-use std::{collections::HashMap, num::NonZeroU32, sync::Arc};
+use std::collections::{BTreeSet, HashMap};
+use std::{num::NonZeroU32, sync::Arc};
 
 use anyhow::ensure;
 use axum::Router;
@@ -12,51 +13,94 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use headwater_api::ErrorCode;
+use headwater_format::Address;
+use tokio::sync::watch;
 
 use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
 use crate::{Connection, Scope, Share, Token, TokenConfig, TokenId, bearer};
 
+type Grants = HashMap<TokenId, Arc<Grant>>;
+
 #[derive(Clone)]
-pub struct Access(Arc<HashMap<TokenId, Arc<Grant>>>);
+pub struct Access(watch::Sender<Grants>);
 
 /// What one token allows. A handler gets it as `Extension<Arc<Grant>>`.
 pub struct Grant {
     token: TokenId,
-    scope: Scope,
+    config: TokenConfig,
+    accounts: Option<BTreeSet<Address>>,
     requests: DefaultDirectRateLimiter,
     transfers: DefaultDirectRateLimiter,
 }
 
+#[derive(Clone)]
+struct Gate {
+    access: Access,
+    scope: Scope,
+    admits_limited: bool,
+}
+
 impl Access {
     pub fn load(tokens: &[TokenConfig]) -> anyhow::Result<Self> {
-        ensure!(!tokens.is_empty(), "api.tokens is empty: list at least one file and scope");
-        let mut grants = HashMap::new();
-        for config in tokens {
-            let token = Token::read(&config.file)?.id();
-            let grant = Grant {
-                token,
-                scope: config.scope,
-                requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
-                transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
-            };
-            ensure!(
-                grants.insert(token, Arc::new(grant)).is_none(),
-                "api.tokens: {} repeats another token; give each its own",
-                config.file.display()
-            );
-        }
-        Ok(Self(grants.into()))
+        Ok(Self(watch::Sender::new(load_grants(tokens)?)))
     }
 
-    /// Puts `routes` behind a token with at least `scope`.
+    pub(crate) fn replace(&self, tokens: &[TokenConfig]) -> anyhow::Result<()> {
+        self.0.send_replace(load_grants(tokens)?);
+        Ok(())
+    }
+
+    /// Completes once a reload has removed the grant's token, or changed what it allows.
+    pub async fn revoked(&self, grant: &Grant) {
+        let is_gone =
+            |all: &Grants| all.get(&grant.token).is_none_or(|it| it.config != grant.config);
+        let _ = self.0.subscribe().wait_for(is_gone).await;
+    }
+
+    /// Puts `routes` behind a token with at least `scope` that is not limited to some accounts.
     pub fn guard<S: Clone + Send + Sync + 'static>(
         &self,
         scope: Scope,
         routes: Router<S>,
     ) -> Router<S> {
-        routes.route_layer(from_fn_with_state((self.clone(), scope), admit))
+        let gate = Gate { access: self.clone(), scope, admits_limited: false };
+        routes.route_layer(from_fn_with_state(gate, admit))
     }
+
+    /// Also admits limited tokens. The routes must hold them to [`Grant::accounts`].
+    pub fn guard_by_account<S: Clone + Send + Sync + 'static>(
+        &self,
+        scope: Scope,
+        routes: Router<S>,
+    ) -> Router<S> {
+        let gate = Gate { access: self.clone(), scope, admits_limited: true };
+        routes.route_layer(from_fn_with_state(gate, admit))
+    }
+}
+
+fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
+    ensure!(!tokens.is_empty(), "api.tokens is empty: list at least one file and scope");
+    let mut grants = HashMap::new();
+    for config in tokens {
+        let (token, file) = (Token::read(&config.file)?.id(), config.file.display());
+        ensure!(
+            config.accounts.is_none() || config.scope < Scope::Admin,
+            "api.tokens: {file} has `accounts`, so its scope must be read or pay"
+        );
+        let grant = Grant {
+            token,
+            config: config.clone(),
+            accounts: config.accounts.as_ref().map(|all| all.iter().map(|it| it.plain()).collect()),
+            requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
+            transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
+        };
+        ensure!(
+            grants.insert(token, Arc::new(grant)).is_none(),
+            "api.tokens: {file} repeats another token; give each its own"
+        );
+    }
+    Ok(grants)
 }
 
 impl Grant {
@@ -65,12 +109,22 @@ impl Grant {
     }
 
     pub fn require(&self, scope: Scope) -> Result<()> {
-        if self.scope >= scope {
+        let own = self.config.scope;
+        if own >= scope {
             return Ok(());
         }
-        let message =
-            format!("this needs a token with the {scope:?} scope; yours has {:?}", self.scope);
+        let message = format!("this needs a token with the {scope:?} scope; yours has {own:?}");
         Err(Problem::new(ErrorCode::Forbidden, message.to_lowercase()))
+    }
+
+    /// None if it is not limited.
+    pub fn accounts(&self) -> Option<&BTreeSet<Address>> {
+        self.accounts.as_ref()
+    }
+
+    pub fn require_account(&self, address: &Address) -> Result<()> {
+        let is_allowed = self.accounts().is_none_or(|accounts| accounts.contains(address));
+        if is_allowed { Ok(()) } else { Err(Problem::beyond_accounts()) }
     }
 
     /// Takes from the token's allowance, and returns how many of `count` transfers may go on.
@@ -84,7 +138,7 @@ impl Grant {
 }
 
 async fn admit(
-    State((access, scope)): State<(Access, Scope)>,
+    State(Gate { access, scope, admits_limited }): State<Gate>,
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
@@ -92,7 +146,8 @@ async fn admit(
     let offered = bearer(request.headers()).ok_or_else(|| {
         unauthorized("send a token from this server's api.tokens, as `Authorization: Bearer TOKEN`")
     })?;
-    let grant = access.0.get(&TokenId::of(offered)).ok_or_else(|| {
+    let grant = access.0.borrow().get(&TokenId::of(offered)).cloned();
+    let grant = grant.ok_or_else(|| {
         unauthorized("this server does not know that token: use one from its api.tokens")
     })?;
     let connection = Connection::of(request.extensions()).clone();
@@ -101,8 +156,11 @@ async fn admit(
         return Ok(([(CONNECTION, "close")], full).into_response());
     }
     grant.require(scope)?;
+    if grant.accounts().is_some() && !admits_limited {
+        return Err(Problem::beyond_accounts());
+    }
     grant.requests.check().map_err(|_| Problem::rate_limited("requests_per_s"))?;
-    request.extensions_mut().insert(grant.clone());
+    request.extensions_mut().insert(grant);
     charge_until_read(next.run(request).await, &connection).await
 }
 

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
+use headwater_format::HeadAddress;
 use serde::{Deserialize, Serialize};
 
 use crate::TlsFiles;
@@ -38,6 +39,8 @@ pub enum Scope {
 pub struct TokenConfig {
     pub file: PathBuf,
     pub scope: Scope,
+    /// If given, the token reads and spends only at these addresses.
+    pub accounts: Option<Vec<HeadAddress>>,
     #[serde(default = "default_requests_per_s")]
     pub requests_per_s: NonZeroU32,
     #[serde(default = "default_transfers_per_s")]
@@ -73,6 +76,7 @@ impl TokenConfig {
         Self {
             file: file.into(),
             scope,
+            accounts: None,
             requests_per_s: default_requests_per_s(),
             transfers_per_s: default_transfers_per_s(),
         }

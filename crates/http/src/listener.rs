@@ -18,7 +18,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
 use crate::connection::Pools;
-use crate::{Connection, TlsFiles};
+use crate::supervisor::report_health;
+use crate::{Connection, Expiries, TlsFiles};
 
 /// A connection that sends no whole request head for this long is closed.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,20 +44,25 @@ const BACKLOG: u32 = 8192;
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
-    tls: Option<TlsAcceptor>,
+    /// Read again at SIGHUP.
+    tls: Option<watch::Receiver<TlsAcceptor>>,
+    pub(crate) expiries: watch::Sender<Expiries>,
 }
 
 impl Listener {
     /// Fails as `bind` would, short of taking the port.
     pub fn check(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<()> {
-        acceptor(address, tls).map(drop)
+        require_tls(address, tls)?;
+        tls.map_or(Ok(()), |tls| tls.acceptor().map(drop))
     }
 
     /// Refuses any address but loopback without TLS.
     pub async fn bind(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<Self> {
-        let tls = acceptor(address, tls)?;
+        require_tls(address, tls)?;
+        let expiries = watch::Sender::default();
+        let tls = tls.map(|tls| tls.keep_loaded(expiries.clone())).transpose()?;
         let socket = listen(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { address: socket.local_addr()?, socket, tls })
+        Ok(Self { address: socket.local_addr()?, socket, tls, expiries })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -93,10 +99,11 @@ impl Listener {
                 let Some(connection) = Connection::new(&pools, from.ip()) else { continue };
                 let (router, stopping) = (router.clone(), stopping.clone());
                 let conversation = Conversation { connection, router, stopping };
-                tasks.spawn(conversation.run(socket, self.tls.clone()));
+                let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());
+                tasks.spawn(conversation.run(socket, tls));
             }
         };
-        tokio::select! { () = accept => {}, () = shutdown => {} }
+        tokio::select! { () = accept => {}, () = report_health(router.clone()) => {}, () = shutdown => {} }
         drop((self, stop));
         tasks.close();
         let _ = timeout(DRAIN_TIMEOUT, tasks.wait()).await;
@@ -115,13 +122,13 @@ impl Listener {
     }
 }
 
-fn acceptor(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<Option<TlsAcceptor>> {
+fn require_tls(address: SocketAddr, tls: Option<&TlsFiles>) -> anyhow::Result<()> {
     ensure!(
         tls.is_some() || address.ip().is_loopback(),
         "refusing to listen on {address} without TLS: \
          set tls.certificate and tls.key, or listen on 127.0.0.1"
     );
-    tls.map(TlsFiles::acceptor).transpose()
+    Ok(())
 }
 
 fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {

@@ -33,6 +33,10 @@ impl Problem {
         Self::new(ErrorCode::Busy, format!("the token has its full share of {what}: use fewer"))
     }
 
+    pub fn beyond_accounts() -> Self {
+        Self::new(ErrorCode::Forbidden, "this token is limited to its `accounts`")
+    }
+
     pub fn rate_limited(limit: &str) -> Self {
         let message = format!("the token is over its {limit}: slow down, or raise that limit");
         Self::new(ErrorCode::RateLimited, message)

@@ -1,10 +1,14 @@
 //! A listener with the tokens and limits of an `[api]` table.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, path::Path};
+
+use headwater_files::read_toml;
+use serde::Deserialize;
+use tokio::sync::watch;
 
 use crate::access::Access;
 use crate::connection::Pools;
-use crate::{Limits, Listener, ServerConfig};
+use crate::{Dependency, Expiries, Limits, Listener, ServerConfig, on_hangup};
 
 const USUAL_OPEN_FILES: u64 = 1024;
 /// Callers with no token get a quarter as many connections as the tokens, and at least this many.
@@ -29,6 +33,31 @@ impl Server {
         let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
         let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_OPEN_FILES);
         Ok(Self { listener, access, limits: config.limits.within(open_files) })
+    }
+
+    /// At each SIGHUP, reads `api.tokens` from this TOML file again, and the files that it names.
+    pub fn reload_tokens_from(&self, path: &Path) -> std::io::Result<()> {
+        #[derive(Deserialize)]
+        struct File {
+            api: ServerConfig,
+        }
+        let (access, path) = (self.access.clone(), path.to_owned());
+        on_hangup("api.tokens", move || {
+            let File { mut api } = read_toml(&path)?;
+            api.resolve_paths(path.parent().unwrap_or(Path::new("")));
+            access.replace(&api.tokens)
+        })
+    }
+
+    /// Adds the certificates of those that use TLS to [`Self::expiries`].
+    pub fn watch_certificates(&self, dependencies: impl IntoIterator<Item = Dependency>) {
+        for dependency in dependencies.into_iter().filter(|it| it.url.starts_with("https:")) {
+            tokio::spawn(dependency.watch(self.listener.expiries.clone()));
+        }
+    }
+
+    pub fn expiries(&self) -> watch::Receiver<Expiries> {
+        self.listener.expiries.subscribe()
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -8,7 +8,10 @@ use headwater_files::{Readers, replace, write_new};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
+
+use crate::{Expiries, Expiry, expiry, on_hangup};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +36,22 @@ impl TlsFiles {
     pub fn resolve_paths(&mut self, folder: &Path) {
         self.certificate = folder.join(&self.certificate);
         self.key = folder.join(&self.key);
+    }
+
+    /// Reads the files now, and at each SIGHUP. Open connections keep the certificate that they saw.
+    pub(crate) fn keep_loaded(
+        &self,
+        expiries: watch::Sender<Expiries>,
+    ) -> anyhow::Result<watch::Receiver<TlsAcceptor>> {
+        let files = self.clone();
+        let load = move || {
+            let acceptor = files.acceptor()?;
+            expiry::note(&expiries, "api", Expiry::of_certificate_file(&files.certificate)?);
+            anyhow::Ok(acceptor)
+        };
+        let (replace, current) = watch::channel(load()?);
+        on_hangup("the TLS certificate", move || load().map(|new| _ = replace.send(new)))?;
+        Ok(current)
     }
 
     pub(crate) fn acceptor(&self) -> anyhow::Result<TlsAcceptor> {

@@ -47,7 +47,7 @@ pub struct Config {
     pub testing: Option<Testing>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TowerConfig {
     pub url: String,

@@ -12,7 +12,6 @@ use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
 use headwater_ledger_net::{LedgerClient, Polls, Stamp, start_offering};
 use headwater_server::Backend;
-use headwater_tower::TowerClient;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -25,7 +24,7 @@ use crate::group::{MateIdentity, Nodes, link_to_mates};
 use crate::history::{Bucket, use_bucket};
 use crate::link::{Addresses, Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
-use crate::{Config, Setup, clock, ledger, storage, tower};
+use crate::{Config, Setup, TowerConfig, clock, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -53,9 +52,10 @@ pub fn check(path: &Path) -> Result<Setup> {
     Ok(setup)
 }
 
-fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerClient>)> {
+fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
     let ledger = LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref());
-    Ok((ledger.context("`ledger`")?, config.tower.as_ref().map(tower::client).transpose()?))
+    config.tower.as_ref().map(tower::client).transpose()?;
+    Ok((ledger.context("`ledger`")?, config.tower.clone()))
 }
 
 async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
@@ -63,12 +63,19 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let (new_addresses, addresses) = watch::channel(addresses);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
-    tokio::spawn(reload_addresses(signal(SignalKind::hangup())?, path, new_addresses, new_nodes));
+    tokio::spawn(reload_addresses(
+        signal(SignalKind::hangup())?,
+        path.clone(),
+        new_addresses,
+        new_nodes,
+    ));
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
     let bucket = Bucket::new(&config.history, manifest.head_id(), member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
+    server.reload_tokens_from(&path)?;
+    server.watch_certificates(config.dependencies());
     let listener = bind("listen", config.listen).await?;
     let group = match &config.group {
         Some(group) => Some((group, bind("group.listen", group.listen).await?)),
@@ -175,7 +182,7 @@ async fn reload_addresses(
                 if let Some(group) = setup.config.group {
                     nodes.send_replace(group.nodes);
                 }
-                info!("read [peers] and [group.nodes] again; other changes need a restart");
+                info!("read [peers] and [group.nodes] again");
             }
             Err(error) => {
                 warn!(why = format!("{error:#}"), "keeping the old [peers] and [group.nodes]")

@@ -28,12 +28,12 @@ pub fn client(config: &TowerConfig) -> Result<TowerClient> {
 
 /// Returns once the driver has stopped.
 pub async fn keep_contact(
-    tower: TowerClient,
+    config: TowerConfig,
     mut newest: watch::Receiver<Arc<Contact>>,
     inputs: Inputs,
 ) {
     let mut retry = Retry::new("the watchtower", LONGEST_RETRY);
-    while let Err(error) = converse(&tower, &mut newest, &inputs, &mut retry).await {
+    while let Err(error) = converse(&config, &mut newest, &inputs, &mut retry).await {
         if inputs.send(Event::TowerLost.into()).await.is_err() {
             return;
         }
@@ -42,11 +42,14 @@ pub async fn keep_contact(
 }
 
 async fn converse(
-    tower: &TowerClient,
+    config: &TowerConfig,
     newest: &mut watch::Receiver<Arc<Contact>>,
     inputs: &Inputs,
     retry: &mut Retry,
 ) -> Result<()> {
+    // Read for each connection, so that a new token or CA file needs no restart.
+    let config = config.clone();
+    let tower = tokio::task::spawn_blocking(move || client(&config)).await??;
     let (mut connection, mut obstacle) = (tower.connect().await?, None);
     loop {
         let contact = newest.borrow_and_update().clone();

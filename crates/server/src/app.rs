@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use headwater_api::{ApiError, ErrorCode, Status};
 use headwater_format::{Certificate, HeadId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
-use headwater_http::Pool;
+use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::Archive;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -25,6 +25,8 @@ pub struct App {
     pub backend: Backend,
     pub head: HeadId,
     pub limits: Limits,
+    pub access: Access,
+    pub expiries: watch::Receiver<Expiries>,
     pub metrics: Metrics,
     pub streams: Pool,
     pub budgets: Budgets,
@@ -32,11 +34,14 @@ pub struct App {
 }
 
 impl App {
-    pub fn new(backend: Backend, limits: Limits) -> Self {
+    pub fn new(backend: Backend, server: &Server) -> Self {
+        let limits = server.limits();
         Self {
             head: backend.manifest.head_id(),
             backend,
             limits,
+            access: server.access().clone(),
+            expiries: server.expiries(),
             metrics: Metrics::new(),
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),

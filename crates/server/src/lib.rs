@@ -6,6 +6,7 @@ mod backend;
 mod budget;
 mod credit;
 mod history;
+mod limited;
 mod metrics;
 mod routes;
 mod stream;
@@ -21,8 +22,8 @@ use crate::app::App;
 /// Answers until `shutdown` completes.
 pub async fn serve(server: Server, backend: Backend, shutdown: impl Future<Output = ()>) {
     tracing::info!(url = server.url(), "the client API is listening");
-    let app = Arc::new(App::new(backend, server.limits()));
-    let router = routes::router(server.access(), app.clone());
+    let app = Arc::new(App::new(backend, &server));
+    let router = routes::router(app.clone());
     let shutdown = async {
         shutdown.await;
         app.stop();

@@ -15,6 +15,7 @@ use futures_util::FutureExt;
 use headwater_format::{decode, encode};
 use headwater_http::{Connection, Pool, Token, bearer};
 use headwater_marks::Contact;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -28,7 +29,7 @@ const MAX_CONTACTS: usize = 32;
 
 type Shared = State<Arc<Keeper>>;
 
-pub(crate) fn router(keeper: Arc<Keeper>, token: Token) -> Router {
+pub(crate) fn router(keeper: Arc<Keeper>, token: watch::Receiver<Token>) -> Router {
     Router::new()
         .route(CERTIFICATE_PATH, get(best).put(store))
         .route(CONTACT_PATH, get(contact).layer(Extension(Pool::new(MAX_CONTACTS))))
@@ -40,9 +41,15 @@ pub(crate) fn router(keeper: Arc<Keeper>, token: Token) -> Router {
         .with_state(keeper)
 }
 
-async fn authorize(State(token): State<Token>, request: Request, next: Next) -> Response {
-    if bearer(request.headers()).is_some_and(|given| token.matches(given)) {
-        Connection::of(request.extensions()).admit(token.id());
+async fn authorize(
+    State(mut token): State<watch::Receiver<Token>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let current = token.borrow_and_update().clone();
+    if bearer(request.headers()).is_some_and(|given| current.matches(given)) {
+        Connection::of(request.extensions()).admit(current.id());
+        request.extensions_mut().insert(token);
         return next.run(request).await;
     }
     (StatusCode::UNAUTHORIZED, "send the watchtower's token as `Authorization: Bearer TOKEN`")
@@ -53,6 +60,7 @@ async fn contact(
     State(keeper): Shared,
     Extension(connection): Extension<Connection>,
     Extension(contacts): Extension<Pool>,
+    Extension(mut token): Extension<watch::Receiver<Token>>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
     let Some(slot) = connection.take_slot(&contacts) else {
@@ -60,14 +68,20 @@ async fn contact(
     };
     let limited = upgrade.max_message_size(MAX_MEMORY_BYTES).max_frame_size(MAX_MEMORY_BYTES);
     limited.read_buffer_size(MAX_MEMORY_BYTES).on_upgrade(async move |socket| {
-        if let Err(error) = answer_contacts(socket, &keeper).await {
-            tracing::info!("the member's connection has ended: {error:#}");
+        tokio::select! {
+            Err(error) = answer_contacts(socket, &keeper) => {
+                tracing::info!("the member's connection has ended: {error:#}");
+            }
+            Ok(()) = token.changed() => {}
         }
         drop(slot);
     })
 }
 
-async fn answer_contacts(mut socket: WebSocket, keeper: &Arc<Keeper>) -> Result<()> {
+async fn answer_contacts(
+    mut socket: WebSocket,
+    keeper: &Arc<Keeper>,
+) -> Result<std::convert::Infallible> {
     loop {
         let mut next = Some(timeout(LONGEST_SILENCE, socket.recv()).await?);
         // Each contact has all of the one before. So of those that came during the last sync, only

@@ -12,6 +12,7 @@ use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{Follower, LedgerClient, Views};
+use tokio::sync::watch;
 
 use crate::follow::keep_guard;
 use crate::keeper::Keeper;
@@ -29,13 +30,14 @@ pub struct TowerConfig {
     pub data: PathBuf,
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
-    pub token: Token,
+    /// A change ends the connections that showed the old one.
+    pub token: watch::Receiver<Token>,
 }
 
 pub struct Tower {
     keeper: Arc<Keeper>,
     listener: Listener,
-    token: Token,
+    token: watch::Receiver<Token>,
     views: Views,
     guard: Guard,
     kit_path: PathBuf,

@@ -109,7 +109,7 @@ impl Stage {
             data: self.folder.path().join("tower"),
             listen: ([127, 0, 0, 1], 0).into(),
             tls: tls.clone(),
-            token: TOKEN.parse().unwrap(),
+            token: tokio::sync::watch::channel(TOKEN.parse().unwrap()).1,
         };
         let tower = Tower::bind(config).await.unwrap();
         let (url, (stop, stopped)) = (tower.url(), oneshot::channel());

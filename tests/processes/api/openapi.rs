@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use headwater_files::fingerprint;
 use headwater_format::{Address, Output, SecretKey, encode};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -124,8 +125,12 @@ async fn every_path_answers_as_the_openapi_file_says() {
                 for line in
                     ["answers_total{outcome=\"saved\"} 3", "save_seconds_count 3", "entries 3"]
                 {
+                    let head = fingerprint(net.plan().manifests[0].head_id());
+                    let unlabelled = text(&reply).replace(&format!("{{head=\"{head}\"}}"), "");
+                    let unlabelled = unlabelled.replace(&format!("head=\"{head}\","), "");
                     assert!(
-                        text(&reply).contains(&format!("\nheadwater_{line}")),
+                        unlabelled.len() < text(&reply).len()
+                            && unlabelled.contains(&format!("\nheadwater_{line}")),
                         "{line}: {reply}"
                     );
                 }

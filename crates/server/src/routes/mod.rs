@@ -15,15 +15,19 @@ mod websocket;
 
 use std::sync::Arc;
 
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 
 use crate::app::{App, Routes};
 use crate::budget::charge_token;
-use crate::{Scope, access::Access, problem};
+use crate::limited::keep_to_accounts;
+use crate::{Scope, problem};
 
-pub fn router(access: &Access, app: Arc<App>) -> axum::Router {
+pub fn router(app: Arc<App>) -> axum::Router {
     let charge = from_fn_with_state(app.clone(), charge_token);
-    let guard = |scope, routes: Routes| access.guard(scope, routes.route_layer(charge.clone()));
+    let guard = |scope, routes: Routes| {
+        let routes = routes.route_layer(charge.clone()).route_layer(from_fn(keep_to_accounts));
+        app.access.guard_by_account(scope, routes)
+    };
     let reads = status::routes()
         .merge(prometheus::routes())
         .merge(transfers::read_routes())

@@ -7,6 +7,8 @@ use axum::routing::get;
 use headwater_api::{
     Condition, ErrorCode, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus, Status,
 };
+use headwater_files::fingerprint;
+use headwater_http::Expiries;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
@@ -32,7 +34,8 @@ pub fn routes() -> Routes {
 
 async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
     let NodeStatus { member, disk, history, .. } = node_status(&app).await?;
-    let mut gauges = Gauges(Registry::with_prefix("headwater"));
+    let head = [("head".into(), fingerprint(app.head).into())];
+    let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
     gauges.of_member(&member);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
     gauges.of_history(&history);
@@ -40,6 +43,7 @@ async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);
         gauges.add("disk_size_bytes", "Size of the data folder's file system", disk.total_bytes);
     }
+    gauges.of_certificates(&app.expiries.borrow());
     app.metrics.register(&mut gauges.0);
     let mut text = String::new();
     encode(&mut text, &gauges.0).map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
@@ -101,6 +105,7 @@ impl Gauges {
         self.seconds("ledger_lag", "Age of the member's newest view of it", ledger.lag_ms);
         self.add("fuel", "What the fuel key owns", ledger.fuel);
         self.add("dispute_reserve", "1 if the fuel covers a dispute", ledger.has_dispute_reserve);
+        self.add("needs_fuel", "1 if the fuel key must be paid", ledger.needs_fuel);
         self.add("deposits_waiting", "Amount locked and not absorbed", ledger.deposits_waiting);
         self.add("deposits_uncredited", "Absorbed, not credited", ledger.deposits_uncredited);
         if let Some(blocks) = ledger.window_blocks_left {
@@ -109,6 +114,15 @@ impl Gauges {
         if let Some(blocks) = ledger.closes_in_blocks {
             self.add("closes_in_blocks", "Until the member closes the stalled head", blocks);
         }
+    }
+
+    fn of_certificates(&mut self, expiries: &Expiries) {
+        let family = Family::<_, Gauge>::default();
+        for (name, expiry) in expiries {
+            family.get_or_create(&[("certificate", name.clone())]).set(expiry.0);
+        }
+        let help = "When a TLS certificate expires, in Unix time";
+        self.0.register("certificate_expiry_timestamp_seconds", help, family);
     }
 
     fn add(&mut self, name: &str, help: &str, value: impl Into<u128>) {

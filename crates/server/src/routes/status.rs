@@ -2,19 +2,31 @@
 
 use std::{sync::Arc, time::UNIX_EPOCH};
 
-use axum::{Json, extract::State, routing::get};
+use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{DiskSpace, ErrorCode, NodeStatus};
 use headwater_files::ExitKit;
 use headwater_format::Manifest;
 
 use crate::app::{App, Routes, Shared};
 use crate::problem::{Problem, Result};
+use crate::{access::Grant, limited};
 
 pub fn routes() -> Routes {
     Routes::new()
-        .route("/v1/status", get(async |State(app): Shared| node_status(&app).await.map(Json)))
+        .route("/v1/status", get(status))
         .route("/v1/manifest", get(manifest))
         .route("/v1/exit-kit", get(exit_kit))
+}
+
+async fn status(
+    State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+) -> Result<Json<NodeStatus>> {
+    let mut status = node_status(&app).await?;
+    if grant.accounts().is_some() {
+        limited::hide_figures(&mut status);
+    }
+    Ok(Json(status))
 }
 
 pub async fn node_status(app: &App) -> Result<NodeStatus> {

@@ -17,7 +17,7 @@ use crate::addresses::json_transfer;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Body, Path, Query};
 use crate::problem::{Problem, Result};
-use crate::{access::Grant, submit};
+use crate::{access::Grant, limited, submit};
 
 const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 const DEFAULT_WAIT_MS: u64 = 10_000;
@@ -44,6 +44,7 @@ async fn submit(
 ) -> Result<Json<TransferAnswer>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let transfer = encoded_transfer(&headers, body, app.head)?;
+    limited::require_own_witnesses(&grant, &transfer)?;
     if grant.allow_transfers(1) == 0 {
         return Err(Problem::rate_limited("transfers_per_s"));
     }

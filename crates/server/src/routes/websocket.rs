@@ -31,7 +31,10 @@ async fn upgrade(
         .max_message_size(MAX_FRAME_BYTES);
     let budget = app.budgets.of_caller();
     Ok(upgrade.on_upgrade(async move |socket| {
-        budget.charge(stream::converse(app, grant, socket, connection.displaced())).await;
+        let cut_off = async {
+            tokio::select! { () = connection.displaced() => {}, () = app.access.revoked(&grant) => {} }
+        };
+        budget.charge(stream::converse(app.clone(), grant.clone(), socket, cut_off)).await;
         drop(slot);
     }))
 }

@@ -1,0 +1,109 @@
+//! When certificates expire. An expired one at the watchtower or the ledger stops the head.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use reqwest::tls::TlsInfo;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::sync::watch;
+
+use crate::client_builder;
+
+const DAY_S: i64 = 86_400;
+const WARNING_DAYS: i64 = 21;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also the longest that a renewed certificate of another service goes unnoticed.
+const PROBE_INTERVAL: Duration = Duration::from_secs(600);
+
+/// The last second at which a certificate is valid, in Unix time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Expiry(pub i64);
+
+/// By the setting or the URL that leads to the certificate.
+pub type Expiries = BTreeMap<String, Expiry>;
+
+/// A service that this one calls.
+pub struct Dependency {
+    pub url: String,
+    pub ca_file: Option<PathBuf>,
+}
+
+impl Expiry {
+    pub(crate) fn of(certificate: &[u8]) -> Result<Self> {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
+        Ok(Self(parsed.validity().not_after.timestamp()))
+    }
+
+    /// Of a server's own certificate, which comes first in its file.
+    pub fn of_certificate_file(path: &Path) -> Result<Self> {
+        Ok(Self::all_in(path)?[0])
+    }
+
+    /// Of the one that lasts longest: the file may hold an old certificate beside its successor.
+    pub fn of_ca_file(path: &Path) -> Result<Self> {
+        Ok(Self::all_in(path)?.into_iter().fold(Self(i64::MIN), Self::max))
+    }
+
+    /// None while it has long to go.
+    pub fn warning(self) -> Option<String> {
+        let days = self.seconds_left().div_euclid(DAY_S);
+        (days < WARNING_DAYS).then(|| match days {
+            ..0 => "has expired: renew it".into(),
+            _ => format!("expires within {} days: renew it", days + 1),
+        })
+    }
+
+    pub fn has_passed(self) -> bool {
+        self.seconds_left() < 0
+    }
+
+    fn seconds_left(self) -> i64 {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.0.saturating_sub(now.as_secs() as i64)
+    }
+
+    fn all_in(path: &Path) -> Result<Vec<Self>> {
+        let read = || {
+            let all = CertificateDer::pem_file_iter(path)?.map(|one| Self::of(&one?));
+            let all = all.collect::<Result<Vec<_>>>()?;
+            ensure!(!all.is_empty(), "it holds no PEM certificate");
+            Ok(all)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+impl Dependency {
+    /// Of the certificate that it shows now, or of the CA file if that ends first.
+    async fn expiry(&self) -> Result<Expiry> {
+        let client = client_builder(&self.url, self.ca_file.as_deref())?.tls_info(true).build()?;
+        let reply = client.head(&self.url).timeout(PROBE_TIMEOUT).send().await?;
+        let shown = reply.extensions().get().and_then(TlsInfo::peer_certificate);
+        let shown = Expiry::of(shown.context("it showed no certificate")?)?;
+        let trusted = self.ca_file.as_deref().map(Expiry::of_ca_file).transpose()?;
+        Ok(trusted.map_or(shown, |trusted| trusted.min(shown)))
+    }
+
+    /// Keeps its entry in `expiries` current. One that cannot be reached keeps its last.
+    pub(crate) async fn watch(self, expiries: watch::Sender<Expiries>) {
+        let mut backoff = crate::retry::Backoff::new(PROBE_INTERVAL);
+        loop {
+            match self.expiry().await {
+                Ok(expiry) => {
+                    note(&expiries, &self.url, expiry);
+                    tokio::time::sleep(PROBE_INTERVAL).await;
+                }
+                Err(_) => backoff.wait().await,
+            }
+        }
+    }
+}
+
+pub(crate) fn note(expiries: &watch::Sender<Expiries>, name: &str, expiry: Expiry) {
+    expiries.send_modify(|all| _ = all.insert(name.into(), expiry));
+    if let Some(warning) = expiry.warning() {
+        tracing::warn!("the certificate of {name} {warning}");
+    }
+}

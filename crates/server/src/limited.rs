@@ -1,0 +1,63 @@
+//! What a token that is limited to some accounts may see and do. `docs/access.md` is the manual.
+
+use std::sync::Arc;
+
+use axum::extract::{MatchedPath, Request};
+use axum::{Extension, RequestExt, middleware::Next, response::Response};
+use headwater_api::NodeStatus;
+use headwater_format::{Address, HeadAddress, Transfer, decode};
+
+use crate::access::Grant;
+use crate::extract::Path;
+use crate::problem::{Problem, Result};
+
+/// Routes that show nothing of other accounts. One that is not listed is closed to such a token.
+const OPEN_ROUTES: [&str; 8] = [
+    "/v1/status",
+    "/v1/manifest",
+    "/v1/barrier",
+    "/v1/transfers",
+    "/v1/transfers/{id}",
+    "/v1/transfers/{id}/receipt",
+    "/v1/deposits/{id}",
+    "/v1/withdrawals/{number}",
+];
+const ROUTES_OF_AN_ADDRESS: &str = "/v1/addresses/{address}/";
+
+/// The layer around all routes that need a token.
+pub async fn keep_to_accounts(
+    Extension(grant): Extension<Arc<Grant>>,
+    route: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
+    if grant.accounts().is_some() && !OPEN_ROUTES.contains(&route.as_str()) {
+        if !route.as_str().starts_with(ROUTES_OF_AN_ADDRESS) {
+            return Err(Problem::beyond_accounts());
+        }
+        let Path::<HeadAddress>(address) = request.extract_parts().await?;
+        grant.require_account(&address.plain())?;
+    }
+    Ok(next.run(request).await)
+}
+
+/// An owner's key would spend at all of its addresses, so it counts only where there is no other.
+pub fn require_own_witnesses(grant: &Grant, transfer: &[u8]) -> Result<()> {
+    let Some(accounts) = grant.accounts() else { return Ok(()) };
+    let key_of = |address: &Address| address.account.unwrap_or(address.owner);
+    let witnesses = decode::<Transfer>(transfer).map(|it| it.witnesses).unwrap_or_default();
+    let are_own = witnesses.iter().all(|by| accounts.iter().any(|own| key_of(own) == by.key));
+    if are_own { Ok(()) } else { Err(Problem::beyond_accounts()) }
+}
+
+/// Keeps what a payer needs, and zeroes the firm's and the head's figures.
+pub fn hide_figures(status: &mut NodeStatus) {
+    (status.recent, status.disk, status.history) = Default::default();
+    let member = &mut status.member;
+    (member.exit_amount, member.withdrawals_in_transit) = (0, 0);
+    (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);
+    (member.group, member.lanes) = (None, Vec::new());
+    if let Some(ledger) = &mut member.ledger {
+        (ledger.fuel, ledger.deposits_waiting, ledger.deposits_uncredited) = (0, 0, 0);
+    }
+}
