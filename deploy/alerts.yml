@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: There is no link to member {{ $labels.member }}.
 
+      - alert: HeadwaterNoSlack
+        expr: headwater_group_slack == 0 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Losing another node of this group can stop the head.
+
+      - alert: HeadwaterNodeTrouble
+        expr: headwater_group_trouble == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Node {{ $labels.node }} is unreachable, or would make a poor leader. Its status says why.
+
       - alert: HeadwaterAboutToClose
         expr: headwater_closes_in_blocks * headwater_ledger_block_seconds < 900 and headwater_stall_seconds > 15
         labels: { severity: page }

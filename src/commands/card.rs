@@ -3,9 +3,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_new};
 use headwater_format::{MemberCard, MemberKeys, PublicKey, SecretKey, Signature, VERSION};
-use headwater_node::check_peer_address;
+use headwater_node::{GROUP_SIZE, check_peer_address};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use serde_with::{OneOrMany, Same, serde_as};
 
 use crate::output::Output;
 
@@ -29,9 +30,10 @@ enum Step {
         /// The public key of the funds key, as `headwater keygen` printed it.
         #[arg(long, value_name = "PUBLIC_KEY")]
         funds: PublicKey,
-        /// Where peers will reach this member. Not signed, so it can change.
-        #[arg(long, value_name = "HOST:PORT")]
-        address: String,
+        /// Where peers will reach this member. A group gives three, with commas between.
+        /// Not signed, so it can change.
+        #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
+        address: Vec<String>,
     },
     /// Finish a card with the funds key. Needs no network.
     Sign {
@@ -42,11 +44,13 @@ enum Step {
     },
 }
 
+#[serde_as]
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CardFile {
     version: u8,
-    address: String,
+    #[serde_as(as = "OneOrMany<Same>")]
+    address: Vec<String>,
     keys: MemberKeys,
     head_proof: Signature,
     fuel_proof: Signature,
@@ -57,7 +61,7 @@ impl CardFile {
     fn read(path: &Path) -> Result<Self> {
         let (card, name): (Self, _) = (read_json(path)?, path.display());
         ensure!(card.version == VERSION, "{name} is from another version of headwater");
-        check_peer_address(&card.address).with_context(|| format!("{name}: `address`"))?;
+        check_addresses(&card.address).with_context(|| format!("{name}: `address`"))?;
         Ok(card)
     }
 
@@ -75,8 +79,8 @@ impl CardFile {
     }
 }
 
-/// A finished card, and its member's address.
-pub fn read_card(path: &Path) -> Result<(MemberCard, String)> {
+/// A finished card, and its member's addresses.
+pub fn read_card(path: &Path) -> Result<(MemberCard, Vec<String>)> {
     let file = CardFile::read(path)?;
     Ok((file.proven(path)?, file.address))
 }
@@ -112,9 +116,9 @@ fn draft(
     head: &SecretKey,
     fuel: &SecretKey,
     funds: PublicKey,
-    address: String,
+    address: Vec<String>,
 ) -> Result<CardFile> {
-    check_peer_address(&address).context("--address")?;
+    check_addresses(&address).context("--address")?;
     let keys = MemberKeys { head: head.public(), fuel: fuel.public(), funds };
     ensure!(
         keys.head != keys.fuel && funds != keys.head && funds != keys.fuel,
@@ -122,4 +126,14 @@ fn draft(
     );
     let (head_proof, fuel_proof) = (keys.prove(head), keys.prove(fuel));
     Ok(CardFile { version: VERSION, address, keys, head_proof, fuel_proof, funds_proof: None })
+}
+
+fn check_addresses(addresses: &[String]) -> Result<()> {
+    let is_whole = [1, GROUP_SIZE].contains(&addresses.len());
+    ensure!(is_whole, "give one address, or {GROUP_SIZE} for a group");
+    for (at, address) in addresses.iter().enumerate() {
+        check_peer_address(address)?;
+        ensure!(!addresses[..at].contains(address), "{address} is listed twice");
+    }
+    Ok(())
 }

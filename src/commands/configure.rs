@@ -2,13 +2,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, read_key, read_manifest, write_new};
 use headwater_format::Address;
 use headwater_guard::fuel_plan;
 use headwater_http::Token;
 use headwater_ledger_net::LedgerClient;
-use headwater_node::{check_peer_address, member_of};
+use headwater_node::{GROUP_SIZE, check_peer_address, member_of};
 use serde_json::json;
 
 use super::card::read_card;
@@ -16,8 +16,10 @@ use crate::output::Output;
 
 const TEMPLATE: &str = include_str!("node.template.toml");
 const TOKEN_FILES: [&str; 3] = ["read.token", "pay.token", "admin.token"];
+const NODE_NAMES: [&str; GROUP_SIZE] = ["a", "b", "c"];
+const GROUP_PORT: u16 = 7403;
 
-/// Write a commented node.toml and its API tokens.
+/// Write a commented node.toml, or one for each node of a group, and the API tokens.
 #[derive(clap::Args)]
 pub struct Args {
     /// Every member's card, for their addresses.
@@ -32,9 +34,21 @@ pub struct Args {
     /// Trusted for an https ledger instead of the system's authorities.
     #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
     ledger_ca_file: Option<PathBuf>,
-    /// Where the client API listens.
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    /// Where the client API listens. A group may give one for each node.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    api: Vec<SocketAddr>,
+    /// Where a group's three nodes reach each other [default: their hosts on the card, port 7403]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    group: Vec<String>,
+}
+
+/// What differs between the files of a group's nodes.
+struct Node {
+    /// Ends the names of its file and its data folder.
+    suffix: String,
+    listen: SocketAddr,
     api: SocketAddr,
+    group_table: String,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -56,36 +70,93 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
     let fingerprint = fingerprint(manifest.head_id());
     let peers = addresses.iter().filter(|(peer, _)| **peer != member);
-    let peers: Vec<_> = peers.map(|(peer, at)| format!("{peer} = {}", quoted(at))).collect();
+    let peers: Vec<_> = peers.map(|(peer, at)| format!("{peer} = {}", one_or_list(at))).collect();
     let text = TEMPLATE
         .replace("$MEMBER", &member.to_string())
         .replace("$FINGERPRINT", &fingerprint)
-        .replace("$LISTEN", &listen_address(&addresses[&member])?.to_string())
-        .replace("$API", &args.api.to_string())
         .replace("$PEERS", &peers.join("\n"))
         .replace("$LEDGER_CA", &ca_line(args.ledger_ca_file.as_deref())?)
         .replace("$LEDGER_URL", &quoted(&args.ledger));
-    let file = folder.join("node.toml");
-    write_new(&file, text, Readers::Anyone)?;
+    let mut files = Vec::new();
+    for node in nodes(&addresses[&member], &args)? {
+        let file = folder.join(format!("node{}.toml", node.suffix));
+        let text = text
+            .replace("$DATA", &format!("data{}", node.suffix))
+            .replace("$LISTEN", &node.listen.to_string())
+            .replace("$API", &node.api.to_string())
+            .replace("$GROUP", &node.group_table);
+        write_new(&file, text, Readers::Anyone)?;
+        files.push(file.display().to_string());
+    }
     for path in TOKEN_FILES.map(|name| folder.join(name)).iter().filter(|path| !path.exists()) {
         Token::create(path)?;
     }
 
-    let (file, fuel_address) = (file.display().to_string(), Address::owner_only(fuel_key.public()));
+    let next = match &files[..] {
+        [file] => format!("Then run `headwater node {file}`."),
+        _ => "Then copy the manifest, both keys and the tokens to all three machines, and run \
+              `headwater node` on each with its own file."
+            .to_owned(),
+    };
+    let fuel_address = Address::owner_only(fuel_key.public());
     let fuel: u64 = fuel_plan(&manifest.terms).iter().sum();
     out.result(
         &json!({
-            "file": file, "member": member, "fingerprint": fingerprint,
+            "file": files[0], "files": files, "member": member, "fingerprint": fingerprint,
             "fuel_address": fuel_address, "fuel": fuel.to_string(),
         }),
         format_args!(
-            "wrote {file} for member {member} of {fingerprint}, and {}\n\
+            "wrote {} for member {member} of {fingerprint}, and {}\n\
              On the main ledger, send {fuel} for fees to {fuel_address}\n\
-             Then run `headwater node {file}`.",
+             {next}",
+            files.join(", "),
             TOKEN_FILES.join(", ")
         ),
     );
     Ok(())
+}
+
+/// One for each address on this member's card.
+fn nodes(own: &[String], args: &Args) -> Result<Vec<Node>> {
+    ensure!([1, own.len()].contains(&args.api.len()), "--api: give one, or one for each node");
+    if let [lone] = own {
+        ensure!(args.group.is_empty(), "--group: this member's card has only one address");
+        let (suffix, group_table) = Default::default();
+        return Ok(vec![Node {
+            suffix,
+            listen: listen_address(lone)?,
+            api: args.api[0],
+            group_table,
+        }]);
+    }
+    let on_group_port = |address: &String| {
+        format!("{}:{GROUP_PORT}", address.rsplit_once(':').map_or("", |(host, _)| host))
+    };
+    let inner: Vec<_> = match args.group.len() {
+        0 => own.iter().map(on_group_port).collect(),
+        _ => args.group.clone(),
+    };
+    let is_free = |(at, address)| !inner[..at].contains(address) && !own.contains(address);
+    ensure!(
+        inner.len() == GROUP_SIZE && inner.iter().enumerate().all(is_free),
+        "--group: give {GROUP_SIZE} addresses that differ from each other and from the card's"
+    );
+    let listed =
+        NODE_NAMES.iter().zip(&inner).map(|(name, at)| format!("{name} = {}\n", quoted(at)));
+    let listed: String = listed.collect();
+    let node = |(at, name): (usize, &str)| {
+        let listen = listen_address(&inner[at]).context("--group")?;
+        Ok(Node {
+            suffix: format!("-{name}"),
+            listen: listen_address(&own[at])?,
+            api: args.api[at % args.api.len()],
+            group_table: format!(
+                "\n# This member is three nodes. Any two of them keep the head saving.\n\
+                 [group]\nname = \"{name}\"\nlisten = \"{listen}\"\n\n[group.nodes]\n{listed}"
+            ),
+        })
+    };
+    NODE_NAMES.into_iter().enumerate().map(node).collect()
 }
 
 /// Every interface, unless the card itself names a loopback address.
@@ -106,4 +177,11 @@ fn ca_line(ca_file: Option<&Path>) -> Result<String> {
 
 fn quoted(text: &str) -> String {
     toml::Value::from(text).to_string()
+}
+
+fn one_or_list(addresses: &[String]) -> String {
+    match addresses {
+        [lone] => quoted(lone),
+        _ => toml::Value::from(addresses.to_vec()).to_string(),
+    }
 }

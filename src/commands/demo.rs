@@ -9,7 +9,7 @@ use crate::output::Output;
 
 const BLOCK_MS: u64 = 200;
 
-/// Watch a head trade, stall, survive a rollback and defeat a cheat, on real processes.
+/// Watch a head trade, stall, survive a dead machine and a rollback, and defeat a cheat, on real processes.
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -20,9 +20,10 @@ pub fn run(_: Args, out: Output) -> Result<()> {
     spec.terms.window_blocks = MIN_WINDOW_BLOCKS;
     // With no other money on the main ledger, all that they end with came out of the head.
     spec.member_funds = Vec::new();
+    spec.groups.insert(story::id(story::GROUPED));
     let demo = async {
         out.progress(format_args!(
-            "Starting a main ledger with {BLOCK_MS} ms blocks and {} members, each its own process.",
+            "Starting a main ledger with {BLOCK_MS} ms blocks and {} members, as real processes.",
             story::MEMBERS
         ));
         let binary = std::env::current_exe()?;

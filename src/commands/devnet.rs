@@ -3,9 +3,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_devnet::{Devnet, Plan, Spec};
+use headwater_devnet::{Devnet, MemberId, MemberPlan, Plan, Spec};
 use headwater_format::Address;
 use headwater_format::limits::{MAX_MEMBERS, MIN_MEMBERS};
+use headwater_node::GROUP_SIZE;
 use serde_json::{Value, json};
 
 use crate::output::Output;
@@ -26,6 +27,9 @@ pub struct Args {
     #[arg(long, default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(MIN_MEMBERS as i64..=MAX_MEMBERS as i64))]
     members: u8,
+    /// Make every member a group of three nodes.
+    #[arg(long)]
+    groups: bool,
     /// The main ledger's time between blocks.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(50..=3_600_000))]
     block_ms: u64,
@@ -49,9 +53,14 @@ async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
     let mut spec = Spec::new(vec![args.members.into(); args.heads.into()]);
     spec.member_funds = vec![SPARE_FUNDS];
     // Thousands of members cannot keep up with fast blocks.
-    let processes = spec.heads.iter().sum::<usize>();
+    let members = spec.heads.iter().sum::<usize>();
+    if args.groups {
+        let id = |at| MemberId { head: at / spec.heads[0], member: at % spec.heads[0] };
+        spec.groups = (0..members).map(id).collect();
+    }
+    let processes = members + spec.groups.len() * (GROUP_SIZE - 1);
     spec.ledger.block_ms = args.block_ms.min(SETUP_BLOCK_MS.max(processes as u64));
-    out.progress(format_args!("starting the ledger and {processes} members"));
+    out.progress(format_args!("starting the ledger and {processes} nodes"));
     let devnet = Devnet::start(&std::env::current_exe()?, folder, Plan::new(spec)?).await?;
     out.progress("depositing");
     let deposits: Vec<_> = devnet.plan().members().map(|member| (member.id, DEPOSIT)).collect();
@@ -72,7 +81,13 @@ fn describe(devnet: &Devnet) -> Value {
     let members = plan.members().map(|member| {
         let folder = devnet.folder(member.id);
         let file = |name: &str| folder.join(name).display().to_string();
+        let node = |node: &MemberPlan| {
+            let config = devnet.machine_folder(node.machine_id()).join("node.toml");
+            let pid = devnet.machine(node.machine_id()).pid();
+            json!({ "pid": pid, "url": node.api_url(), "config_file": config.display().to_string() })
+        };
         json!({
+            "nodes": plan.machines(member.id).map(node).collect::<Vec<_>>(),
             "head": plan.manifests[member.id.head].head_id(),
             "member": member.id.member,
             "pid": devnet.member(member.id).pid(),
@@ -97,13 +112,14 @@ fn describe(devnet: &Devnet) -> Value {
 
 fn instructions(devnet: &Devnet) -> Result<String> {
     let plan = devnet.plan();
+    let urls = |id| plan.machines(id).map(MemberPlan::api_url).collect::<Vec<_>>().join(",");
     let mut text = format!(
         "The devnet is ready. Each member has {DEPOSIT} in its head, and {SPARE_FUNDS} on the \
          main ledger.\n\n"
     );
     for member in plan.members().take(MEMBERS_SHOWN) {
         let address = devnet.head_address(member.id);
-        writeln!(text, "{}  {}  {address}", member.id, member.api_url())?;
+        writeln!(text, "{}  {}  {address}", member.id, urls(member.id))?;
     }
     if plan.members().count() > MEMBERS_SHOWN {
         writeln!(text, "... (--json lists all)")?;
@@ -124,7 +140,7 @@ fn instructions(devnet: &Devnet) -> Result<String> {
         page = first.status_page(),
         root = devnet.root().display(),
         id = first.id,
-        url = first.api_url(),
+        url = urls(first.id),
         ledger = plan.ledger_url(),
         token = file("token"),
         key = file("funds.key"),

@@ -2,7 +2,8 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use headwater_client::api::{
-    Condition, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus, PeerReport, Recent, Status,
+    Condition, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus,
+    PeerReport, Recent, Status,
 };
 use headwater_files::fingerprint;
 
@@ -42,6 +43,7 @@ fn rows(NodeStatus { member: status, recent, disk, history, .. }: &NodeStatus) -
         rows.extend(status.owed.iter().map(|debt| ("", debt.to_string())));
         rows.extend(status.peer_reports.iter().map(|report| ("peer says", peer_report(report))));
     }
+    rows.extend(status.group.iter().flat_map(group_rows));
     rows.extend(list(&status.unreachable).map(|members| ("no link to", members)));
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
@@ -85,6 +87,23 @@ fn condition(status: &Status) -> String {
         Condition::Closing => "closing".into(),
         Condition::Settled => "settled: the head has ended".into(),
     }
+}
+
+fn group_rows(group: &GroupStatus) -> Vec<Row> {
+    let slack = match group.has_slack {
+        true => "it would survive the loss of any one node",
+        false => "NO SLACK: losing another node can stop the head",
+    };
+    let node = |GroupNode { name, role, lag_rounds, trouble }: &GroupNode| {
+        let facts = [
+            Some(role.name()),
+            (*name == group.node).then(|| "this node".to_owned()),
+            lag_rounds.filter(|&lag| lag > 0).map(|lag| format!("{lag} rounds behind")),
+            trouble.map(|trouble| trouble.to_string()),
+        ];
+        ("", format!("{name}: {}", facts.into_iter().flatten().collect::<Vec<_>>().join(", ")))
+    };
+    [("group", slack.to_owned())].into_iter().chain(group.nodes.iter().map(node)).collect()
 }
 
 fn peer_report(PeerReport { member, standing }: &PeerReport) -> String {

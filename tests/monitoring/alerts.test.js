@@ -15,7 +15,7 @@ const RULES = fileURLToPath(new URL("../../deploy/alerts.yml", import.meta.url))
 const STEPS = 12;
 const TARGET = 'job="headwater",head="7"';
 const EXPIRY = "headwater_certificate_expiry_timestamp_seconds";
-const { members, stop } = await startDevnet();
+const { members, stop } = await startDevnet("--groups");
 after(stop);
 const [me, payee, third] = members;
 
@@ -32,7 +32,7 @@ async function scrape(pattern) {
   assert.fail(`/metrics never matched ${pattern}`);
 }
 
-const healthy = await scrape(/condition="saving"} 1/);
+const healthy = await scrape(/condition="saving"} 1[^]*group_slack\S* 1/);
 let stalled, paying;
 await whilePaused(third, async () => {
   const payer = ["--url", me.url, "--token-file", me.token_file, "--key", me.key_file];
@@ -99,6 +99,11 @@ for (const [name, samples, alerts] of [
   ["a healthy head", {}, []],
   ["a dead member", { up: 0 }, ["Down"]],
   ["a long stall", longStall, [...STALLED, "AboutToClose"]],
+  [
+    "a group of two",
+    { headwater_group_slack: 0, 'headwater_group_trouble{node="b"}': 1 },
+    ["NoSlack", "NodeTrouble"],
+  ],
   ["a halt", condition("halted"), ["Halted"]],
   ["a close", { ...condition("closing"), ...cut, ...spent }, ["Closing"]],
   ["a settled head", { ...condition("settled"), ...cut, ...spent }, []],

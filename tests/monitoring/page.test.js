@@ -19,7 +19,7 @@ const DESK = { viewport: { width: 1100, height: 600 } };
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 after(() => browser.close());
 // Slow blocks keep a withdrawal in transit for long enough to be seen.
-const { members, ledger_url, stop } = await startDevnet("--block-ms", "3000");
+const { members, ledger_url, stop } = await startDevnet("--groups", "--block-ms", "3000");
 after(stop);
 const [me, payee, third] = members;
 
@@ -120,6 +120,19 @@ test("a paused member is named, with the countdown and the funds in transit", as
   await paying;
   await sees(page, "#headline", "Saving");
   await page.locator("#countdown").waitFor({ state: "hidden" });
+});
+
+test("a group shows its nodes, and warns when it has no slack", async (context) => {
+  const page = await open(context, me.status_page, PHONE);
+  await sees(page, "#nodes li", "leader");
+  await whilePaused(me.nodes[2], async () => {
+    await sees(page, "#nodes li", "Node c · unreachable");
+    await sees(page, "#explanation", "The group has no slack");
+    await sees(page, "#headline", "Saving");
+    await looksWhole(page, "no-slack");
+    assert.match(await headwater("status"), /NO SLACK[^]*c: unreachable/);
+  });
+  await sees(page, "#nodes li", /Node c · (follower|leader)/);
 });
 
 test("a silent node is not shown as saving", async (context) => {

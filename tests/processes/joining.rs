@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use headwater_client::{Client, api::Condition};
-use headwater_devnet::{Plan, wait_for};
+use headwater_devnet::{MemberPlan, Plan, wait_for};
 use headwater_format::Entry;
 use serde_json::Value;
 
@@ -31,38 +31,54 @@ fn sign_card(folder: &Path) {
 
 /// Returns each firm's folder, and what `configure` told it.
 fn join(root: &Path, plan: &Plan, ledger: &str) -> [(PathBuf, Value); 2] {
+    let listed = |firm, of: fn(&MemberPlan) -> Option<String>| {
+        plan.machines(member(firm)).filter_map(of).collect::<Vec<_>>().join(",")
+    };
     let firms =
-        [0, 1].map(|firm| start_card(root, firm, &plan.member(member(firm)).peer_address()));
+        [0, 1].map(|firm| start_card(root, firm, &listed(firm, |it| Some(it.peer_address()))));
     firms.iter().for_each(|folder| sign_card(folder));
     let made = run(&firms[0], &format!("manifest new {CARDS} --ledger {ledger}"));
     fs::copy(firms[0].join("manifest.json"), firms[1].join("manifest.json")).unwrap();
     assert_eq!(run(&firms[1], "manifest show")["fingerprint"], made["fingerprint"]);
     [0, 1].map(|firm| {
-        let (url, port) = (plan.ledger_url(), plan.member(member(firm)).api_port);
-        let configure = format!("configure {CARDS} --ledger {url} --api 127.0.0.1:{port}");
+        let api = listed(firm, |it| Some(format!("127.0.0.1:{}", it.api_port)));
+        let mut configure = format!("configure {CARDS} --ledger {} --api {api}", plan.ledger_url());
+        if plan.spec.groups.contains(&member(firm)) {
+            assert_fails(&firms[firm], &configure, "--group: give 3 addresses");
+            configure += &format!(" --group {}", listed(firm, MemberPlan::group_address));
+        }
         (firms[firm].clone(), run(&firms[firm], &configure))
     })
 }
 
 #[tokio::test]
-async fn two_firms_open_a_head() {
+async fn a_lone_node_and_a_group_open_a_head() {
     // The devnet lends only its ledger and its free ports.
-    let net = Net::lay_out(Plan::new(spec(2)).unwrap());
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::lay_out(Plan::new(spec).unwrap());
     net.start_ledger().await.unwrap();
     let mut nodes = Vec::new();
     for (folder, configured) in join(net.root(), net.plan(), &net.plan().ledger_url()) {
         let amount = text(&configured["fuel"]).parse().unwrap();
         let address = text(&configured["fuel_address"]).parse().unwrap();
         net.ledger_admin().unwrap().faucet(&[Entry { amount, address }]).await.unwrap();
-        let config = folder.join("node.toml");
-        let node = background(&["node", config.to_str().unwrap()], &folder.join("log"));
-        nodes.push((node, fs::read_to_string(folder.join("read.token")).unwrap()));
+        for config in configured["files"].as_array().unwrap().iter().map(|it| folder.join(text(it)))
+        {
+            let node =
+                background(&["node", config.to_str().unwrap()], &config.with_extension("log"));
+            nodes.push((node, fs::read_to_string(folder.join("read.token")).unwrap()));
+        }
     }
-    for (firm, (node, token)) in nodes.iter().enumerate() {
-        let client = Client::new(&net.plan().member(member(firm)).api_url(), token, None).unwrap();
+    assert_eq!(nodes.len(), 4);
+    let machines = [0, 1].into_iter().flat_map(|firm| net.plan().machines(member(firm)));
+    for (machine, (node, token)) in machines.zip(&nodes) {
+        let client = Client::new(&machine.api_url(), token, None).unwrap();
         let is_saving = || async {
             let status = client.status().await?.member;
-            ensure!(status.condition == Condition::Saving && status.member == firm, "{status:?}");
+            let is_whole = status.group.as_ref().is_none_or(|group| group.has_slack);
+            let is_right = status.member == machine.id.member && is_whole;
+            ensure!(status.condition == Condition::Saving && is_right, "{status:?}");
             Ok(())
         };
         wait_for(Some(node), is_saving).await.unwrap();

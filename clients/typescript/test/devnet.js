@@ -19,11 +19,13 @@ export async function startDevnet(...options) {
   return { members, ledger_url, stop };
 }
 
+/** Pauses one node, or every node of a member. */
 export async function whilePaused(member, action) {
-  process.kill(member.pid, "SIGSTOP");
+  const signal = (name) => (member.nodes ?? [member]).forEach(({ pid }) => process.kill(pid, name));
+  signal("SIGSTOP");
   try {
     await action();
   } finally {
-    process.kill(member.pid, "SIGCONT");
+    signal("SIGCONT");
   }
 }

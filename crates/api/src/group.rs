@@ -42,6 +42,22 @@ pub enum NodeRole {
     Unreachable,
 }
 
+impl NodeRole {
+    pub const ALL: [Self; 6] = [
+        Self::Starting,
+        Self::Joining,
+        Self::Follower,
+        Self::Leader,
+        Self::Retired,
+        Self::Unreachable,
+    ];
+
+    /// As in JSON.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
 /// Why a node would make a poor leader.
 #[derive(
     Debug,

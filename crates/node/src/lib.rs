@@ -18,5 +18,6 @@ mod tower;
 
 pub use config::*;
 pub use group::{GroupConfig, check_node_name};
+pub use headwater_group::GROUP_SIZE;
 pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC};
 pub use node::{check, run};

@@ -24,6 +24,7 @@ export function describe(status) {
     identity: `Member ${status.member} · head ${fingerprint}`,
     verdict: verdict(status),
     members: Array.from({ length: status.members }, (_, index) => member(status, index)),
+    nodes: status.group?.nodes.map((one) => node(status.group, one)) ?? [],
     countdown: status.ledger && countdown(status.ledger),
     cards: cards(status),
     details:
@@ -58,6 +59,8 @@ function peerReport({ member, can_vote, owed, closes_in_blocks }) {
   return `${sentence(named([member]))} says: ${said.filter(Boolean).join("; ")}.`;
 }
 
+const lacksSlack = ({ group, condition }) => group && !group.has_slack && condition !== "settled";
+
 function verdict(status) {
   const [tone, state, meaning] = condition(status);
   const late = awaited(status);
@@ -66,12 +69,14 @@ function verdict(status) {
     meaning,
     ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt))}.`),
     ...status.peer_reports.map(peerReport),
+    lacksSlack(status) && "The group has no slack: losing another node can stop the head.",
     status.obstacle && `This member is held up: ${status.obstacle}.`,
     status.proposes_end &&
       status.condition !== "settled" &&
       "This member proposes to end the head.",
   ];
-  return { tone, headline, explanation: sentences.filter(Boolean).join(" ") };
+  const shown = tone === "good" && lacksSlack(status) ? "warn" : tone;
+  return { tone: shown, headline, explanation: sentences.filter(Boolean).join(" ") };
 }
 
 function condition({ condition, unreachable, halted, stall_ms }) {
@@ -113,6 +118,19 @@ function member(status, index) {
   if (status.condition === "settled") return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };
+}
+
+function node(group, { name, role, lag_rounds, trouble }) {
+  const notes = [
+    name === group.node && "this node",
+    lag_rounds > 0 && `${counted(lag_rounds, "round")} behind`,
+    trouble?.replaceAll("_", " "),
+  ];
+  const isSound = ["leader", "follower"].includes(role) && !trouble;
+  return {
+    text: [`Node ${name}`, role, ...notes.filter(Boolean)].join(" · "),
+    tone: role === "unreachable" ? "bad" : isSound ? "good" : "warn",
+  };
 }
 
 function countdown({ window_blocks_left, closes_in_blocks, block_ms }) {

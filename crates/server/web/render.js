@@ -24,8 +24,8 @@ export function showSignIn(error) {
 }
 
 export function showStatus(status) {
-  const { identity, verdict, members, countdown, cards, details } = describe(status);
-  showVerdict(verdict, members, countdown);
+  const { identity, verdict, members, nodes, countdown, cards, details } = describe(status);
+  showVerdict(verdict, members, nodes, countdown);
   write("#identity", identity);
   write("#details", `${details} · As of ${new Date().toLocaleTimeString()}`);
   for (const [id, { title, value, note, tone = "plain" }] of Object.entries(cards)) {
@@ -41,11 +41,11 @@ export function showStatus(status) {
 
 /** Old figures stay, greyed. Links and countdowns go, since old ones would mislead. */
 export function showSilence(explanation) {
-  showVerdict({ tone: "bad", headline: "Node unreachable", explanation }, [], null);
+  showVerdict({ tone: "bad", headline: "Node unreachable", explanation }, [], [], null);
   find("main").classList.add("stale");
 }
 
-function showVerdict({ tone, headline, explanation }, members, countdown) {
+function showVerdict({ tone, headline, explanation }, members, nodes, countdown) {
   find("#sign-in").hidden = true;
   find("main").hidden = false;
   document.title = `${headline} · Headwater`;
@@ -53,6 +53,8 @@ function showVerdict({ tone, headline, explanation }, members, countdown) {
   write("#headline", headline);
   write("#explanation", explanation);
   find("#members").replaceChildren(...members.map(chip));
+  find("#nodes").replaceChildren(...nodes.map(chip));
+  find("#nodes").hidden = nodes.length === 0;
   find("#countdown").hidden = !countdown;
   if (!countdown) return;
   find("#countdown").dataset.tone = countdown.tone;

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use headwater_devnet::{Devnet, MemberId, wait_for};
+use headwater_client::api::NodeRole;
+use headwater_devnet::{Devnet, MachineId, MemberId, wait_for};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Answer, EntryId, HeadId, Output as Payment, SecretKey, encode};
 use headwater_ledger_net::{Erased, HeadStatus, LedgerEntry, Rollback, TransferStatus};
@@ -15,6 +16,7 @@ pub const MEMBERS: usize = 5;
 /// The members, and last a customer who holds her own key.
 const NAMES: [&str; MEMBERS + 1] = ["Ada", "Ben", "Cleo", "Dev", "Eve", "Fay"];
 const HONEST: usize = 0;
+pub const GROUPED: usize = 1;
 const PAUSED: usize = 2;
 const WITHDRAWER: usize = 3;
 const CHEAT: usize = 4;
@@ -36,13 +38,14 @@ pub async fn tell(devnet: &Devnet, out: Output) -> Result<Report> {
     story.deposit().await?;
     story.trade().await?;
     story.pause().await?;
+    story.fail_over().await?;
     story.roll_back().await?;
     let newest = story.cheat().await?;
     story.pay_out(newest).await?;
     Report::audit(story.accounts, devnet.ledger_client()).await
 }
 
-fn id(member: usize) -> MemberId {
+pub fn id(member: usize) -> MemberId {
     MemberId { head: 0, member }
 }
 
@@ -100,9 +103,28 @@ impl Story<'_> {
         Ok(())
     }
 
+    async fn fail_over(&mut self) -> Result<()> {
+        let (devnet, name) = (self.devnet, NAMES[GROUPED]);
+        self.say(format!("4. {name} runs three machines, and the one that leads is killed."));
+        let leader = || async {
+            let group = devnet.client(id(GROUPED))?.status().await?.member.group;
+            let nodes = group.filter(|group| group.has_slack).context("it has no slack")?.nodes;
+            nodes.iter().position(|node| node.role == NodeRole::Leader).context("none leads")
+        };
+        let leader = wait_for(None, leader).await?;
+        let payment = self.book(HONEST, GROUPED, 333);
+        let transfer = devnet.prepare(id(HONEST), payment).await?;
+        devnet.machine(MachineId { member: id(GROUPED), number: leader }).kill();
+        let killed = Instant::now();
+        devnet.save(id(HONEST), &transfer).await?;
+        let wait = killed.elapsed();
+        self.say(format!("   Another takes over. The next payment is saved after {wait:.0?}."));
+        Ok(())
+    }
+
     async fn roll_back(&mut self) -> Result<()> {
         let name = NAMES[WITHDRAWER];
-        self.say(format!("4. {name} withdraws {WITHDRAWAL}, and the ledger rolls back."));
+        self.say(format!("5. {name} withdraws {WITHDRAWAL}, and the ledger rolls back."));
         let payment = Payment::new(WITHDRAWAL, self.accounts[WITHDRAWER].address);
         self.devnet.pay(id(WITHDRAWER), Payment { to_main_ledger: true, ..payment }).await?;
         let payout = EntryId::of_withdrawal(self.head, 0);
@@ -122,12 +144,13 @@ impl Story<'_> {
     /// Returns the newest snapshot that a client was told about.
     async fn cheat(&mut self) -> Result<u64> {
         let (cheat, honest) = (NAMES[CHEAT], NAMES[HONEST]);
-        self.say(format!("5. {cheat} pays {honest} {STAKE}, then closes as if she had not."));
+        self.say(format!("6. {cheat} pays {honest} {STAKE}, then closes as if she had not."));
         let stale = self.devnet.client(id(CHEAT))?.latest_snapshot().await?;
         let payment = self.book(CHEAT, HONEST, STAKE);
         let newest = self.devnet.pay(id(CHEAT), payment).await?;
         for member in (0..MEMBERS).filter(|&member| member != HONEST) {
-            self.devnet.member(id(member)).kill();
+            let machines = self.devnet.plan().machines(id(member));
+            machines.for_each(|machine| self.devnet.machine(machine.machine_id()).kill());
         }
         let (number, offered) = (stale.number(), stale.header.member_totals[HONEST]);
         let close = self.devnet.close_with(id(CHEAT), stale).await?;
@@ -154,7 +177,7 @@ impl Story<'_> {
         let (number, due) =
             (head.certificate.number(), head.certificate.header.member_totals[HONEST]);
         self.say(format!(
-            "6. {honest}'s node contests with snapshot {number}, which pays her {due}."
+            "7. {honest}'s node contests with snapshot {number}, which pays her {due}."
         ));
         let window = head.manifest.terms.window_blocks;
         self.say(format!("   It waits out the window of {window} blocks."));

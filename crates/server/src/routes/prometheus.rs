@@ -5,7 +5,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use headwater_api::{
-    Condition, ErrorCode, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus, Status,
+    Condition, ErrorCode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeRole, NodeStatus,
+    Status,
 };
 use headwater_files::fingerprint;
 use headwater_http::Expiries;
@@ -38,6 +39,7 @@ async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
     let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
     gauges.of_member(&member);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
+    member.group.iter().for_each(|group| gauges.of_group(group));
     gauges.of_history(&history);
     if let Some(disk) = disk {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);
@@ -81,6 +83,19 @@ impl Gauges {
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
         let in_transit = status.withdrawals_in_transit;
         self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
+    }
+
+    fn of_group(&mut self, group: &GroupStatus) {
+        let roles = NodeRole::ALL.map(|role| (role.name(), role == group.role));
+        self.labelled("group_role", "1 for this node's role", "role", roles);
+        self.add("group_term", "Rises with each election", group.term);
+        self.add("group_slack", "1 if the group would survive losing any node", group.has_slack);
+        let lags =
+            group.nodes.iter().filter_map(|it| Some((it.name.clone(), it.lag_rounds? as i64)));
+        self.labelled("group_lag_rounds", "How far a reachable node is behind", "node", lags);
+        let troubled = (group.nodes.iter())
+            .map(|it| (it.name.clone(), it.trouble.is_some() || it.role == NodeRole::Unreachable));
+        self.labelled("group_trouble", "1 for a node that would lead badly", "node", troubled);
     }
 
     fn of_history(&mut self, history: &HistoryStatus) {
