@@ -74,7 +74,7 @@ async fn a_true_dispute_passes_false_ones_and_is_in_the_next_block_though_its_se
         certificate.signatures.reverse();
     }
     let junk = rig.paid(&testkit::key("outsider", 0), forged);
-    let mut junk: Vec<_> = (0..200).map(|_| rig.send(junk.clone())).collect();
+    let junk: Vec<_> = (0..200).map(|_| rig.send(junk.clone())).collect();
     let honest = rig.paid(&testkit::key("member", 0), rig.settle.clone());
     let sender = rig.send(honest.clone());
     while rig.admission.payers.lock().len() < 2 {
@@ -92,8 +92,10 @@ async fn a_true_dispute_passes_false_ones_and_is_in_the_next_block_though_its_se
     mining.await.unwrap().unwrap();
     let status = rig.admission.service.read(|ledger| ledger.transfer(&honest.id())).unwrap();
     assert!(matches!(status, TransferStatus::Included { height: 2, .. }), "{status:?}");
-    let first = junk.remove(0).await.unwrap();
-    assert!(matches!(first, Err(OfferError::Contract(Violation::Certificate(_)))), "{first:?}");
+    // Those whose turn came after the true one lose to it, with no signature checked.
+    let answers = futures_util::future::try_join_all(junk).await.unwrap();
+    let is_forged = |it: &_| matches!(it, Err(OfferError::Contract(Violation::Certificate(_))));
+    assert!(answers.iter().all(Result::is_err) && answers.iter().any(is_forged), "{answers:?}");
 }
 
 #[tokio::test]
