@@ -107,6 +107,27 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.certificate }} has {{ $value | humanizeDuration }} left.
 
+      - alert: HeadwaterDiskFilling
+        expr: headwater_disk_full_in_days < 7
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: History fills the data disk in {{ $value | humanize }} days. The member then stops signing.
+
+      - alert: HeadwaterHistoryIncomplete
+        expr: headwater_history_missing_snapshots > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} snapshots are still being filled in. Replace no other disk meanwhile."
+
+      - alert: HeadwaterHistoryFailing
+        expr: headwater_history_troubles > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: History cannot be written, or the object store fails. The status says why.
+
       - alert: HeadwaterSlowSaves
         expr: histogram_quantile(0.99, rate(headwater_save_seconds_bucket[5m])) > 1
         for: 5m

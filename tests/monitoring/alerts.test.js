@@ -45,6 +45,7 @@ await paying;
 function assertFiring(context, samples, alerts) {
   // The machine that runs the test may well have a full disk.
   const roomy = { up: 1, headwater_disk_free_bytes: 9, headwater_disk_size_bytes: 10 };
+  roomy.headwater_disk_full_in_days = null;
   const all = Object.entries({ ...healthy, ...roomy, ...samples });
   const input_series = all
     .filter(([, value]) => value !== null)
@@ -118,6 +119,9 @@ for (const [name, samples, alerts] of [
   ["a ledger that never answered", { headwater_ledger_lag_seconds: null }, ["LedgerLost"]],
   ["no fuel", spent, ["FuelLow"]],
   ["a full disk", { headwater_disk_free_bytes: 0 }, ["DiskLow"]],
+  ["a filling disk", { headwater_disk_full_in_days: 3 }, ["DiskFilling"]],
+  ["a hole in history", { headwater_history_missing_snapshots: 9 }, ["HistoryIncomplete"]],
+  ["a failing store", { headwater_history_troubles: 1 }, ["HistoryFailing"]],
   ["slow saves", Object.fromEntries(slowBuckets), ["SlowSaves"]],
   ["refusals", { 'headwater_answers_total{outcome="refused"}': "0+60" }, ["Refusing"]],
 ]) {

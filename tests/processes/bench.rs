@@ -145,20 +145,28 @@ fn rule_5_catches_a_pending_transfer_with_no_outcome() {
 }
 
 #[test]
-fn rule_5_takes_unknown_only_for_an_unknown_input_at_a_pruned_member() {
-    let end_in_unknown = |kind, pruned: usize| {
-        move |head: &mut HeadHistory| {
+fn rule_5_never_takes_unknown_for_an_outcome() {
+    for kind in [Kind::UnknownInput, Kind::Overspend] {
+        assert_breaks(5, "gave no outcome", move |head| {
             let step = head.plan.steps_of(kind).next().unwrap() as u32;
             let heard = |verdict| Heard { at_us: NEVER, step, member: 0, verdict };
             head.heard.extend([Verdict::Pending, Verdict::Unknown].map(heard));
-            head.pruned = vec![pruned];
-        }
-    };
-    assert_breaks(5, "gave no outcome", end_in_unknown(Kind::UnknownInput, 1));
-    assert_breaks(5, "gave no outcome", end_in_unknown(Kind::Overspend, 0));
+        });
+    }
+}
+
+#[test]
+fn historys_size_counts_only_what_the_traffic_added() {
     let mut history = RUN.1.clone();
-    end_in_unknown(Kind::UnknownInput, 0)(&mut history.heads[0]);
-    assert_eq!(audit(&history).unwrap().violations, Vec::<String>::new());
+    let head = &mut history.heads[0];
+    let (last, before) = (head.snapshots.len(), head.snapshots.len() / 2);
+    let transfers: usize = head.snapshots[before..].iter().map(|it| it.ids.len()).sum();
+    let sizes = [(0, 0), (before, 9000), (last, 9000 + 200 * transfers)];
+    head.probes.iter_mut().for_each(|probe| probe.history = None);
+    for (probe, (through, bytes)) in head.probes.iter_mut().filter(|it| it.member == 0).zip(sizes) {
+        probe.history = Some((through as u64, bytes as u64));
+    }
+    assert_eq!(audit(&history).unwrap().heads[0].history_bytes_per_transfer, Some(200.0));
 }
 
 #[test]

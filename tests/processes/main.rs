@@ -6,6 +6,7 @@ mod commands;
 mod endpoints;
 mod exit;
 mod group;
+mod history;
 mod hosting;
 mod joining;
 mod links;

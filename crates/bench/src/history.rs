@@ -89,8 +89,6 @@ pub struct HeadHistory {
     pub probes: Vec<Probe>,
     /// Certificates that members showed, the last of each survivor among them.
     pub sightings: Vec<Sighting>,
-    /// The members that, at the end, refused to show snapshot 1 because it was pruned.
-    pub pruned: Vec<usize>,
     /// The other owners of the last snapshot, as a member lists them.
     pub pages: Vec<Page>,
     pub ledger: OnLedger,
@@ -150,6 +148,8 @@ pub struct Probe {
     /// The highest that any member had told any client was saved, before the read.
     pub told: u64,
     pub says_closing: bool,
+    /// The last snapshot in the member's history, and the bytes up to it. None while it has a hole.
+    pub history: Option<(u64, u64)>,
     pub read: Option<Read>,
     pub followed: Vec<u64>,
 }

@@ -29,6 +29,7 @@ pub struct Report {
     pub slowest_block_ms: u64,
     pub peak_member_rss_mib: f64,
     pub member_cpu_us_per_transfer: f64,
+    pub history_bytes_per_transfer: Option<f64>,
     pub driver_cores: f64,
     pub recoveries: Vec<RecoveryReport>,
     pub faults: Vec<FaultReport>,
@@ -143,6 +144,10 @@ impl Report {
             slowest_block_ms: record.slowest_block_ms,
             peak_member_rss_mib: record.peak_member_rss_mib,
             member_cpu_us_per_transfer: per(record.member_cpu_us, checks),
+            history_bytes_per_transfer: heads
+                .iter()
+                .filter_map(|h| h.history_bytes_per_transfer)
+                .reduce(f64::max),
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
             recoveries: recoveries.collect(),
             faults: workload.faults.iter().map(|it| FaultReport::new(it, &all.seconds)).collect(),
@@ -193,6 +198,9 @@ impl Report {
         writeln!(f, "slowest block       {} ms late", self.slowest_block_ms)?;
         writeln!(f, "member memory       {:.0} MiB at most", self.peak_member_rss_mib)?;
         writeln!(f, "member CPU          {:.1} us a transfer", self.member_cpu_us_per_transfer)?;
+        if let Some(bytes) = self.history_bytes_per_transfer {
+            writeln!(f, "history             {bytes:.0} bytes a transfer")?;
+        }
         writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)
     }
 }

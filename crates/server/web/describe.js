@@ -3,6 +3,7 @@
 /** A member stops saving when its view of the ledger is older than this. */
 const LEASE_BLOCKS = 5;
 const LOW_DISK_SHARE = 0.1;
+const LOW_DISK_DAYS = 7;
 const GIB = 2 ** 30;
 
 const whole = (value) => BigInt(value).toLocaleString("en");
@@ -71,6 +72,9 @@ function verdict(status) {
     ...status.peer_reports.map(peerReport),
     lacksSlack(status) && "The group has no slack: losing another node can stop the head.",
     status.obstacle && `This member is held up: ${status.obstacle}.`,
+    status.history.missing_snapshots > 0 &&
+      `History is being filled in: ${counted(status.history.missing_snapshots, "snapshot")} to go.`,
+    ...status.history.troubles.map((trouble) => `Trouble: ${trouble}.`),
     status.proposes_end &&
       status.condition !== "settled" &&
       "This member proposes to end the head.",
@@ -170,7 +174,7 @@ function cards(status) {
     transit: ledger ? transit(status, ledger) : unknown,
     ledger: ledger ? lag(ledger) : unanswered,
     fuel: ledger ? fuel(ledger, isSettled) : unknown,
-    disk: disk ? space(disk) : unknown,
+    disk: disk ? space(disk, status.history) : unknown,
   };
 }
 
@@ -197,9 +201,13 @@ function fuel({ fuel, has_dispute_reserve, needs_fuel }, isSettled) {
   return { value: whole(fuel), note: "Too little for a dispute: pay the fuel key", tone: "bad" };
 }
 
-function space({ free_bytes, total_bytes }) {
+function space({ free_bytes, total_bytes }, { bytes, days_until_full }) {
   const share = free_bytes / Math.max(total_bytes, 1);
   const value = `${rough(free_bytes / GIB)} GiB`;
-  const note = `${Math.floor(100 * share)}% of ${rough(total_bytes / GIB)} GiB`;
-  return share < LOW_DISK_SHARE ? { value, note: `Low: ${note}`, tone: "warn" } : { value, note };
+  const note =
+    `${Math.floor(100 * share)}% of ${rough(total_bytes / GIB)} GiB\n` +
+    `History: ${rough(bytes / GIB)} GiB` +
+    (days_until_full === null ? "" : `\nFull in ${rough(days_until_full)} days`);
+  const isLow = share < LOW_DISK_SHARE || (days_until_full ?? Infinity) < LOW_DISK_DAYS;
+  return isLow ? { value, note: `Low: ${note}`, tone: "warn" } : { value, note };
 }

@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p headwater-store --bench log -- --help`
 
+mod measures;
+
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -11,6 +13,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use headwater_format::*;
 use headwater_store::{Archive, Backlog, Horizon, Log, RealDisk, Record, StoreConfig, open};
+use measures::{percentiles, resources};
 
 const MEMBERS: usize = 16;
 const LOOK_UPS: u64 = 5000;
@@ -153,21 +156,6 @@ fn write_checkpoint(archive: &Archive, options: &Options, after: Duration) {
             .for_each(|_| archive.put_pieces(number, &[&piece]).unwrap());
         archive.finish_checkpoint(number).unwrap();
     }
-}
-
-fn percentiles(mut times: Vec<Duration>) -> String {
-    times.sort();
-    let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
-    format!("{:.2} / {:.2} / {:.1} / {:.0}", at(0.5), at(0.99), at(0.999), at(1.0))
-}
-
-/// The process's CPU seconds so far, and its peak memory in MiB.
-fn resources() -> (f64, u64) {
-    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
-    let ticks: f64 = stat.split(' ').skip(13).take(2).map(|it| it.parse::<f64>().unwrap()).sum();
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    (ticks / 100.0, peak.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10)
 }
 
 fn main() {

@@ -71,13 +71,9 @@ fn owed(case: Case, breaches: &mut Breaches) {
     let mut owed = BTreeMap::new();
     for heard in &case.head.heard {
         let debt = (heard.step as usize, heard.member);
-        // With its history cut, a member cannot tell an input that never existed from one that
-        // the transfer itself spent long ago. No better answer than `unknown` can ever follow.
-        let is_unknowable = case.head.plan.steps[debt.0].kind == Kind::UnknownInput
-            && case.head.pruned.contains(&heard.member.into());
         match heard.verdict {
             Verdict::Pending => _ = owed.insert(debt, ""),
-            Verdict::Unknown if !is_unknowable => {
+            Verdict::Unknown => {
                 owed.entry(debt).and_modify(|last| *last = " but `unknown`");
             }
             _ => _ = owed.remove(&debt),

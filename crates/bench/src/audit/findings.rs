@@ -34,6 +34,9 @@ pub struct HeadSummary {
     pub close_height: Option<u64>,
     /// Of other owners, once the head has settled.
     pub unpaid_pages: Option<u64>,
+    /// None if the traffic was too short to fill two parts of history.
+    #[serde(default)]
+    pub history_bytes_per_transfer: Option<f64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

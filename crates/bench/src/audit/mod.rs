@@ -18,6 +18,7 @@ use rayon::prelude::*;
 pub use findings::*;
 
 use crate::history::{HeadHistory, History};
+use crate::plan::Kind;
 use crate::workload::Workload;
 
 /// Further breaches of a rule in one head are only counted.
@@ -83,6 +84,7 @@ fn audit_head(case: Case) -> Findings {
     let mut summary = HeadSummary::new(case.head.head, case.head.manifest.members.len());
     waits::measure(case, &mut summary, &mut findings);
     deadlines::check(case, &model, &mut summary, &mut findings);
+    summary.history_bytes_per_transfer = history_bytes_per_transfer(case.head);
     findings.heads.push(summary);
     let place = format!("head {}", case.head.head);
     findings.violations = std::mem::take(breaches).lines(&place);
@@ -90,6 +92,22 @@ fn audit_head(case: Case) -> Findings {
         *text = format!("{place}: {text}");
     }
     findings
+}
+
+/// How members' history grew between the first and the last look at each, after the set-up.
+fn history_bytes_per_transfer(head: &HeadHistory) -> Option<f64> {
+    let set_up = head.plan.steps_of(Kind::Load).map(|step| head.traces[step].snapshot).max();
+    let growth = |member: usize| {
+        let own = head.probes.iter().filter(|probe| probe.member == member);
+        let mut sizes =
+            own.filter_map(|it| it.history).filter(|it| Some(it.0) >= set_up.max(Some(1)));
+        let ((first, before), (last, after)) = (sizes.next()?, sizes.next_back()?);
+        let snapshots = head.snapshots.get(first as usize..last as usize)?;
+        Some((after.checked_sub(before)?, snapshots.iter().map(|it| it.ids.len()).sum::<usize>()))
+    };
+    let all = (0..head.manifest.members.len()).filter_map(growth);
+    let (bytes, transfers) = all.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+    (transfers > 0).then(|| bytes as f64 / transfers as f64)
 }
 
 /// Rule 10.

@@ -234,7 +234,6 @@ impl Clients {
         observer.catch_up(if is_closed { 0 } else { on_ledger.certificate.number() }, clock).await;
         let pages = if is_closed { Vec::new() } else { observer.pages(clock).await };
         observer.sight_all(clock).await;
-        let pruned = observer.pruned(clock).await;
         let mut seen = std::mem::take(&mut *observer.seen.lock());
         if let Some(error) = seen.last_error {
             stage.note(format!("head {head}: some snapshots could not be fetched: {error}"));
@@ -257,7 +256,6 @@ impl Clients {
             snapshots: seen.snapshots,
             probes: seen.probes,
             sightings: seen.sightings,
-            pruned,
             pages,
             ledger: OnLedger { height, head: on_ledger, payouts: Vec::new(), deposits },
         })

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use headwater_client::Client;
 use headwater_client::api::{
-    Condition, ErrorCode, Follow, MAX_LIMIT, SavedRound, ServerFrame, SnapshotsQuery,
+    Condition, Follow, MAX_LIMIT, SavedRound, ServerFrame, SnapshotsQuery,
 };
 use headwater_format::{Certificate, Page};
 use parking_lot::Mutex;
@@ -74,7 +74,7 @@ impl Observer {
         self.seen.lock().snapshots.len() as u64
     }
 
-    /// Runs until dropped. Snapshots are fetched now because members prune them, and may vanish.
+    /// Runs until dropped. Snapshots are fetched now because members may vanish.
     pub async fn watch(&self, clock: Clock) {
         let fetching = async {
             loop {
@@ -141,13 +141,15 @@ impl Observer {
         let Ok(Ok(status)) = timeout(CALL_PATIENCE, self.clients[member].status()).await else {
             return;
         };
-        let status = status.member;
+        let (status, kept) = (status.member, status.history);
+        let is_whole = kept.missing_snapshots == 0 && kept.stored_bytes.is_none();
         let mut probe = Probe {
             at_us: clock.now_us(),
             member,
             signed: self.signed[member].fetch_max(status.signed, Relaxed).max(status.signed),
             told: self.board.told.load(Relaxed),
             says_closing: matches!(status.condition, Condition::Closing | Condition::Settled),
+            history: is_whole.then_some((kept.written_through, kept.bytes)),
             read: None,
             followed: Vec::new(),
         };
@@ -189,19 +191,6 @@ impl Observer {
                 self.sight(member, &kit.certificate);
             }
         }
-    }
-
-    /// The members whose history no longer starts with the head.
-    pub async fn pruned(&self, clock: Clock) -> Vec<usize> {
-        let mut pruned = Vec::new();
-        for member in self.present(clock.now_us()) {
-            let query = SnapshotsQuery { after: Some(0), limit: Some(1), wait_ms: None };
-            let reply = timeout(CALL_PATIENCE, self.clients[member].history(query)).await;
-            if matches!(reply, Ok(Err(error)) if error.code() == Some(ErrorCode::Pruned)) {
-                pruned.push(member);
-            }
-        }
-        pruned
     }
 
     /// Every page of other owners that a member will give. Also fetches the snapshots up to theirs.

@@ -18,7 +18,7 @@ use super::config::{HistoryConfig, S3Config};
 
 /// A call may take this long, and as long again for each mebibyte.
 const PATIENCE: Duration = Duration::from_secs(5);
-const LISTING_PATIENCE: Duration = Duration::from_secs(60);
+const LISTING_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 enum Kind {

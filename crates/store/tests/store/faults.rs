@@ -79,7 +79,7 @@ fn a_crash_at_any_write_keeps_all_that_was_acknowledged() {
         let mut whole = Trial::new(0, script);
         (0..STEPS).try_for_each(|_| whole.step()).unwrap();
         assert!(whole.archive.rounds().start > 1, "the script must reach pruning");
-        for writes in 0..whole.disk.writes() {
+        let crash_after = |writes| {
             let mut trial = Trial::new(writes, script);
             trial.disk.fail_after_writes(writes);
             let _ = (0..STEPS).try_for_each(|_| trial.step());
@@ -88,7 +88,14 @@ fn a_crash_at_any_write_keeps_all_that_was_acknowledged() {
             (0..3).try_for_each(|_| trial.step()).unwrap();
             trial.disk.crash();
             trial.reopen();
-        }
+        };
+        let (next, all) = (AtomicU64::new(0), whole.disk.writes());
+        let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|writes| *writes < all);
+        thread::scope(|scope| {
+            for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+                scope.spawn(|| std::iter::from_fn(take).for_each(crash_after));
+            }
+        });
     }
 }
 

@@ -10,18 +10,18 @@ use headwater_store::{
 use crate::head::*;
 use crate::model::{MANIFEST, key, saved};
 
-const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
+pub const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 const CAROL: u8 = 43;
 
 /// A head, and each transfer with the snapshot that saved it.
-struct Past {
-    head: Head,
-    paid: Vec<(Transfer, u64)>,
+pub struct Past {
+    pub head: Head,
+    pub paid: Vec<(Transfer, u64)>,
 }
 
 impl Past {
     /// Alice pays Bob in every round, and Carol once. The log keeps only its newest segments.
-    fn new(mut head: Head, rounds: u64) -> Self {
+    pub fn new(mut head: Head, rounds: u64) -> Self {
         let (mut coin, mut left, mut paid) =
             (head.deposit(vec![alices(10_000)])[0], 10_000, vec![]);
         for round in 0..rounds {
@@ -42,7 +42,7 @@ impl Past {
         self.head.state.header().number
     }
 
-    fn answer(&self, archive: &Archive, transfer: &Transfer) -> Answer {
+    pub fn answer(&self, archive: &Archive, transfer: &Transfer) -> Answer {
         archive.verdict(transfer.id(), None, None, saved(self.last())).unwrap()
     }
 
@@ -56,7 +56,7 @@ impl Past {
         Ok(all)
     }
 
-    fn assert_whole(&self, archive: &Archive) {
+    pub fn assert_whole(&self, archive: &Archive) {
         let at = saved(self.last());
         for (transfer, snapshot) in &self.paid {
             assert_eq!(self.answer(archive, transfer), Answer::Saved { snapshot: *snapshot });
@@ -86,7 +86,7 @@ impl Past {
     }
 
     /// Another member, whose disk is new. It has the last round.
-    fn newcomer(&self) -> Head {
+    pub fn newcomer(&self) -> Head {
         self.head.copy_from(self.last())
     }
 }
@@ -103,14 +103,14 @@ fn offer(from: &Archive, to: &Archive) -> Option<Vec<u8>> {
 }
 
 /// Takes all that `from` can give.
-fn fill(from: &Archive, to: &Archive) {
+pub fn fill(from: &Archive, to: &Archive) {
     while offer(from, to).is_some_and(|it| to.fill_history(&MANIFEST, &it).unwrap() == Filled::Some)
     {
     }
     to.pause_filling(0, false).unwrap();
 }
 
-fn files(head: &Head, suffix: &str) -> Vec<String> {
+pub fn files(head: &Head, suffix: &str) -> Vec<String> {
     head.disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
 }
 

@@ -8,5 +8,6 @@ mod faults;
 mod head;
 mod history;
 mod model;
+mod object_store;
 mod payments;
 mod stored_format;

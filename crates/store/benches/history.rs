@@ -1,0 +1,256 @@
+//! Writes a history of any length with the main job's kind of traffic, and then reads it in a fresh
+//! process: its size, and what a start, a look-up, a receipt and a feed cost.
+//!
+//! `cargo bench -p headwater-store --bench history -- --help`
+
+mod measures;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, io, process::Command, thread};
+
+use borsh::BorshDeserialize;
+use clap::Parser;
+use headwater_format::*;
+use headwater_store::{
+    Archive, Backlog, Cursor, Horizon, Log, Party, RealDisk, Record, StoreConfig, open,
+};
+use measures::{percentiles, resources};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+const MEMBERS: usize = 16;
+const ACCOUNTS: f64 = 190_000.0;
+/// Inputs and outputs, each shape as often as in `busy-head.toml`.
+const SHAPES: [((usize, usize), usize); 5] =
+    [((1, 2), 5), ((2, 2), 8), ((2, 1), 4), ((1, 1), 2), ((3, 2), 1)];
+const MAKERS: u64 = 6;
+/// One append has the rounds of this many transfers.
+const BATCH_TRANSFERS: u64 = 5000;
+const QUESTIONS: u64 = 2000;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 1_000_000)]
+    transfers: u64,
+    /// Transfers a second. Headers' times run as at 20,000, whatever this is.
+    #[arg(long, default_value_t = 500_000)]
+    rate: u64,
+    #[arg(long, default_value_t = 50)]
+    round_transfers: u64,
+    /// Where to put the files, which are removed afterwards.
+    #[arg(long, default_value = ".")]
+    directory: PathBuf,
+    /// Only reads the history in `directory`.
+    #[arg(long, hide = true)]
+    read: bool,
+    /// Cargo passes this.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+fn start(path: &Path) -> (Log, Archive) {
+    let disk = Arc::new(RealDisk::open(path).unwrap());
+    let (log, archive, _) = open(disk, HeadId::default(), StoreConfig::default()).unwrap();
+    (log, archive)
+}
+
+fn random(seed: u64) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::seed_from_u64(seed)
+}
+
+/// One in ten is its own owner. The rest belong to a firm.
+fn address(account: u64) -> Address {
+    let key = |seed: u64| PublicKey(random(!seed).random());
+    match account % 10 {
+        9 => Address::owner_only(key(account)),
+        _ => Address {
+            owner: key((1 << 32) + account % MEMBERS as u64),
+            account: Some(key(account)),
+        },
+    }
+}
+
+/// Payers and payees follow Zipf's law, with the exponents 0.8 and 1.
+fn transfer(nonce: u64) -> (Transfer, Entry) {
+    let mut rng = random(nonce);
+    let mut shapes = SHAPES.iter().flat_map(|(shape, share)| std::iter::repeat_n(*shape, *share));
+    let (inputs, outputs) = shapes.nth(rng.random_range(0..20)).unwrap();
+    let payer = address((ACCOUNTS * rng.random::<f64>().powi(5)) as u64);
+    let payee = address(ACCOUNTS as u64 - ACCOUNTS.powf(rng.random()) as u64);
+    let output = |address| Output::new(rng.random_range(1..1 << 20), address);
+    let outputs: Vec<_> = [payee, payer].into_iter().take(outputs).map(output).collect();
+    let debit = Entry { amount: outputs.iter().map(|it| it.amount).sum(), address: payer };
+    let body = Body::new((0..inputs).map(|_| EntryId(rng.random())).collect(), outputs);
+    let body = Body { valid_from: Some(7), valid_until: Some(9000), ..body };
+    let witness =
+        Witness { key: payer.account.unwrap_or(payer.owner), signature: Signature(rng.random()) };
+    (Transfer { body, witnesses: vec![witness] }, debit)
+}
+
+/// Its hashes and signatures are noise, which the store does not check.
+fn records(number: u64, count: u64) -> [Record; 2] {
+    let (transfers, debits): (Vec<_>, Vec<_>) =
+        (number * count..(number + 1) * count).map(transfer).unzip();
+    let (bytes, mut rng) = (transfers.iter().map(encode).collect::<Vec<_>>(), random(number << 32));
+    let (salt, chunks, proposals) = (Some(Salt::default()), Vec::new(), Proposals::default());
+    let seal = Seal { round: number, salt, chunks, clock_ms: 0, final_height: 0, proposals };
+    let mut parts =
+        vec![Part { seal, signature: Signature::default(), chunks: Vec::new() }; MEMBERS];
+    parts[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
+    let mut header: Header = Header::deserialize(&mut &[&[1], &[0; 500][..]].concat()[..]).unwrap();
+    let (manifest, record) = (Hash::default(), Hash(rng.random()));
+    (header.version, header.number) =
+        (HeaderVersion::V2 { manifest, record, time_fall: None }, number);
+    [header.previous, header.inputs, header.transfers_root, header.other_owners.root] =
+        [(); 4].map(|()| Hash(rng.random()));
+    header.member_totals = (0..MEMBERS).map(|_| (1 << 40) + rng.random_range(0..1 << 24)).collect();
+    (header.transfer_count, header.time_ms) = (count as u32, number * count / 20);
+    let signatures = (0..MEMBERS).map(|_| Signature(rng.random())).collect();
+    let certificate = Certificate { header: header.clone(), signatures, unpaid: Vec::new() };
+    let inputs = RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() };
+    let (ids, debits) = (transfers.iter().map(Transfer::id).collect(), (0..).zip(debits).collect());
+    let results = RoundResults { ids, skipped: Vec::new(), debits };
+    [
+        Record::Round(Arc::new(Round { header, inputs, results })),
+        Record::Certified(Arc::new(certificate)),
+    ]
+}
+
+/// Runs `step` as a node does, and returns the seconds that it took in all.
+fn repeat(done: &AtomicBool, step: impl Fn() -> io::Result<Backlog>) -> f64 {
+    let mut busy = Duration::ZERO;
+    loop {
+        let (was_done, began) = (done.load(Relaxed), Instant::now());
+        let backlog = step().unwrap();
+        busy += began.elapsed();
+        match backlog {
+            Backlog::None if was_done => return busy.as_secs_f64(),
+            Backlog::Large => {}
+            _ => thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+fn write(options: &Options, path: &Path) {
+    let ((mut log, archive), count) = (start(path), options.round_transfers);
+    let (rounds, batch) = (options.transfers / count, BATCH_TRANSFERS.div_ceil(count));
+    let (logged, written, began) = (AtomicBool::new(false), AtomicBool::new(false), Instant::now());
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| repeat(&logged, || archive.write_history()));
+        let tidying = scope.spawn(|| repeat(&written, || archive.tidy_history()));
+        let upkeep =
+            || archive.upkeep(archive.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
+        let written = &written;
+        scope.spawn(move || repeat(written, upkeep));
+        let maker = |maker: u64| {
+            let (send, batches) = mpsc::sync_channel::<Vec<Record>>(2);
+            let make = move |first: u64| {
+                (first..=rounds).take(batch as usize).flat_map(|it| records(it, count)).collect()
+            };
+            let firsts = (1 + maker * batch..=rounds).step_by((MAKERS * batch) as usize);
+            scope.spawn(move || firsts.map(make).try_for_each(|records| send.send(records)));
+            batches
+        };
+        let (makers, mut most_behind): (Vec<_>, _) = ((0..MAKERS).map(maker).collect(), 0);
+        for records in makers.iter().cycle().map_while(|batches| batches.recv().ok()) {
+            log.append(&records).unwrap();
+            let newest = archive.rounds().end - 1;
+            most_behind = most_behind
+                .max(newest.saturating_sub(archive.history_status(0).unwrap().written_through));
+            let due = Duration::from_secs_f64((newest * count) as f64 / options.rate as f64);
+            thread::sleep(due.saturating_sub(began.elapsed()));
+        }
+        let rate = options.transfers as f64 / began.elapsed().as_secs_f64();
+        logged.store(true, Relaxed);
+        let writing = writing.join().unwrap();
+        written.store(true, Relaxed);
+        let [writing, tidying] =
+            [writing, tidying.join().unwrap()].map(|it| it * 1e6 / options.transfers as f64);
+        println!("logged {rate:.0}/s; parts were at most {} transfers behind", most_behind * count);
+        println!("a transfer took {writing:.2} us to write, and {tidying:.2} us to merge");
+    });
+    // The log would answer for its own rounds, which are most of a short history.
+    log.append(&[Record::Rebase(rounds)]).unwrap();
+    repeat(&written, || archive.upkeep(0).and_then(|_| archive.tidy_history()));
+}
+
+fn files(path: &Path, kind: &str) -> Vec<fs::File> {
+    let all = path.join("history").read_dir().unwrap().map(|file| file.unwrap().path());
+    all.filter(|it| it.extension() == Some(kind.as_ref()))
+        .map(|it| fs::File::open(it).unwrap())
+        .collect()
+}
+
+fn read(options: &Options, path: &Path) {
+    let began = Instant::now();
+    let ((_log, archive), count) = (start(path), options.round_transfers);
+    println!("opened in {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
+    for kind in ["part", "index"] {
+        let files = files(path, kind);
+        let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+        println!(
+            "{kind}: {} files, {:.1} bytes a transfer",
+            files.len(),
+            bytes as f64 / options.transfers as f64
+        );
+    }
+    let at = Horizon { saved: options.transfers / count, settled: true };
+    let old = |rng: &mut Xoshiro256PlusPlus| {
+        transfer(rng.random_range(count..options.transfers * 9 / 10)).0
+    };
+    let verdict = |it: Transfer| archive.verdict(it.id(), Some(&encode(&it)), None, at).unwrap();
+    let feed =
+        |account| archive.payments(Party::Address(address(account)), Cursor::default(), 10, at);
+    let questions: [(&str, &dyn Fn(&mut Xoshiro256PlusPlus) -> bool); 4] = [
+        ("hit", &|rng| matches!(verdict(old(rng)), Answer::Saved { .. })),
+        ("miss", &|rng| matches!(verdict(transfer(rng.random()).0), Answer::Rejected(_))),
+        ("receipt", &|rng| archive.receipt(old(rng).id(), at, Vec::new()).unwrap().is_some()),
+        ("10 movements", &|rng| feed(rng.random_range(1000..5000)).is_ok()),
+    ];
+    println!("p50 / p99 / p99.9 / max in ms, from the page cache and then from the disk:");
+    let rng = &mut random(0);
+    for (name, ask) in questions {
+        let mut time = |questions| {
+            let timed = |_| {
+                let began = Instant::now();
+                assert!(ask(rng), "a wrong answer to: {name}");
+                began.elapsed()
+            };
+            percentiles((0..questions).map(timed).collect())
+        };
+        let all = || files(path, "part").into_iter().chain(files(path, "index"));
+        all().for_each(|mut file| _ = io::copy(&mut file, &mut io::sink()).unwrap());
+        let cached = time(QUESTIONS);
+        all().for_each(|file| {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap()
+        });
+        println!("{name:13}{cached:30}{}", time(QUESTIONS / 10));
+    }
+    println!("peak memory {} MiB", resources().1);
+}
+
+fn main() {
+    let options = Options::parse();
+    if options.read {
+        return read(&options, &options.directory);
+    }
+    let directory = tempfile::tempdir_in(&options.directory).unwrap();
+    write(&options, directory.path());
+    println!("peak memory while writing, with the made-up traffic, {} MiB", resources().1);
+    let sizes = [
+        format!("--transfers={}", options.transfers),
+        format!("--round-transfers={}", options.round_transfers),
+    ];
+    let mut reader = Command::new(std::env::current_exe().unwrap());
+    assert!(
+        reader
+            .args(sizes)
+            .args(["--read", "--directory"])
+            .arg(directory.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+}
