@@ -7,7 +7,7 @@ use headwater_reconcile::{Archive, Archiver, Verified, verify};
 use super::client::NodeArgs;
 use crate::output::Output;
 
-/// Save a head's history before members prune it, or check what was saved.
+/// Save a copy of a head's history, or check one.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

@@ -12,5 +12,6 @@ mod process;
 
 pub use devnet::{Devnet, wait_for};
 pub use plan::*;
+pub use ports::Ports;
 pub use process::{Process, die_with_parent};
 pub use rustix::process::Signal;

@@ -203,7 +203,8 @@ fn read(options: &Options, path: &Path) {
     let verdict = |it: Transfer| archive.verdict(it.id(), Some(&encode(&it)), None, at).unwrap();
     let feed =
         |account| archive.payments(Party::Address(address(account)), Cursor::default(), 10, at);
-    let questions: [(&str, &dyn Fn(&mut Xoshiro256PlusPlus) -> bool); 4] = [
+    type Question<'a> = &'a dyn Fn(&mut Xoshiro256PlusPlus) -> bool;
+    let questions: [(&str, Question); 4] = [
         ("hit", &|rng| matches!(verdict(old(rng)), Answer::Saved { .. })),
         ("miss", &|rng| matches!(verdict(transfer(rng.random()).0), Answer::Rejected(_))),
         ("receipt", &|rng| archive.receipt(old(rng).id(), at, Vec::new()).unwrap().is_some()),
