@@ -7,9 +7,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, Signal, wait_for};
 use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
-use headwater_format::{Address, Body, Certificate, Entry, Output, SecretKey};
+use headwater_format::{Address, Body, Certificate, Entry, Hash, Output, SecretKey, ViewQuery};
 use headwater_guard::fuel_plan;
 use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
+use headwater_marks::{Contact, Memory};
+use headwater_tower::TowerClient;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -249,6 +251,32 @@ async fn an_idle_member_notices_a_lost_watchtower_and_fills_its_empty_disk() -> 
     stage.devnet.close_with(CHEAT, stale).await?;
     stage.see_dispute_through(saved).await?;
     assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn marks_that_cannot_be_rebuilt_hold_up_saves_until_a_later_header_is_final() -> Result<()> {
+    let (stage, _tower) = Stage::with_watchtower().await?;
+    let net = &stage.devnet;
+    let payment = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
+    net.member(HONEST).kill();
+    std::fs::remove_dir_all(net.data_folder(HONEST))?;
+    // What the lost disk had signed, and no peer admits to.
+    let (url, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
+    let tower = TowerClient::new(url, token, None)?;
+    let mut memory = Memory::of(tower.best().await?.context("it has a certificate")?.into());
+    let hidden = memory.highest() + 20;
+    (hidden - 10..=hidden).for_each(|number| assert!(memory.mark(number, Hash([7; 32]))));
+    let mut connection = tower.connect().await?;
+    connection.send(&Contact { memory, ..Contact::default() }).await?;
+    assert_eq!(connection.reply().await?.memory.highest(), hidden);
+
+    net.member(HONEST).start()?;
+    wait_for_log(net.member(HONEST), "could not be rebuilt").await;
+    net.save(CHEAT, &payment).await?;
+    let (head, fuel) = (net.plan().manifests[0].head_id(), SecretKey::generate().public());
+    let query = ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
+    assert!(net.ledger_client().view(&query, None).await?.final_number >= hidden);
     Ok(())
 }
 

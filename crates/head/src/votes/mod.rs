@@ -7,14 +7,14 @@ mod certificates;
 mod holds;
 mod loss;
 mod rivals;
+mod safeguards;
 mod signing;
 mod tower;
 
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, Hash, HeadView, Header, Hold, Signature};
-use headwater_marks::Reply as TowerReply;
+use headwater_format::{Certificate, Hash, Header, Hold, Signature};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
@@ -28,7 +28,6 @@ pub(crate) use self::tower::Tower;
 use crate::config::Identity;
 use crate::jobs::Task;
 use crate::jobs::load::{Executed, LogEnd};
-use crate::ledger::LedgerView;
 use crate::links::Links;
 use crate::message::{MAX_LISTED_CERTIFICATES, Message, Offence};
 use crate::notice::Notice;
@@ -160,83 +159,6 @@ impl Votes {
         Ok(())
     }
 
-    pub fn on_tower(
-        &mut self,
-        reply: TowerReply,
-        life: &Lifecycle,
-        links: &Links,
-        out: &mut Outbox,
-    ) {
-        let certificate = reply.memory.certificate().cloned();
-        if !certificate.clone().is_none_or(|certificate| self.learn(certificate, life, links, out))
-        {
-            return out.notify(Notice::FalseTowerCertificate);
-        }
-        // One that was no news has not been verified.
-        let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
-        self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
-        self.tower.on_reply(reply, self.certificates.own(life));
-    }
-
-    pub fn ask_tower(&mut self, asked_us: Option<u64>, out: &mut Outbox) {
-        self.tower.ask(asked_us, out);
-    }
-
-    pub fn on_tower_lost(&mut self) {
-        self.tower.on_lost();
-    }
-
-    pub fn on_view(&mut self, view: &HeadView, life: &Lifecycle, links: &Links, out: &mut Outbox) {
-        self.rivals.on_view(view, &self.certificates);
-        if let Some(head) = &view.head {
-            self.learn(Arc::new(head.certificate.clone()), life, links, out);
-        }
-    }
-
-    pub fn on_rival(&mut self, number: u64) {
-        self.rivals.on_found(number);
-    }
-
-    pub fn on_header_compared(&mut self, number: u64, hash: Hash, is_own: Option<bool>) {
-        self.rivals.on_compared(number, hash, is_own);
-    }
-
-    /// The number of a certified header that is not on this member's chain, once.
-    pub fn find_rival(&mut self, life: &Lifecycle, out: &mut Outbox) -> Option<u64> {
-        // In a group, only the leader decides to close.
-        if life.is_follower() {
-            return None;
-        }
-        self.rivals.check(&self.certificates, out);
-        self.rivals.take_found()
-    }
-
-    /// This member has signed, or may have signed, what its log lacks.
-    pub fn on_data_lost(&mut self, life: &Lifecycle, out: &mut Outbox) {
-        // What a follower lacks, the rest of its group has.
-        if !life.is_follower() {
-            self.loss.on_noticed(self.certificates.best_number(), out);
-        }
-    }
-
-    pub fn on_caught_up(&mut self, out: &mut Outbox) {
-        self.loss.on_caught_up(self.certificates.best_number(), out);
-    }
-
-    /// The ledger must get a header with at least this number, to refuse what was signed before.
-    pub fn least_to_publish(&self) -> Option<u64> {
-        // A doubt comes first, as it keeps the head from getting any further.
-        self.tower.doubt().map(|doubt| doubt.through).or(self.loss.least_to_publish())
-    }
-
-    /// Whether to seal `round` at once, with or without transfers, to get such a header.
-    pub fn needs_round(&self, round: u64) -> bool {
-        // Marked rounds were open before, though this process may not know what was saved then.
-        let marked = self.tower.doubt().map(|doubt| doubt.through).max(self.tower.highest_mark());
-        let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS;
-        Some(round) <= marked || (is_open && Some(round) <= self.loss.least_to_publish())
-    }
-
     pub fn on_close(&mut self) {
         self.certificates.count_as_own(self.certificates.best().cloned());
     }
@@ -336,15 +258,6 @@ impl Votes {
         if is_best && (life.is_closing() || !has_signed) {
             links.broadcast(Message::Certificates(vec![certificate]), out);
         }
-    }
-
-    /// A mark goes out as soon as its round has run, so that both disks sync at the same time.
-    pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
-        let certificates = &self.certificates;
-        let is_level = certificates.is_certified(certificates.best_number());
-        let may_mark = is_level && life.may_vote() && ledger.view().is_some();
-        let headers = self.signing.headers().filter(|_| may_mark);
-        self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
     }
 
     /// Holds the newest snapshot that this member, and its watchtower, can enforce.
