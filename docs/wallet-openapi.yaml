@@ -13,6 +13,20 @@ security:
 
 paths:
   /v1/payments:
+    get:
+      operationId: payments
+      summary: List the ids that have ended, in the order of history
+      description: The order and the cursors are the same in every wallet with these accounts.
+      x-scope: read
+      parameters:
+        - { name: from, in: query, description: "An earlier `next`, or a snapshot number.", schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - { name: pending, in: query, description: "Instead, list the oldest pending ids.", schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payments" } } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: pay
       summary: Pay an address in the head, once for this id
@@ -28,6 +42,36 @@ paths:
         "200":
           description: The payment, final unless the wait ran out
           content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/batches:
+    post:
+      operationId: payAll
+      summary: Pay up to 10,000 orders, each once for its id
+      description: One bad order refuses the whole batch. Send again those that are not final.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+      responses:
+        "200":
+          description: One item for each order, in the same order
+          content: { application/json: { schema: { $ref: "#/components/schemas/BatchReport" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/incoming:
+    get:
+      operationId: incoming
+      summary: List the new money in an account, oldest first. Its own change is never listed.
+      x-scope: read
+      parameters:
+        - { name: account, in: query, description: Needed if there are several., schema: { type: string } }
+        - { name: from, in: query, description: "An earlier `next` or `cursor`, a snapshot number, or `now`. Without it, the head's start.", schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - { name: wait_ms, in: query, description: How long to wait if there is none yet., schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
+      responses:
+        "200":
+          description: One page. It can be empty although `caught_up` is false.
+          content: { application/json: { schema: { $ref: "#/components/schemas/IncomingPage" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/withdrawals:
     post:
@@ -85,6 +129,14 @@ paths:
           description: The status
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Get the status for Prometheus
+      x-scope: read
+      responses:
+        "200": { description: OpenMetrics text, content: { application/openmetrics-text: {} } }
+        default: { $ref: "#/components/responses/Error" }
   /healthz:
     get:
       operationId: health
@@ -102,6 +154,17 @@ paths:
         "200": { description: It has, content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Error" }
 
+webhooks:
+  incoming:
+    post:
+      summary: New money, posted in order until the answer is a 2xx
+      description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/wallet.md says.
+      security: []
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/WebhookBody" } } }
+      responses:
+        "2XX": { description: It is stored }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
@@ -116,6 +179,10 @@ components:
       in: query
       description: The order's. Needed only for an unknown id, where history is gone.
       schema: { $ref: "#/components/schemas/Time" }
+    limit:
+      name: limit
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
     wait:
       name: wait_ms
       in: query
@@ -148,9 +215,9 @@ components:
     Payment:
       type: object
       description: The order's fields are missing for an unpaid id that this wallet had no order for.
-      required: [id, status, final, message]
+      required: [status, final, message]
       properties:
-        id: { $ref: "#/components/schemas/PaymentId" }
+        id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of." }
         status: { enum: [pending, saved, cancelled, failed] }
         final: { type: boolean }
         from: { $ref: "#/components/schemas/Address" }
@@ -167,6 +234,60 @@ components:
             When failed, `insufficient_funds` or `head_settled`. When pending, the member's latest
             refusal, with the codes of the client API.
         message: { type: string }
+    Payments:
+      type: object
+      required: [payments, caught_up]
+      properties:
+        payments: { type: array, items: { $ref: "#/components/schemas/Payment" } }
+        next: { type: string, description: The next request's `from`. Not with `pending`. }
+        caught_up: { type: boolean, description: Nothing from before the request is left to list. }
+    Batch:
+      type: object
+      required: [payments]
+      properties:
+        payments: { type: array, maxItems: 10000, items: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to] } }
+    BatchReport:
+      type: object
+      required: [payments]
+      properties:
+        payments:
+          type: array
+          items: { oneOf: [{ $ref: "#/components/schemas/Payment" }, { $ref: "#/components/schemas/Refused" }] }
+    Refused:
+      type: object
+      description: The error that this order would have got alone.
+      required: [id, error]
+      properties:
+        id: { $ref: "#/components/schemas/PaymentId" }
+        error: { $ref: "#/components/schemas/Error" }
+    Incoming:
+      type: object
+      required: [entry, account, kind, amount, from, reference, reference_hex, transfer, snapshot, time, cursor]
+      properties:
+        entry: { $ref: "#/components/schemas/Hash", description: No other incoming payment has the same. }
+        account: { type: string }
+        kind: { enum: [received, deposit] }
+        amount: { $ref: "#/components/schemas/Amount" }
+        from: { type: array, items: { $ref: "#/components/schemas/Address" } }
+        reference: { type: [string, "null"], description: Null if it is empty or is not text. }
+        reference_hex: { type: string }
+        transfer: { $ref: "#/components/schemas/Hash", description: The transfer or the deposit. }
+        snapshot: { $ref: "#/components/schemas/Count" }
+        time: { $ref: "#/components/schemas/Time" }
+        cursor: { type: string, description: The `from` that goes on just after it. }
+    IncomingPage:
+      type: object
+      required: [payments, next, caught_up]
+      properties:
+        payments: { type: array, items: { $ref: "#/components/schemas/Incoming" } }
+        next: { type: string, description: The next request's `from`. It moves on even if nothing was found. }
+        caught_up: { type: boolean }
+    WebhookBody:
+      type: object
+      required: [type, data]
+      properties:
+        type: { const: payment.incoming }
+        data: { $ref: "#/components/schemas/Incoming" }
     Payout:
       type: object
       description: A saved withdrawal on the main ledger.
@@ -200,7 +321,7 @@ components:
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
     Account:
       type: object
-      required: [address, head_address, available, free_entries, queued, journal]
+      required: [address, head_address, available, free_entries, queued, journal, webhook_cursor]
       properties:
         address: { $ref: "#/components/schemas/Address" }
         head_address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
@@ -208,6 +329,7 @@ components:
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
+        webhook_cursor: { type: [string, "null"], description: How far its incoming payments have been posted. }
     ErrorBody:
       type: object
       required: [error]
@@ -219,6 +341,7 @@ components:
       properties:
         code:
           enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
-                 conflict, pruned, too_large, rate_limited, busy, not_ready, stopping]
+                 conflict, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
         message: { type: string }
+        history_from: { $ref: "#/components/schemas/Count", description: "With `pruned`, for incoming payments: the first snapshot that is kept." }
         history_from_ms: { $ref: "#/components/schemas/Count", description: "With `pruned`: no history that is gone is later than this." }

@@ -7,6 +7,7 @@ use headwater_format::{HeadAddress, PublicKey};
 use headwater_reconcile::{
     Archive, Bound, Format, Party, Sheet, Signed, Source, Statement, Totals, Written,
 };
+use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
 use super::client::NodeArgs;
@@ -38,6 +39,15 @@ pub struct Args {
     /// Write to this file, whole or not at all [default: standard output].
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Have the wallet service at this URL name its payments, in the column payment_id.
+    #[arg(long, value_name = "URL", requires = "wallet_token_file")]
+    wallet: Option<String>,
+    /// A file with one of that wallet's tokens.
+    #[arg(long, value_name = "FILE", requires = "wallet")]
+    wallet_token_file: Option<PathBuf>,
+    /// For an https wallet: the PEM certificate to trust, instead of the system's.
+    #[arg(long, value_name = "FILE", requires = "wallet")]
+    wallet_ca_file: Option<PathBuf>,
     /// Instead, check the statements in this JSON file, offline.
     #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "owner"])]
     verify: Option<PathBuf>,
@@ -105,7 +115,14 @@ async fn write(
             doubtful.end()
         ));
     }
-    let (mut sheet, mut all) = (Sheet::new(format, BufWriter::new(file))?, Vec::new());
+    let payment_ids = match args.wallet.as_ref().zip(args.wallet_token_file.as_ref()) {
+        Some((url, token_file)) => {
+            let wallet = RemoteWallet::new(url, token_file, args.wallet_ca_file.as_deref())?;
+            wallet.payment_ids(statement.snapshots()).await.context("--wallet")?
+        }
+        None => Default::default(),
+    };
+    let (mut sheet, mut all) = (Sheet::new(format, payment_ids, BufWriter::new(file))?, Vec::new());
     for party in parties {
         all.push(statement.write(party, args.opening_balance, &mut sheet).await?);
     }

@@ -27,7 +27,11 @@ enum Action {
     /// Make an empty journal. The wallet fills it in from the head's history.
     Init,
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
-    Serve,
+    Serve {
+        /// Only check the file, the keys, tokens and certificates that it names, and that there is a journal.
+        #[arg(long)]
+        check: bool,
+    },
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -44,7 +48,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             );
             Ok(())
         }
-        Action::Serve => super::block_on_runtime(runtime()?, async {
+        Action::Serve { check: true } => {
+            setup.check()?;
+            out.result(
+                &json!({ "head": setup.head, "accounts": accounts, "head_addresses": named }),
+                format_args!("{} is good{}", args.config.display(), lines(&named)),
+            );
+            Ok(())
+        }
+        Action::Serve { check: false } => super::block_on_runtime(runtime()?, async {
             start_logging(out);
             let shutdown = super::stop_signal()?;
             let service = Service::bind(setup).await?;

@@ -2,12 +2,10 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { z } from "zod";
-
 import { tidyAddress } from "./address.js";
-import { ApiError, HeadwaterError, Invalid, Unreachable } from "./errors.js";
-import { fromJson } from "./json.js";
-import { Nodes, type Sending } from "./nodes.js";
+import { call, pauseMs } from "./calls.js";
+import { HeadwaterError } from "./errors.js";
+import { Nodes } from "./nodes.js";
 import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
@@ -32,10 +30,6 @@ export interface ClientOptions {
   timeoutMs?: number;
 }
 
-interface Call extends Sending {
-  query?: Record<string, string | number | null>;
-}
-
 export class Client {
   readonly #nodes: Nodes;
 
@@ -49,21 +43,21 @@ export class Client {
   }
 
   status(): Promise<replies.Status> {
-    return this.#call(replies.Status, ["status"]);
+    return call(this.#nodes, replies.Status, ["status"]);
   }
 
   /** As the member tells it. Compare its `headId` with one that you trust. */
   manifest(): Promise<Manifest> {
-    return this.#call(Manifest, ["manifest"]);
+    return call(this.#nodes, Manifest, ["manifest"]);
   }
 
   async balance(address: string): Promise<replies.Balance> {
-    return this.#call(replies.Balance, ["addresses", tidyAddress(address), "balance"]);
+    return call(this.#nodes, replies.Balance, ["addresses", tidyAddress(address), "balance"]);
   }
 
   /** All that this public key would be paid if the head ended. */
   ownerBalance(owner: string): Promise<replies.OwnerBalance> {
-    return this.#call(replies.OwnerBalance, ["owners", owner, "balance"]);
+    return call(this.#nodes, replies.OwnerBalance, ["owners", owner, "balance"]);
   }
 
   /** Oldest first. Each page that this reads is true of its own snapshot. */
@@ -71,31 +65,31 @@ export class Client {
     const path = ["addresses", tidyAddress(address), "entries"];
     const query = { after: null as string | null, limit: PAGE_ITEMS };
     do {
-      const page = await this.#call(replies.Entries, path, { query });
+      const page = await call(this.#nodes, replies.Entries, path, { query });
       yield* page.entries;
       query.after = page.next;
     } while (query.after !== null);
   }
 
   lookup(transferId: string): Promise<replies.Answer> {
-    return this.#call(replies.Answer, ["transfers", transferId]);
+    return call(this.#nodes, replies.Answer, ["transfers", transferId]);
   }
 
   receipt(transferId: string): Promise<Receipt> {
-    return this.#call(Receipt, ["transfers", transferId, "receipt"]);
+    return call(this.#nodes, Receipt, ["transfers", transferId, "receipt"]);
   }
 
   deposit(depositId: string): Promise<replies.Progress> {
-    return this.#call(replies.Progress, ["deposits", depositId]);
+    return call(this.#nodes, replies.Progress, ["deposits", depositId]);
   }
 
   withdrawal(number: number): Promise<replies.Progress> {
-    return this.#call(replies.Progress, ["withdrawals", number]);
+    return call(this.#nodes, replies.Progress, ["withdrawals", number]);
   }
 
   /** Sends it once. An error from this does not mean that it failed: prefer `deliver`. */
   submit(transfer: Transfer, waitMs = LONG_POLL_MS): Promise<replies.Answer> {
-    return this.#call(replies.Answer, ["transfers"], { waitMs, body: transfer.toBytes() });
+    return call(this.#nodes, replies.Answer, ["transfers"], { waitMs, body: transfer.toBytes() });
   }
 
   /**
@@ -128,9 +122,12 @@ export class Client {
     cursor: string | null,
     options: { limit?: number; waitMs?: number; signal?: AbortSignal } = {},
   ): Promise<replies.Payments> {
-    const { limit = PAGE_ITEMS, ...call } = options;
+    const { limit = PAGE_ITEMS, ...sending } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
-    return this.#call(replies.Payments, path, { ...call, query: { from: cursor, limit } });
+    return call(this.#nodes, replies.Payments, path, {
+      ...sending,
+      query: { from: cursor, limit },
+    });
   }
 
   /**
@@ -157,35 +154,9 @@ export class Client {
       }
     }
   }
-
-  async #call<S extends z.ZodType>(
-    reply: S,
-    path: (string | number)[],
-    call: Call = {},
-  ): Promise<z.output<S>> {
-    const query = new URLSearchParams();
-    for (const [name, value] of Object.entries({ ...call.query, wait_ms: call.waitMs ?? null })) {
-      if (value !== null) query.set(name, String(value));
-    }
-    const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
-    const { ok, status, text } = await this.#nodes.request(target, call);
-    try {
-      if (ok) return fromJson(reply, text);
-      throw new ApiError(status, fromJson(replies.ErrorBody, text).error);
-    } catch (cause) {
-      if (!(cause instanceof Invalid)) throw cause;
-      throw new Unreachable(`the reply (HTTP ${status}) is not a member's: check the URL`, {
-        cause,
-      });
-    }
-  }
 }
 
 function ownError(error: unknown): HeadwaterError {
   if (error instanceof HeadwaterError) return error;
   throw error;
-}
-
-function pauseMs(failures: number): number {
-  return Math.min(50 * 2 ** failures, 2000) * (0.5 + Math.random() / 2);
 }

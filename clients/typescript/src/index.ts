@@ -15,5 +15,14 @@ export {
 } from "./proofs.js";
 export { parseReceipt, receiptToJson, verifyReceipt, type Receipt } from "./receipt.js";
 export type { Answer, Balance, Payment, Payments, Progress, Status, Unspent } from "./replies.js";
+export {
+  verifyWebhook,
+  WalletService,
+  type Incoming,
+  type IncomingPage,
+  type Order,
+  type Refused,
+  type Report,
+} from "./service.js";
 export { Transfer, type Body, type Output, type Witness } from "./transfer.js";
 export { Wallet, type Payout } from "./wallet.js";

@@ -32,14 +32,19 @@ struct Record {
 impl Journal {
     /// `details` must tell apart all payments that differ.
     pub fn open(folder: &Path, id: Option<String>, details: String) -> Result<Self> {
-        let name = hash_of("journal", &id.as_ref().ok_or(&details));
-        let path = folder.join(format!("{name}.json"));
+        let path = path_in(folder, id.as_deref().ok_or(details.as_str()));
         let unusable = || format!("cannot keep a journal in {}: choose another", folder.display());
         create_folder(folder, Readers::OwnerOnly).with_context(unusable)?;
         let Some(_lock) = lock(&path.with_extension("lock")).with_context(unusable)? else {
             bail!("another process is making this very payment: wait for its result");
         };
         Ok(Self { path, id, details, _lock })
+    }
+
+    /// Whether a run with this id has left a transfer in `folder`.
+    pub fn has(folder: &Path, id: &str) -> Result<bool> {
+        let path = path_in(folder, Ok(id));
+        path.try_exists().with_context(|| path.display().to_string())
     }
 
     /// The transfer of an earlier run, which may have been sent, and its snapshot if that is known.
@@ -96,6 +101,11 @@ impl Drop for Journal {
     fn drop(&mut self) {
         let _ = fs::remove_file(self.path.with_extension("lock"));
     }
+}
+
+/// By a payment's id, or else by its details.
+fn path_in(folder: &Path, name: Result<&str, &str>) -> PathBuf {
+    folder.join(format!("{}.json", hash_of("journal", &name)))
 }
 
 /// None if another process holds it.

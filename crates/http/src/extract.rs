@@ -47,20 +47,27 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self> {
-        tokio::time::timeout(BODY_TIMEOUT, read_body(request)).await.map_err(|_| {
+        Self::up_to(MAX_BODY_BYTES, request).await
+    }
+}
+
+impl Body {
+    /// For a route that takes more than most.
+    pub async fn up_to(max_bytes: usize, request: Request) -> Result<Self> {
+        tokio::time::timeout(BODY_TIMEOUT, read_body(max_bytes, request)).await.map_err(|_| {
             let message = format!("the body took over {BODY_TIMEOUT:?}: send it again");
             Problem::new(ErrorCode::RequestTimeout, message)
         })?
     }
 }
 
-async fn read_body(request: Request) -> Result<Body> {
+async fn read_body(max_bytes: usize, request: Request) -> Result<Body> {
     let not_whole = || {
-        let message = format!("send a whole body of at most {MAX_BODY_BYTES} bytes");
+        let message = format!("send a whole body of at most {max_bytes} bytes");
         Problem::new(ErrorCode::TooLarge, message)
     };
     let declared = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let most = declared.min(MAX_BODY_BYTES as u64) as usize;
+    let most = declared.min(max_bytes as u64) as usize;
     let share = (most > FREE_BUFFER_BYTES).then(|| {
         let share = Connection::of(request.extensions()).take_buffer(most);
         share.ok_or_else(|| Problem::over_share("room for half-sent bodies"))

@@ -1,10 +1,11 @@
 //! Statements as JSON or as a table, written line by line.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use headwater_format::{Header, reference_text};
+use headwater_format::{Header, TransferId, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde_json::{json, to_writer};
@@ -14,7 +15,7 @@ use crate::lines::Line;
 use crate::statement::Basis;
 use crate::table::{Cell, Table};
 
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "kind",
     "snapshot",
     "time",
@@ -26,6 +27,7 @@ const COLUMNS: [&str; 11] = [
     "reference",
     "reference_hex",
     "proof",
+    "payment_id",
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +40,10 @@ pub enum Format {
 }
 
 /// One or more statements: in one table, or as one line of JSON each.
-pub struct Sheet<W: Write>(Kind<W>);
+pub struct Sheet<W: Write> {
+    kind: Kind<W>,
+    payment_ids: HashMap<TransferId, String>,
+}
 
 enum Kind<W: Write> {
     Table(Table<W>),
@@ -46,15 +51,21 @@ enum Kind<W: Write> {
 }
 
 impl<W: Write + Send> Sheet<W> {
-    pub fn new(format: Format, mut out: W) -> Result<Self> {
+    /// `payment_ids` are a wallet's names for the transfers that it made.
+    pub fn new(
+        format: Format,
+        payment_ids: HashMap<TransferId, String>,
+        mut out: W,
+    ) -> Result<Self> {
         if format == Format::CsvFile {
             write!(out, "\u{feff}")?;
         }
-        Ok(Self(match format {
+        let kind = match format {
             Format::Csv | Format::CsvFile => Kind::Table(Table::csv(&COLUMNS, out)?),
             Format::Xlsx => Kind::Table(Table::xlsx(&COLUMNS, out)?),
             Format::Json => Kind::Json { out, separator: "" },
-        }))
+        };
+        Ok(Self { kind, payment_ids })
     }
 
     pub(crate) fn open(
@@ -65,7 +76,7 @@ impl<W: Write + Send> Sheet<W> {
         header: &Header,
         edge: Edge,
     ) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Table(table) => edge_row(table, "opening", party, header, edge),
             Kind::Json { out, separator } => {
                 *separator = "";
@@ -80,7 +91,8 @@ impl<W: Write + Send> Sheet<W> {
 
     pub(crate) fn line(&mut self, header: &Header, line: &Line, balance: i128) -> Result<()> {
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
-        match &mut self.0 {
+        let payment_id = self.payment_ids.get(&line.id);
+        match &mut self.kind {
             Kind::Table(table) => {
                 let counterparties: Vec<_> =
                     line.counterparties.iter().map(ToString::to_string).collect();
@@ -96,6 +108,7 @@ impl<W: Write + Send> Sheet<W> {
                     text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
                     if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
                     Cell::Empty,
+                    payment_id.map_or(Cell::Empty, |id| Cell::Untrusted(id.clone())),
                 ])
             }
             Kind::Json { out, separator } => {
@@ -111,6 +124,7 @@ impl<W: Write + Send> Sheet<W> {
                     "balance": balance.to_string(),
                     "reference": text,
                     "reference_hex": hex,
+                    "payment_id": payment_id,
                 });
                 Ok(to_writer(out, &movement)?)
             }
@@ -118,14 +132,14 @@ impl<W: Write + Send> Sheet<W> {
     }
 
     pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Table(table) => edge_row(table, "closing", party, header, edge),
             Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
         }
     }
 
     pub fn finish(self) -> Result<()> {
-        match self.0 {
+        match self.kind {
             Kind::Table(table) => table.finish(),
             Kind::Json { mut out, .. } => Ok(out.flush()?),
         }
@@ -159,6 +173,7 @@ fn edge_row(
         Cell::Empty,
         Cell::Empty,
         edge.proof.map_or(Cell::Empty, |proof| Cell::Text(json!(proof).to_string())),
+        Cell::Empty,
     ])
 }
 

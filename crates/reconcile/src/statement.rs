@@ -98,6 +98,11 @@ impl Statement {
         self.manifest.head_id()
     }
 
+    /// Those whose movements it shows.
+    pub fn snapshots(&self) -> RangeInclusive<u64> {
+        self.opening.0.number + 1..=self.closing.0.number
+    }
+
     /// Snapshots that may not belong to the period, as the members' clocks were wrong.
     pub fn doubtful_times(&self) -> Option<&RangeInclusive<u64>> {
         self.doubtful_times.as_ref()

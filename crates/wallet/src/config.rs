@@ -8,9 +8,12 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadId, PublicKey};
-use headwater_http::{ServerConfig, TlsFiles, Token, TokenConfig};
+use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
 use headwater_wallet_engine::Signer;
 use serde::Deserialize;
+
+use crate::webhook::Webhook;
+use crate::{Journal, RemoteWallet};
 
 const DEFAULT_PORT: u16 = 7403;
 /// The feed of each is read every second.
@@ -22,7 +25,9 @@ struct File {
     journal: PathBuf,
     manifest: PathBuf,
     api: Api,
-    members: Vec<Member>,
+    members: Vec<Endpoint>,
+    partner: Option<Endpoint>,
+    webhook: Option<WebhookFiles>,
     accounts: BTreeMap<String, AccountFiles>,
 }
 
@@ -36,9 +41,17 @@ struct Api {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Member {
+struct Endpoint {
     url: String,
     token_file: PathBuf,
+    ca_file: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WebhookFiles {
+    url: String,
+    secret_file: PathBuf,
     ca_file: Option<PathBuf>,
 }
 
@@ -57,6 +70,8 @@ pub struct Setup {
     pub(crate) api: ServerConfig,
     pub(crate) members: Vec<Client>,
     pub(crate) signers: BTreeMap<String, Signer>,
+    pub(crate) partner: Option<RemoteWallet>,
+    pub(crate) webhook: Option<Webhook>,
 }
 
 impl Setup {
@@ -95,7 +110,24 @@ impl Setup {
             ensure!(addresses.insert(address), "`accounts.{name}` repeats another account");
             signers.insert(name, Signer { key, address });
         }
-        Ok(Self { journal: folder.join(file.journal), head, api, members, signers })
+        let within = |file: Option<PathBuf>| file.map(|file| folder.join(file));
+        let partner = file.partner.map(|Endpoint { url, token_file, ca_file }| {
+            RemoteWallet::new(&url, &folder.join(token_file), within(ca_file).as_deref())
+                .context("`partner`")
+        });
+        let webhook = file.webhook.map(|WebhookFiles { url, secret_file, ca_file }| {
+            Webhook::new(&url, &folder.join(secret_file), within(ca_file).as_deref())
+                .context("`webhook`")
+        });
+        let (journal, partner, webhook) =
+            (folder.join(file.journal), partner.transpose()?, webhook.transpose()?);
+        Ok(Self { journal, head, api, members, signers, partner, webhook })
+    }
+
+    /// Fails as a start would, short of opening the journal and taking the port.
+    pub fn check(&self) -> Result<()> {
+        Server::check(&self.api).context("`api`")?;
+        Journal::check_exists(&self.journal)
     }
 
     /// Each account's name and address.
@@ -104,7 +136,7 @@ impl Setup {
     }
 }
 
-impl Member {
+impl Endpoint {
     fn client(&self, folder: &Path) -> Result<Client> {
         let token = Token::read(&folder.join(&self.token_file))?;
         let ca_file = self.ca_file.as_ref().map(|file| folder.join(file));

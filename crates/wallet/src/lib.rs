@@ -7,18 +7,24 @@
 mod command;
 mod config;
 mod core;
+mod desk;
+mod incoming;
 mod journal;
 mod link;
+mod partner;
 mod questions;
+mod remote;
 mod report;
 mod routes;
 mod service;
 mod time;
+mod webhook;
 
 pub use command::Command;
 pub use config::Setup;
 pub use headwater_wallet_engine as engine;
 pub use journal::Journal;
+pub use remote::RemoteWallet;
 pub use report::explain_refusal;
 pub use service::Service;
 pub use time::Time;

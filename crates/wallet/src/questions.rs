@@ -105,7 +105,7 @@ pub async fn answer_all(
         while asking.try_join_next().is_some() {}
         let (core, accounts) = (core.clone(), accounts.clone());
         asking.spawn(async move {
-            let mut retry = Retry::new("the members' reads", LONGEST_PAUSE);
+            let mut retry = Retry::new("history", LONGEST_PAUSE);
             loop {
                 if let Some(event) =
                     retry.check(answer(&core.members, role, &accounts, &question).await).await

@@ -39,7 +39,7 @@ pub struct PaymentJson {
     id: Option<String>,
     status: &'static str,
     #[serde(rename = "final")]
-    pub is_final: bool,
+    is_final: bool,
     from: Option<Address>,
     to: Option<Address>,
     #[serde_as(as = "Option<DisplayFromStr>")]

@@ -1,12 +1,19 @@
 //! Starts the wallet service's parts, and stops them.
 
+use std::future::pending;
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
 use headwater_http::Server;
 use headwater_wallet_engine::{Effects, Role};
 use tracing::{error, warn};
 
 use crate::core::{Core, Wallet};
-use crate::routes::{Desk, router};
+use crate::desk::Desk;
+use crate::partner::stand_by;
+use crate::routes::router;
+use crate::webhook::Delivered;
 use crate::{Journal, Setup};
 
 /// Listening, with its journal locked, but not yet answering.
@@ -15,13 +22,15 @@ pub struct Service {
     server: Server,
     core: Core,
     damage: Vec<String>,
+    delivered: Delivered,
 }
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
         let addresses: Vec<_> = setup.addresses().into_values().collect();
         let (mut journal, contents) = Journal::open(&setup.journal, setup.head, &addresses)?;
-        let damage = contents.damage.clone();
+        let mut damage = contents.damage.clone();
+        let delivered = Delivered::read(&setup.journal, &mut damage);
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
         for account in contents.memory.bookmarks.keys().filter(|it| !addresses.contains(it)) {
             warn!(%account, "not in `accounts`: an id that it has paid since this journal last listed it can be paid again");
@@ -31,9 +40,10 @@ impl Service {
             if journal.is_full() { journal.keep_only(&wallet.save()?) } else { Ok(()) }
         });
         let signers = setup.signers.values().cloned().collect();
-        let core = Core::new(Role::Service, signers, contents, keeper)?;
+        let role = if setup.partner.is_some() { Role::Standby } else { Role::Service };
+        let core = Core::new(role, signers, contents, keeper)?;
         let server = Server::bind(&setup.api).await.context("`api`")?;
-        Ok(Self { setup, server, core, damage })
+        Ok(Self { setup, server, core, damage, delivered })
     }
 
     pub fn url(&self) -> String {
@@ -42,11 +52,19 @@ impl Service {
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { setup, server, core, damage } = self;
+        let Self { setup, server, core, damage, delivered } = self;
         let accounts = setup.addresses();
         let serving = async |core| {
-            let router = router(server.access(), Desk { core, accounts, damage });
-            server.serve(router, shutdown).await;
+            let desk = Arc::new(Desk { core, accounts, damage, delivered });
+            let router = router(server.access(), desk.clone());
+            let background = async {
+                let standing_by =
+                    OptionFuture::from(setup.partner.as_ref().map(|it| stand_by(&desk, it)));
+                let posting =
+                    OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&desk)));
+                tokio::join!(standing_by, posting, pending::<()>())
+            };
+            tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }
             Ok(())
         };
         core.run(setup.members, setup.head, serving).await

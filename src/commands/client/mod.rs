@@ -10,6 +10,7 @@ use headwater_client::Client;
 use headwater_http::Token;
 use headwater_ledger_net::LedgerClient;
 
+pub use named::{saved_by, why_unpaid};
 pub use payer::{PayerArgs, Payment, amount};
 
 #[derive(clap::Args)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal};
-use headwater_format::{self as format, Answer, HeadId, Transfer};
+use headwater_format::{self as format, Address, Answer, HeadId, Transfer};
 use headwater_wallet::engine::*;
 use headwater_wallet::{Command, Time, explain_refusal};
 use tokio::time::Instant;
@@ -31,9 +31,10 @@ impl PayerArgs {
         Ok(command)
     }
 
-    pub fn request(&self, id: &str, output: format::Output) -> Result<Request> {
-        let action = Action::Pay(Order { from: self.signer()?.1, output });
-        Ok(Request { id: id.into(), action, created_at_ms: self.created_at.map(|time| time.0) })
+    pub fn request(&self, id: &str, from: Address, output: format::Output) -> Request {
+        let (action, created_at_ms) =
+            (Action::Pay(Order { from, output }), self.created_at.map(|time| time.0));
+        Request { id: id.into(), action, created_at_ms }
     }
 }
 

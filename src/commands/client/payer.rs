@@ -23,7 +23,7 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a payment that waits for the main ledger is followed, by default.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Payer")]
 pub struct PayerArgs {
     /// The secret key that signs.
@@ -85,7 +85,7 @@ impl PayerArgs {
         Ok((key, address))
     }
 
-    pub(super) fn journal_folder(&self, head: HeadId) -> Result<PathBuf> {
+    pub fn journal_folder(&self, head: HeadId) -> Result<PathBuf> {
         self.from.map(|from| from.in_head(head)).transpose().context("--from")?;
         match &self.journal {
             Some(folder) => Ok(folder.clone()),
@@ -103,6 +103,14 @@ impl PayerArgs {
         Instant::now() + self.patience(LEDGER_TIMEOUT)
     }
 
+    pub fn head_patience(&self) -> Duration {
+        self.patience(HEAD_TIMEOUT)
+    }
+
+    pub fn with_id(&self, id: &str) -> Self {
+        Self { id: Some(id.into()), ..self.clone() }
+    }
+
     fn patience(&self, default: Duration) -> Duration {
         self.timeout.map_or(default, |seconds| Duration::from_secs(seconds.into()))
     }
@@ -116,8 +124,7 @@ impl PayerArgs {
         output: impl FnOnce(Address) -> format::Output,
         out: Output,
     ) -> Result<(Payment, Option<Journal>)> {
-        let ((key, from), deadline) =
-            (self.signer()?, Instant::now() + self.patience(HEAD_TIMEOUT));
+        let ((key, from), deadline) = (self.signer()?, Instant::now() + self.head_patience());
         let head = client.manifest().await?.head_id();
         let output = output(to.in_head(head).context("nothing was paid")?);
         let journal = self.journal(head, &describe(&output))?;
@@ -134,7 +141,7 @@ impl PayerArgs {
                 (None, Some(id)) => {
                     let (command, request) = (
                         self.engine(client, head, deadline, out).await?,
-                        self.request(id, output)?,
+                        self.request(id, from, output),
                     );
                     let patience = deadline.saturating_duration_since(Instant::now());
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));

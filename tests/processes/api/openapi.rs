@@ -61,10 +61,11 @@ impl Checker {
         assert_eq!((status, text(&body["error"]["code"])), expected, "{body}");
     }
 
-    /// Calls the one operation of `template` at `path`, and checks both bodies against it.
+    /// Calls the operation of `template` that takes such a body at `path`, and checks both bodies against it.
     pub async fn call(&self, template: &str, path: &str, body: &Value) -> Value {
-        let (method, operation) =
-            self.spec["paths"][template].as_object().unwrap().iter().next().unwrap();
+        let operations = self.spec["paths"][template].as_object().unwrap().iter();
+        let fits = |(_, it): &(_, &Value)| it["requestBody"].is_null() == body.is_null();
+        let (method, operation) = operations.max_by_key(fits).unwrap();
         let method: Method = method.to_uppercase().parse().unwrap();
         let schema = |of: &Value| of["content"]["application/json"]["schema"].clone();
         if !body.is_null() {

@@ -15,6 +15,7 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     let firm = Firm::start(FUNDS).await;
     assert_fails(&firm.home, "wallet serve", "another wallet is running");
     assert_fails(&firm.home, "wallet init", "not empty");
+    assert_eq!(run(&firm.home, "wallet serve --check")["accounts"]["desk"], json!(firm.account));
     let (url, null) = (firm.url.lock().unwrap().clone(), Value::Null);
     let checker =
         Checker::of(include_str!("../../../docs/wallet-openapi.yaml"), url, firm.token.clone());
@@ -43,10 +44,19 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     };
     wait_for(None, is_on_ledger).await.unwrap();
     firm.status_when(|it| it["condition"] == "saving").await;
-    for path in ["/v1/status", "/healthz", "/readyz"] {
+    for path in ["/v1/status", "/healthz", "/readyz", "/v1/payments", "/v1/incoming"] {
         checker.call(path, path, &null).await;
     }
-    assert_eq!(checker.spec["paths"].as_object().unwrap().len(), 7, "every path is tried");
+    let metrics = checker.call("/metrics", "/metrics", &null).await;
+    let count = text(&metrics).lines().find(|it| it.starts_with("headwater_wallet_saved_total{"));
+    assert!(count.unwrap().ends_with("} 2"), "{metrics}");
+    let batch = json!({ "payments": [order, firm.order("c", 1)] });
+    let both = checker.call("/v1/batches", "/v1/batches", &batch).await;
+    assert_eq!(
+        (&both["payments"][0], text(&both["payments"][1]["error"]["code"])),
+        (&paid, "conflict")
+    );
+    assert_eq!(checker.spec["paths"].as_object().unwrap().len(), 10, "every path is tried");
 
     let (bad, conflict) = ((400, "bad_request"), (409, "conflict"));
     for (field, value, expected) in [

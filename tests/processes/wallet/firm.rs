@@ -105,9 +105,10 @@ impl Firm {
     /// What the head says that the payee got: each reference, with its transfer. Fails on a repeat.
     pub async fn received(&self) -> BTreeMap<String, Value> {
         let (client, mut all) = (self.net.client(member(1)).unwrap(), BTreeMap::new());
+        let payee = self.net.address(member(1));
         let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
         loop {
-            let page = client.payments(&self.payee, &query).await.unwrap();
+            let page = client.payments(&payee, &query).await.unwrap();
             for payment in page.payments {
                 if let PaymentKind::Received { reference, .. } = payment.kind {
                     let reference = String::from_utf8(reference).unwrap();
@@ -127,7 +128,9 @@ impl Firm {
 }
 
 pub fn init(folder: &Path) {
-    assert_fails(folder, "wallet serve", "there is no journal");
+    for serve in ["wallet serve", "wallet serve --check"] {
+        assert_fails(folder, serve, "there is no journal");
+    }
     assert!(run(folder, "wallet init")["accounts"]["desk"].is_string());
 }
 

@@ -1,8 +1,11 @@
 //! `headwater wallet`, against real members.
 
 mod api;
+mod batches;
 mod firm;
+mod incoming;
 mod journals;
+mod partners;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -8,6 +8,7 @@ from .keys import SecretKey
 from .proofs import Certificate, Manifest
 from .receipt import Receipt
 from .replies import Answer, Balance, Payment, Payments, Status, Unspent
+from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
 from .transfer import Body, Output, Transfer
 from .wallet import Wallet
 
@@ -20,13 +21,17 @@ __all__ = [
     "Certificate",
     "Client",
     "HeadwaterError",
+    "Incoming",
     "Invalid",
     "Manifest",
+    "Order",
     "Output",
     "Payment",
     "Payments",
     "Receipt",
+    "Refused",
     "Rejected",
+    "Report",
     "Saved",
     "SecretKey",
     "Status",
@@ -36,5 +41,7 @@ __all__ = [
     "Unreachable",
     "Unspent",
     "Wallet",
+    "WalletService",
     "keep",
+    "verify_webhook",
 ]

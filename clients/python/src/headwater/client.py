@@ -1,18 +1,14 @@
 """One member's HTTP API."""
 
 import os
-import random
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Self, TypeVar
-from urllib.parse import quote
-
-from pydantic import ValidationError
+from typing import Self
 
 from .address import Address
-from .errors import ApiError, HeadwaterError, Unreachable
-from .model import Model
+from .calls import call, pauses_s, segment
+from .errors import HeadwaterError
 from .nodes import Nodes
 from .proofs import Manifest
 from .receipt import Receipt
@@ -20,7 +16,6 @@ from .replies import (
     Answer,
     Balance,
     Entries,
-    ErrorBody,
     OwnerBalance,
     Payments,
     Progress,
@@ -34,7 +29,6 @@ _LONG_POLL_MS = 10_000
 # With several nodes, short waits show soon that one has frozen.
 _FIRST_SHORT_WAIT_MS = 150
 _SHORT_POLL_MS = 1000
-_Reply = TypeVar("_Reply", bound=Model)
 
 
 class _Delivery:
@@ -94,50 +88,50 @@ class Client:
         self._nodes.close()
 
     def status(self) -> Status:
-        return self._call(Status, "/v1/status")
+        return call(self._nodes, Status, "/v1/status")
 
     def manifest(self) -> Manifest:
         """As the member tells it. Compare its `head_id` with one that you trust."""
-        return self._call(Manifest, "/v1/manifest")
+        return call(self._nodes, Manifest, "/v1/manifest")
 
     def balance(self, address: str) -> Balance:
-        return self._call(Balance, f"/v1/addresses/{Address(address)}/balance")
+        return call(self._nodes, Balance, f"/v1/addresses/{Address(address)}/balance")
 
     def owner_balance(self, owner: str) -> OwnerBalance:
         """All that this public key would be paid if the head ended."""
-        return self._call(OwnerBalance, f"/v1/owners/{_segment(owner)}/balance")
+        return call(self._nodes, OwnerBalance, f"/v1/owners/{segment(owner)}/balance")
 
     def entries(self, address: str) -> Iterator[Unspent]:
         """Oldest first. Each page that this reads is true of its own snapshot."""
         path, after = f"/v1/addresses/{Address(address)}/entries", None
         while True:
-            page = self._call(Entries, path, {"after": after, "limit": _PAGE_ITEMS})
+            page = call(self._nodes, Entries, path, {"after": after, "limit": _PAGE_ITEMS})
             yield from page.entries
             if (after := page.next) is None:
                 return
 
     def lookup(self, transfer_id: str) -> Answer:
-        return self._call(Answer, f"/v1/transfers/{_segment(transfer_id)}")
+        return call(self._nodes, Answer, f"/v1/transfers/{segment(transfer_id)}")
 
     def receipt(self, transfer_id: str) -> Receipt:
-        return self._call(Receipt, f"/v1/transfers/{_segment(transfer_id)}/receipt")
+        return call(self._nodes, Receipt, f"/v1/transfers/{segment(transfer_id)}/receipt")
 
     def deposit(self, deposit_id: str) -> Progress:
-        return self._call(Progress, f"/v1/deposits/{_segment(deposit_id)}")
+        return call(self._nodes, Progress, f"/v1/deposits/{segment(deposit_id)}")
 
     def withdrawal(self, number: int) -> Progress:
-        return self._call(Progress, f"/v1/withdrawals/{number:d}")
+        return call(self._nodes, Progress, f"/v1/withdrawals/{number:d}")
 
     def submit(self, transfer: Transfer, wait_ms: int = _LONG_POLL_MS) -> Answer:
         """Sends it once. An error from this does not mean that it failed: prefer `deliver`."""
-        return self._call(Answer, "/v1/transfers", wait_ms=wait_ms, body=transfer.to_bytes())
+        return call(self._nodes, Answer, "/v1/transfers", wait_ms=wait_ms, body=transfer.to_bytes())
 
     def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
         """Sends the same bytes until the answer is final, retrying cannot help, or time is up.
 
         No fault of the network or the member raises. It is safe to repeat, at any member.
         """
-        deadline, pauses, transfer_id = time.monotonic() + timeout_s, _pauses_s(), transfer.id
+        deadline, pauses, transfer_id = time.monotonic() + timeout_s, pauses_s(), transfer.id
         wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             began = time.monotonic()
@@ -167,7 +161,7 @@ class Client:
     ) -> Payments:
         """One page of the feed. `cursor` may also be "now", or None for the head's start."""
         path = f"/v1/addresses/{Address(address)}/payments"
-        return self._call(Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
+        return call(self._nodes, Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
 
     def follow(self, address: str, cursor: str | None) -> Iterator[Payments]:
         """Pages of the feed, without end and across outages. It raises if history was pruned.
@@ -175,7 +169,7 @@ class Client:
         Store each page's `next` with what you did about the page, also if the page is empty.
         """
         # The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
-        pauses, wait_ms = _pauses_s(), 0
+        pauses, wait_ms = pauses_s(), 0
         poll_ms = _SHORT_POLL_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             try:
@@ -185,37 +179,5 @@ class Client:
                     raise
                 time.sleep(next(pauses))
             else:
-                cursor, pauses, wait_ms = page.next, _pauses_s(), poll_ms
+                cursor, pauses, wait_ms = page.next, pauses_s(), poll_ms
                 yield page
-
-    def _call(
-        self,
-        reply: type[_Reply],
-        path: str,
-        query: Mapping[str, str | int | None] | None = None,
-        *,
-        wait_ms: int | None = None,
-        body: bytes | None = None,
-    ) -> _Reply:
-        query = {**(query or {}), "wait_ms": wait_ms}
-        given = {name: value for name, value in query.items() if value is not None}
-        response = self._nodes.request(path, given, body, (wait_ms or 0) / 1000)
-        try:
-            if response.is_success:
-                return reply.model_validate_json(response.content)
-            problem = ErrorBody.model_validate_json(response.content).error
-        except ValidationError as error:
-            message = f"the reply (HTTP {response.status_code}) is not a member's: check the URL"
-            raise Unreachable(message) from error
-        raise ApiError(response.status_code, **problem.model_dump())
-
-
-def _segment(text: str) -> str:
-    return quote(text, safe="")
-
-
-def _pauses_s() -> Iterator[float]:
-    longest_s = 0.05
-    while True:
-        yield random.uniform(longest_s / 2, longest_s)
-        longest_s = min(2 * longest_s, 2.0)

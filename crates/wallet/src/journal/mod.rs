@@ -56,7 +56,7 @@ impl Journal {
     }
 
     /// Fails if there is none. It opens nothing, so a wallet may be running.
-    pub fn check_exists(folder: &Path) -> Result<()> {
+    pub(crate) fn check_exists(folder: &Path) -> Result<()> {
         ensure!(
             [ORDERS_FILE, CACHE_FOLDER].iter().any(|it| folder.join(it).exists())
                 || released::is_in(folder),

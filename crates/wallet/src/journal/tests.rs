@@ -1,4 +1,4 @@
-use std::process::Command;
+use std::os::unix::fs::FileExt;
 
 use headwater_format::TransferId;
 use headwater_wallet_engine::{Ending, IdHash, Record};
@@ -42,11 +42,20 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => _ = fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
+}
+
 /// The cache may be out of date or empty, but must never claim more than it has.
 fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
     let copy = tempfile::tempdir().unwrap();
-    let mut copying = Command::new("cp");
-    assert!(copying.arg("-a").arg(whole.join(".")).arg(copy.path()).status().unwrap().success());
+    copy_folder(whole, copy.path());
     damage(&copy.path().join(file.strip_prefix(whole).unwrap()));
     let use_it = || {
         let (_, contents) = open(copy.path())?;
@@ -63,25 +72,27 @@ fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
     assert!(cache.memory().unwrap().is_some() || !damage.is_empty());
 }
 
-/// A bit in each `stride` of them, so that every place in a byte comes up.
+/// One bit in each `stride` of them, in every file.
 fn flip_bits(stride: usize) {
+    // Opening a store mostly waits.
+    const THREADS: usize = 8;
     let whole = paid_journal();
     for file in files_in(whole.path()) {
         let mut bytes = fs::read(&file).unwrap();
         bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
         println!("{file:?}: {} bytes", bytes.len());
-        for bit in (0..bytes.len() * 8).step_by(stride) {
+        let flip = |bit: usize| {
             assert_survives(whole.path(), &file, |path| {
-                let (file, flipped) =
-                    (File::options().write(true).open(path), bytes[bit / 8] ^ (1 << (bit % 8)));
-                std::os::unix::fs::FileExt::write_all_at(
-                    &file.unwrap(),
-                    &[flipped],
-                    bit as u64 / 8,
-                )
-                .unwrap();
-            });
-        }
+                let (file, byte) = (File::options().write(true).open(path).unwrap(), bit / 8);
+                file.write_all_at(&[bytes[byte] ^ (1 << (bit % 8))], byte as u64).unwrap();
+            })
+        };
+        std::thread::scope(|scope| {
+            for thread in 0..THREADS {
+                let bits = (thread * stride..bytes.len() * 8).step_by(THREADS * stride);
+                scope.spawn(move || bits.for_each(flip));
+            }
+        });
     }
 }
 

@@ -1,9 +1,10 @@
 //! The wallet's HTTP API. `docs/wallet-openapi.yaml` describes it.
 
+mod lists;
+mod metrics;
 mod orders;
 mod status;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::{Router, extract::State};
@@ -13,36 +14,30 @@ use headwater_http::Scope;
 use headwater_http::access::Access;
 use headwater_http::problem::{self, Problem, Result};
 
-use crate::core::{Handle, Wallet};
-
-pub struct Desk {
-    pub core: Handle,
-    /// In the engine's order.
-    pub accounts: BTreeMap<String, Address>,
-    /// What was wrong with the journal at the start.
-    pub damage: Vec<String>,
-}
+use crate::core::Wallet;
+use crate::desk::Desk;
 
 type Shared = State<Arc<Desk>>;
 type Routes = Router<Arc<Desk>>;
 
-pub fn router(access: &Access, desk: Desk) -> Router {
+pub fn router(access: &Access, desk: Arc<Desk>) -> Router {
+    let reads =
+        status::routes().merge(orders::reads()).merge(lists::routes()).merge(metrics::routes());
     let all = status::open_routes()
-        .merge(access.guard(Scope::Read, status::routes().merge(orders::reads())))
+        .merge(access.guard(Scope::Read, reads))
         .merge(access.guard(Scope::Pay, orders::routes()));
-    problem::with_fallbacks(all).with_state(Arc::new(desk))
+    problem::with_fallbacks(all).with_state(desk)
 }
 
 impl Desk {
     /// With one account, it needs no name.
-    fn account(&self, name: Option<&str>) -> Result<Address> {
-        let address = match name {
-            Some(name) => self.accounts.get(name),
-            None => self.accounts.values().next().filter(|_| self.accounts.len() == 1),
+    fn account(&self, name: Option<&str>) -> Result<(&str, Address)> {
+        let account = match name {
+            Some(name) => self.accounts.get_key_value(name),
+            None => self.accounts.first_key_value().filter(|_| self.accounts.len() == 1),
         };
-        address
-            .copied()
-            .ok_or_else(|| bad(format!("`account` must be one of {:?}", self.accounts.keys())))
+        let unknown = || bad(format!("`account` must be one of {:?}", self.accounts.keys()));
+        account.map(|(name, address)| (name.as_str(), *address)).ok_or_else(unknown)
     }
 
     async fn inspect<T: Send + 'static>(

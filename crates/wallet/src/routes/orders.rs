@@ -1,20 +1,21 @@
 //! Paying, withdrawing, cancelling and asking. Every report is a 200, so that no HTTP status can be
 //! mistaken for a failed payment.
 
+use std::collections::HashSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
-use headwater_client::api::WaitQuery;
+use headwater_client::api::{ApiError, WaitQuery};
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{Address, HeadAddress, Output};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_wallet_engine::{Action, Order, Refusal, Reply, Request};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -23,6 +24,9 @@ use crate::core::Ticket;
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
+const MAX_BATCH: usize = 10_000;
+/// Holds that many orders with the longest fields.
+const MAX_BATCH_BYTES: usize = 8 << 20;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 /// Between looks at what the engine gives no notice of.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -48,6 +52,24 @@ struct IdQuery {
     created_at: Option<Time>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BatchBody {
+    payments: Vec<OrderBody>,
+}
+
+#[derive(Serialize)]
+struct BatchReport {
+    payments: Vec<BatchItem>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum BatchItem {
+    Report(Box<PaymentJson>),
+    Refused { id: String, error: ApiError },
+}
+
 pub fn routes() -> Routes {
     let order = |to_main_ledger| {
         post(
@@ -70,7 +92,45 @@ pub fn routes() -> Routes {
     Routes::new()
         .route("/v1/payments", order(false))
         .route("/v1/withdrawals", order(true))
+        .route("/v1/batches", post(batch))
         .route("/v1/payments/{id}/cancel", post(cancel))
+}
+
+/// One bad order refuses the whole batch. After that, each has an outcome of its own.
+async fn batch(
+    State(desk): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+    Query(query): Query<WaitQuery>,
+    request: axum::extract::Request,
+) -> Result<Json<BatchReport>> {
+    let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
+    let BatchBody { payments } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
+    if payments.len() > MAX_BATCH {
+        return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
+    }
+    let (mut requests, mut ids) = (Vec::new(), HashSet::new());
+    for (index, body) in payments.into_iter().enumerate() {
+        let at = |why: &str| bad(format!("at `payments[{index}]`: {why}"));
+        if !ids.insert(body.id.0.clone()) {
+            return Err(at("an earlier payment has the same `id`"));
+        }
+        requests.push(desk.order(body, false).map_err(|problem| at(&problem.0.message))?);
+    }
+    let allowed = grant.allow_transfers(requests.len());
+    let replies = desk.settle(&requests[..allowed], Instant::now() + wait).await?;
+    // As an error, so that a caller with the partner's URL turns to that.
+    if replies.contains(&Err(Refusal::StandingBy)) {
+        return Err(explain_refusal("", &Refusal::StandingBy).into());
+    }
+    let mut replies = replies.into_iter();
+    let item = |Request { id, .. }| match replies.next() {
+        Some(Ok(report)) => {
+            BatchItem::Report(PaymentJson::new(Some(id), &report, desk.core.members.head).into())
+        }
+        Some(Err(refusal)) => BatchItem::Refused { error: explain_refusal(&id, &refusal), id },
+        None => BatchItem::Refused { id, error: Problem::rate_limited("transfers_per_s").0 },
+    };
+    Ok(Json(BatchReport { payments: requests.into_iter().map(item).collect() }))
 }
 
 pub fn reads() -> Routes {
@@ -88,7 +148,7 @@ impl IdQuery {
 
 impl Desk {
     fn order(&self, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
-        let from = self.account(body.account.as_deref())?;
+        let (_, from) = self.account(body.account.as_deref())?;
         // An account key is hot. It should not be able to spend what has left the head.
         let to = body.to.map(|to| to.in_head(self.core.members.head)).transpose();
         let to = to

@@ -14,32 +14,33 @@ use super::{Desk, Routes, Shared};
 use crate::{Time, explain_refusal};
 
 #[derive(Serialize)]
-struct Status {
-    head: HeadId,
-    role: &'static str,
-    member: Option<String>,
-    condition: Option<Condition>,
-    pending: usize,
-    saved: u64,
-    cancelled: u64,
-    failed: u64,
-    conflicts: u64,
-    merges: u64,
-    history_gone_until: Option<Time>,
-    journal_damage: Vec<String>,
-    accounts: BTreeMap<String, Account>,
+pub struct Status {
+    pub head: HeadId,
+    pub role: &'static str,
+    pub member: Option<String>,
+    pub condition: Option<Condition>,
+    pub pending: usize,
+    pub saved: u64,
+    pub cancelled: u64,
+    pub failed: u64,
+    pub conflicts: u64,
+    pub merges: u64,
+    pub history_gone_until: Option<Time>,
+    pub journal_damage: Vec<String>,
+    pub accounts: BTreeMap<String, Account>,
 }
 
 #[serde_as]
 #[derive(Serialize)]
-struct Account {
-    address: Address,
-    head_address: HeadAddress,
+pub struct Account {
+    pub address: Address,
+    pub head_address: HeadAddress,
     #[serde_as(as = "DisplayFromStr")]
-    available: u128,
-    free_entries: usize,
-    queued: usize,
-    journal: &'static str,
+    pub available: u128,
+    pub free_entries: usize,
+    pub queued: usize,
+    pub journal: &'static str,
+    pub webhook_cursor: Option<String>,
 }
 
 pub fn open_routes() -> Routes {
@@ -66,18 +67,27 @@ async fn ready(State(desk): Shared) -> Result<&'static str> {
 }
 
 impl Desk {
-    async fn status(&self) -> Result<Status> {
+    pub(super) async fn status(&self) -> Result<Status> {
         let Summary { standing, pending, counts, gone_until_ms, accounts } =
             self.inspect(|wallet| wallet.summary()).await?;
         let Counts { saved, cancelled, failed, conflicts, merges } = counts;
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let account = |((name, &address), summary): ((&String, &Address), _)| {
-            let head_address = address.named(members.head);
+            let (head_address, webhook_cursor) =
+                (address.named(members.head), self.delivered.get(name));
             let AccountSummary { available, free_entries, queued } = summary;
             (
                 name.clone(),
-                Account { address, head_address, available, free_entries, queued, journal },
+                Account {
+                    address,
+                    head_address,
+                    available,
+                    free_entries,
+                    queued,
+                    journal,
+                    webhook_cursor,
+                },
             )
         };
         Ok(Status {

@@ -1,0 +1,48 @@
+"""One request and its reply, to a member or to a wallet service."""
+
+import random
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+from urllib.parse import quote
+
+from pydantic import ValidationError
+
+from .errors import ApiError, Unreachable
+from .model import Model
+from .nodes import Nodes
+from .replies import ErrorBody
+
+_Reply = TypeVar("_Reply", bound=Model)
+
+
+def call(
+    nodes: Nodes,
+    reply: type[_Reply],
+    path: str,
+    query: Mapping[str, str | int | None] | None = None,
+    *,
+    wait_ms: int | None = None,
+    body: bytes | None = None,
+) -> _Reply:
+    query = {**(query or {}), "wait_ms": wait_ms}
+    given = {name: value for name, value in query.items() if value is not None}
+    response = nodes.request(path, given, body, (wait_ms or 0) / 1000)
+    try:
+        if response.is_success:
+            return reply.model_validate_json(response.content)
+        problem = ErrorBody.model_validate_json(response.content).error
+    except ValidationError as error:
+        message = f"the reply (HTTP {response.status_code}) is not Headwater's: check the URL"
+        raise Unreachable(message) from error
+    raise ApiError(response.status_code, **problem.model_dump())
+
+
+def segment(text: str) -> str:
+    return quote(text, safe="")
+
+
+def pauses_s() -> Iterator[float]:
+    longest_s = 0.05
+    while True:
+        yield random.uniform(longest_s / 2, longest_s)
+        longest_s = min(2 * longest_s, 2.0)

@@ -1,0 +1,246 @@
+"""A firm's wallet service, which holds the keys and pays each id once. See docs/wallet.md."""
+
+import base64
+import hmac
+import os
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Literal, Self
+
+from pydantic import AwareDatetime, ConfigDict, Field
+
+from .calls import call, pauses_s, segment
+from .errors import HeadwaterError, require
+from .model import AddressField, Amount, Hex32, Model, SparseModel
+from .nodes import Nodes
+from .replies import Problem
+
+_PAGE_ITEMS = 1000
+_BATCH_ORDERS = 1000
+_WAIT_MS = 2000
+_WEBHOOK_TOLERANCE_S = 300
+_PASSING_CODES = ("busy", "not_ready", "rate_limited")
+
+
+class Order(SparseModel):
+    """Keep `created_at` with the order, as every resend must have the same."""
+
+    model_config = ConfigDict(extra="forbid")
+
+    id: str
+    amount: Amount
+    to: str | None = None
+    reference: str | None = None
+    account: str | None = None
+    created_at: AwareDatetime | None = None
+
+
+class Payout(Model):
+    """A saved withdrawal on the main ledger."""
+
+    final: bool
+    number: int | None = None
+    entry: Hex32 | None = None
+
+
+class Report(Model):
+    """Until it is `final`, send the same order again, and never pay another way."""
+
+    id: str | None = None
+    status: Literal["pending", "saved", "cancelled", "failed"]
+    final: bool
+    message: str
+    payer: AddressField | None = Field(default=None, alias="from")
+    to: AddressField | None = None
+    amount: Amount | None = None
+    reference: str | None = None
+    transfer: Hex32 | None = None
+    snapshot: int | None = None
+    payout: Payout | None = None
+    code: str | None = None
+
+
+class Refused(Model):
+    """The error that one order of a batch would have raised alone."""
+
+    id: str
+    error: Problem
+
+
+class Incoming(Model):
+    """New money. `entry` is its own, so credit each `entry` once."""
+
+    entry: Hex32
+    account: str
+    kind: Literal["received", "deposit"]
+    amount: Amount
+    payers: tuple[AddressField, ...] = Field(alias="from")
+    reference: str | None
+    transfer: Hex32
+    snapshot: int
+    time: AwareDatetime
+    cursor: str
+
+
+class IncomingPage(Model):
+    payments: tuple[Incoming, ...]
+    next: str
+    caught_up: bool
+
+
+class _Reports(Model):
+    payments: tuple[Report, ...]
+    next: str
+    caught_up: bool
+
+
+class _Batch(Model):
+    payments: tuple[Order, ...]
+
+
+class _BatchReport(Model):
+    payments: tuple[Report | Refused, ...]
+
+
+class _WebhookBody(Model):
+    data: Incoming
+
+
+class WalletService:
+    """Safe to share between threads. `url` may be two: a wallet and its partner.
+
+    No error means that a payment failed, and every call is safe to repeat.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        self._nodes = Nodes(url, token, ca_file, timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._nodes.close()
+
+    def pay(self, order: Order, timeout_s: float = 60) -> Report:
+        """Sends the order until its report is final, or time is up."""
+        return self._settle("/v1/payments", order.model_dump_json(), timeout_s)
+
+    def withdraw(self, order: Order, timeout_s: float = 3600) -> Report:
+        """As `pay`. It is final only once the main ledger has paid it for good."""
+        return self._settle("/v1/withdrawals", order.model_dump_json(), timeout_s)
+
+    def cancel(self, order: Order | str, timeout_s: float = 60) -> Report:
+        """Takes an order or its id. The final report is `saved` if the payment won."""
+        path, query = _locate(order)
+        return self._settle(f"{path}/cancel", "{}", timeout_s, query)
+
+    def report(self, order: Order | str) -> Report:
+        return call(self._nodes, Report, *_locate(order))
+
+    def pay_all(self, orders: Sequence[Order], timeout_s: float = 600) -> list[Report | Refused]:
+        """As `pay`, in batches. The results are in the same order."""
+        require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
+        results: dict[str | None, Report | Refused] = {}
+
+        def send_open() -> bool:
+            left = [order for order in orders if not _is_over(results.get(order.id))]
+            for at in range(0, len(left), _BATCH_ORDERS):
+                body = (
+                    _Batch(payments=tuple(left[at : at + _BATCH_ORDERS])).model_dump_json().encode()
+                )
+                reply = call(self._nodes, _BatchReport, "/v1/batches", wait_ms=_WAIT_MS, body=body)
+                results.update((result.id, result) for result in reply.payments)
+            return all(map(_is_over, results.values()))
+
+        _repeat(send_open, timeout_s)
+        return [results[order.id] for order in orders]
+
+    def payments(self, from_snapshot: int = 0) -> Iterator[Report]:
+        """The ids that have ended, oldest first."""
+        cursor = str(from_snapshot)
+        while True:
+            page = call(
+                self._nodes, _Reports, "/v1/payments", {"from": cursor, "limit": _PAGE_ITEMS}
+            )
+            yield from page.payments
+            if page.caught_up:
+                return
+            cursor = page.next
+
+    def incoming(
+        self, cursor: str | None, *, account: str | None = None, wait_ms: int = 0
+    ) -> IncomingPage:
+        """One page of new money. Store its `next` with the credits, also if it is empty."""
+        query: dict[str, str | int | None] = {
+            "account": account,
+            "from": cursor,
+            "limit": _PAGE_ITEMS,
+        }
+        return call(self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms)
+
+    def _settle(
+        self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
+    ) -> Report:
+        reports: list[Report] = []
+
+        def send() -> bool:
+            reports[:] = [
+                call(self._nodes, Report, path, query, wait_ms=_WAIT_MS, body=body.encode())
+            ]
+            if not reports[0].final:
+                # A wallet that was replaced still reports, and only its partner can pay.
+                self._nodes.move_on()
+            return reports[0].final
+
+        _repeat(send, timeout_s)
+        return reports[0]
+
+
+def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Incoming:
+    """Raises `Invalid` unless the wallet signed this very body within the last five minutes."""
+    given = {name.lower(): value for name, value in headers.items()}
+    post, seconds = given.get("webhook-id", ""), given.get("webhook-timestamp", "")
+    key = base64.b64decode(secret.strip().removeprefix("whsec_"), validate=True)
+    require(len(key) > 0, "BadSecret", "the secret is empty")
+    digest = hmac.digest(key, f"{post}.{seconds}.".encode() + body, "sha256")
+    expected, signatures = b"v1," + base64.b64encode(digest), given.get("webhook-signature", "")
+    is_signed = any(hmac.compare_digest(expected, it.encode()) for it in signatures.split())
+    require(is_signed, "BadSignature", "the wallet did not sign this request")
+    require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
+    return _WebhookBody.model_validate_json(body).data
+
+
+def _locate(order: Order | str) -> tuple[str, dict[str, str]]:
+    name, created_at = (order, None) if isinstance(order, str) else (order.id, order.created_at)
+    return f"/v1/payments/{segment(name)}", {
+        "created_at": created_at.isoformat()
+    } if created_at else {}
+
+
+def _is_over(result: Report | Refused | None) -> bool:
+    if isinstance(result, Refused):
+        return result.error.code not in _PASSING_CODES
+    return result is not None and result.final
+
+
+def _repeat(attempt: Callable[[], bool], timeout_s: float) -> None:
+    """Until it returns True or time is up. A passing error is raised only by the last try."""
+    deadline = time.monotonic() + timeout_s
+    for pause_s in pauses_s():
+        try:
+            if attempt() or time.monotonic() >= deadline:
+                return
+        except HeadwaterError as error:
+            if not error.is_transient or time.monotonic() >= deadline:
+                raise
+        time.sleep(pause_s)

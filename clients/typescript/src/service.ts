@@ -1,0 +1,227 @@
+/** A firm's wallet service, which holds the keys and pays each id once. See docs/wallet.md. */
+
+import { createHmac, timingSafeEqual } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { base64 } from "@scure/base";
+import { z } from "zod";
+
+import { type Call, call, pauseMs } from "./calls.js";
+import type { ClientOptions } from "./client.js";
+import { ensure, HeadwaterError } from "./errors.js";
+import { Amount, Count, fromJson, Hex32 } from "./json.js";
+import { Nodes } from "./nodes.js";
+import { ErrorBody } from "./replies.js";
+
+const PAGE_ITEMS = 1000;
+const BATCH_ORDERS = 1000;
+const WAIT_MS = 2000;
+const WEBHOOK_TOLERANCE_S = 300;
+const PASSING_CODES = ["busy", "not_ready", "rate_limited"];
+
+/** Keep `created_at` with the order, as every resend must have the same. */
+export interface Order {
+  id: string;
+  amount: bigint;
+  to?: string;
+  reference?: string;
+  account?: string;
+  created_at?: Date;
+}
+
+const Report = z.object({
+  id: z.string().optional(),
+  status: z.enum(["pending", "saved", "cancelled", "failed"]),
+  final: z.boolean(),
+  message: z.string(),
+  from: z.string().optional(),
+  to: z.string().optional(),
+  amount: Amount.optional(),
+  reference: z.string().optional(),
+  transfer: Hex32.optional(),
+  snapshot: Count.optional(),
+  payout: z
+    .object({ final: z.boolean(), number: Count.optional(), entry: Hex32.optional() })
+    .optional(),
+  code: z.string().optional(),
+});
+/** Until it is `final`, send the same order again, and never pay another way. */
+export type Report = z.output<typeof Report>;
+
+const Refused = ErrorBody.extend({ id: z.string() });
+/** The error that one order of a batch would have thrown alone. */
+export type Refused = z.output<typeof Refused>;
+
+const Incoming = z.object({
+  entry: Hex32,
+  account: z.string(),
+  kind: z.enum(["received", "deposit"]),
+  amount: Amount,
+  from: z.array(z.string()),
+  reference: z.string().nullable(),
+  transfer: Hex32,
+  snapshot: Count,
+  time: z.coerce.date(),
+  cursor: z.string(),
+});
+/** New money. `entry` is its own, so credit each `entry` once. */
+export type Incoming = z.output<typeof Incoming>;
+
+const Page = z.object({ next: z.string(), caught_up: z.boolean() });
+const Reports = Page.extend({ payments: z.array(Report) });
+const IncomingPage = Page.extend({ payments: z.array(Incoming) });
+export type IncomingPage = z.output<typeof IncomingPage>;
+const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
+
+/** No error means that a payment failed, and every call is safe to repeat. */
+export class WalletService {
+  readonly #nodes: Nodes;
+
+  /** `url` may be two: a wallet and its partner. */
+  constructor(
+    url: string | readonly string[],
+    token: string,
+    { timeoutMs = 30_000 }: ClientOptions = {},
+  ) {
+    this.#nodes = new Nodes(url, token, timeoutMs);
+  }
+
+  /** Sends the order until its report is final, or time is up. */
+  pay(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(["payments"], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** As `pay`. It is final only once the main ledger has paid it for good. */
+  withdraw(order: Order, timeoutMs = 3_600_000): Promise<Report> {
+    return this.#settle(["withdrawals"], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Takes an order or its id. The final report is `saved` if the payment won. */
+  cancel(order: Order | string, timeoutMs = 60_000): Promise<Report> {
+    const { id, query } = locate(order);
+    return this.#settle(["payments", id, "cancel"], { query, body: encoded({}) }, timeoutMs);
+  }
+
+  report(order: Order | string): Promise<Report> {
+    const { id, query } = locate(order);
+    return call(this.#nodes, Report, ["payments", id], { query });
+  }
+
+  /** As `pay`, in batches. The results are in the same order. */
+  payAll(orders: readonly Order[], timeoutMs = 600_000): Promise<(Report | Refused)[]> {
+    const results = new Map<string | undefined, Report | Refused>();
+    const sendOpen = async () => {
+      ensure(
+        new Set(orders.map(({ id }) => id)).size === orders.length,
+        "RepeatedId",
+        "two have the same id",
+      );
+      const left = orders.filter(({ id }) => !isOver(results.get(id)));
+      for (let at = 0; at < left.length; at += BATCH_ORDERS) {
+        const body = encoded({ payments: left.slice(at, at + BATCH_ORDERS) });
+        const reply = await call(this.#nodes, BatchReport, ["batches"], { body, waitMs: WAIT_MS });
+        for (const result of reply.payments) results.set(result.id, result);
+      }
+      return orders.flatMap(({ id }) => results.get(id) ?? []);
+    };
+    return repeat(sendOpen, (all) => all.every(isOver), timeoutMs);
+  }
+
+  /** The ids that have ended, oldest first. */
+  async *payments(fromSnapshot = 0): AsyncGenerator<Report, void> {
+    for (let from = String(fromSnapshot); ;) {
+      const page = await call(this.#nodes, Reports, ["payments"], {
+        query: { from, limit: PAGE_ITEMS },
+      });
+      yield* page.payments;
+      if (page.caught_up) return;
+      from = page.next;
+    }
+  }
+
+  /** One page of new money. Store its `next` with what you did about it, also if it is empty. */
+  incoming(
+    cursor: string | null,
+    { account, waitMs }: { account?: string; waitMs?: number } = {},
+  ): Promise<IncomingPage> {
+    const query = { account: account ?? null, from: cursor, limit: PAGE_ITEMS };
+    return call(this.#nodes, IncomingPage, ["incoming"], { query, waitMs });
+  }
+
+  #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {
+    const send = async () => {
+      const report = await call(this.#nodes, Report, path, { ...options, waitMs: WAIT_MS });
+      // A wallet that was replaced still reports, and only its partner can pay.
+      if (!report.final) this.#nodes.moveOn();
+      return report;
+    };
+    return repeat(send, isOver, timeoutMs);
+  }
+}
+
+/** Throws `Invalid` unless the wallet signed this very body within the last five minutes. */
+export function verifyWebhook(
+  secret: string,
+  headers: Headers | Record<string, string | string[] | undefined>,
+  body: Uint8Array,
+): Incoming {
+  const header = (name: string) =>
+    String((headers instanceof Headers ? headers.get(name) : headers[name]) ?? "");
+  const [key, seconds] = [
+    base64.decode(secret.trim().replace(/^whsec_/, "")),
+    header("webhook-timestamp"),
+  ];
+  ensure(key.length > 0, "BadSecret", "the secret is empty");
+  const signer = createHmac("sha256", key)
+    .update(`${header("webhook-id")}.${seconds}.`)
+    .update(body);
+  const expected = Buffer.from(`v1,${signer.digest("base64")}`);
+  const signatures = header("webhook-signature")
+    .split(" ")
+    .map((text) => Buffer.from(text));
+  const isSigned = signatures.some(
+    (it) => it.length === expected.length && timingSafeEqual(it, expected),
+  );
+  ensure(isSigned, "BadSignature", "the wallet did not sign this request");
+  ensure(
+    Math.abs(Date.now() / 1000 - Number(seconds)) <= WEBHOOK_TOLERANCE_S,
+    "Stale",
+    "the request is old",
+  );
+  return fromJson(z.object({ data: Incoming }), new TextDecoder().decode(body)).data;
+}
+
+function encoded(value: object): Uint8Array<ArrayBuffer> {
+  const digits = (_: string, field: unknown) => (typeof field === "bigint" ? String(field) : field);
+  return new TextEncoder().encode(JSON.stringify(value, digits));
+}
+
+function locate(order: Order | string): { id: string; query: Call["query"] } {
+  const { id, created_at } =
+    typeof order === "string" ? { id: order, created_at: undefined } : order;
+  return { id, query: { created_at: created_at?.toISOString() ?? null } };
+}
+
+function isOver(result: Report | Refused | undefined): boolean {
+  if (result === undefined) return false;
+  return "error" in result ? !PASSING_CODES.includes(result.error.code) : result.final;
+}
+
+/** Until it is done or time is up. It throws a passing error only if that was the last try. */
+async function repeat<T>(
+  attempt: () => Promise<T>,
+  isDone: (result: T) => boolean,
+  timeoutMs: number,
+): Promise<T> {
+  const deadline = performance.now() + timeoutMs;
+  for (let failures = 0; ; failures++) {
+    try {
+      const result = await attempt();
+      if (isDone(result) || performance.now() >= deadline) return result;
+    } catch (error) {
+      const mayPass = error instanceof HeadwaterError && error.isTransient;
+      if (!mayPass || performance.now() >= deadline) throw error;
+    }
+    await sleep(pauseMs(failures));
+  }
+}

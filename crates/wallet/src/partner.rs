@@ -1,0 +1,118 @@
+//! Two wallets that stand by for each other. Nothing here is needed for safety: a wrong guess about
+//! the partner costs only a sweep.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use headwater_client::api::MAX_LIMIT;
+use headwater_http::retry::jittered;
+use headwater_wallet_engine::{Event, Standing, Task, Unpaid};
+use reqwest::Method;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use crate::desk::Desk;
+use crate::{RemoteWallet, Time};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Jittered, so that two that start together do not both take over.
+const PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(Deserialize)]
+struct Status {
+    role: String,
+    member: Option<String>,
+    accounts: BTreeMap<String, Account>,
+}
+
+#[derive(Deserialize)]
+struct Account {
+    webhook_cursor: Option<String>,
+}
+
+/// Ends when the core does.
+pub async fn stand_by(desk: &Desk, partner: &RemoteWallet) -> Option<()> {
+    let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+    let mut complaint = String::new();
+    loop {
+        let standing = desk.core.inspect(|wallet| wallet.standing()).await?;
+        let has_member = desk.core.members.link.borrow().member.is_some();
+        if !matches!(standing, Standing::StandingBy { .. }) || !has_member {
+            due = Instant::now() + jittered(patience);
+        } else {
+            let asking = partner.request(Method::GET, "/v1/status").timeout(STATUS_TIMEOUT);
+            match partner.send::<Status>(asking).await {
+                Ok(Status { role, member: Some(_), accounts })
+                    if role == "paying" || role == "catching_up" =>
+                {
+                    let cursors = accounts
+                        .into_iter()
+                        .filter_map(|(name, it)| Some((name, it.webhook_cursor?)));
+                    cursors.for_each(|(name, cursor)| desk.delivered.set(&name, cursor));
+                    let why =
+                        hand_over(desk, partner).await.err().map(|error| format!("{error:#}"));
+                    if let Some(why) = why.filter(|why| *why != complaint) {
+                        warn!(why, "the partner does not take a pending order");
+                        complaint = why;
+                    }
+                    (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+                }
+                status if Instant::now() >= due => {
+                    let why = status.map_or_else(
+                        |error| format!("{error:#}"),
+                        |it| format!("it is {}", it.role),
+                    );
+                    warn!(why, "taking over, as the partner is not paying");
+                    desk.core.tell(Event::TakeOver).await;
+                    // Two that reach the head but not each other would take turns for ever.
+                    patience = LONGEST_PATIENCE.min(patience * 2);
+                }
+                _ => {}
+            }
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+/// Sends on what this wallet took before it was replaced. Each stays here until history shows its end.
+async fn hand_over(desk: &Desk, partner: &RemoteWallet) -> Result<()> {
+    let pending =
+        desk.core.inspect(|wallet| wallet.list_pending(MAX_LIMIT)).await.context("stopping")?;
+    let mut outcome = Ok(());
+    for (Task { id, order, created_at_ms, verdict, .. }, _) in pending {
+        let created_at = created_at_ms.map(Time);
+        let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
+            Some(order) => {
+                let (account, output) = (desk.name_of(order.from), order.output);
+                let path = if output.to_main_ledger { "/v1/withdrawals" } else { "/v1/payments" };
+                partner.request(Method::POST, path).json(&json!({
+                    "id": id,
+                    "account": account,
+                    "to": output.address,
+                    "amount": output.amount.to_string(),
+                    "reference": String::from_utf8_lossy(&output.reference),
+                    "created_at": created_at,
+                }))
+            }
+            None => {
+                let request = partner.request(Method::POST, &format!("/v1/payments/{id}/cancel"));
+                request.query(&[("created_at", created_at)])
+            }
+        };
+        let sent = partner
+            .send::<IgnoredAny>(request.query(&[("wait_ms", 0)]).timeout(STATUS_TIMEOUT))
+            .await;
+        let is_silent = sent.as_ref().is_err_and(|error| error.is::<reqwest::Error>());
+        outcome = outcome.and(sent.map(drop).context(id));
+        if is_silent {
+            break;
+        }
+    }
+    outcome
+}

@@ -1,0 +1,78 @@
+//! A caller of another wallet's HTTP API.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use headwater_client::api::{ErrorBody, MAX_LIMIT};
+use headwater_format::TransferId;
+use headwater_http::{Token, client_builder};
+use reqwest::{Method, RequestBuilder};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct RemoteWallet {
+    http: reqwest::Client,
+    url: String,
+    token: Token,
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    payments: Vec<Listed>,
+    next: String,
+    caught_up: bool,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    id: Option<String>,
+    transfer: Option<TransferId>,
+    snapshot: Option<u64>,
+}
+
+impl RemoteWallet {
+    pub fn new(url: &str, token_file: &Path, ca_file: Option<&Path>) -> Result<Self> {
+        let (http, token) = (client_builder(url, ca_file)?.build()?, Token::read(token_file)?);
+        Ok(Self { http, url: url.trim_end_matches('/').into(), token })
+    }
+
+    /// The id of each payment that it knows in these snapshots.
+    pub async fn payment_ids(
+        &self,
+        snapshots: RangeInclusive<u64>,
+    ) -> Result<HashMap<TransferId, String>> {
+        let (mut ids, mut from) = (HashMap::new(), snapshots.start().to_string());
+        loop {
+            let query = [("from", from), ("limit", MAX_LIMIT.to_string())];
+            let page: Listing =
+                self.send(self.request(Method::GET, "/v1/payments").query(&query)).await?;
+            let is_past = page.payments.iter().any(|it| it.snapshot > Some(*snapshots.end()));
+            let is_stuck = page.payments.is_empty();
+            ids.extend(page.payments.into_iter().filter_map(|it| it.transfer.zip(it.id)));
+            if page.caught_up || is_past {
+                return Ok(ids);
+            }
+            ensure!(!is_stuck, "the wallet is behind the head: try again once it has caught up");
+            from = page.next;
+        }
+    }
+
+    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        request.bearer_auth(self.token.secret()).timeout(TIMEOUT)
+    }
+
+    pub(crate) async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let silent = || format!("no wallet answers at {}", self.url);
+        let response = request.send().await.with_context(silent)?;
+        if response.status().is_success() {
+            return response.json().await.with_context(silent);
+        }
+        Err(response.json::<ErrorBody>().await.with_context(silent)?.error.into())
+    }
+}

@@ -1,0 +1,129 @@
+//! What the wallet has paid, and what has come in.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::{Json, extract::State, routing::get};
+use headwater_client::api::ErrorCode;
+use headwater_http::extract::{self, Query};
+use headwater_http::problem::{Problem, Result};
+use headwater_wallet_engine::{IdHash, Place};
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, skip_serializing_none};
+use tokio::time::{Instant, sleep};
+
+use super::{Routes, Shared};
+use crate::desk::Desk;
+use crate::incoming::{self, IncomingPage};
+use crate::questions::api_error;
+use crate::report::PaymentJson;
+
+/// How long a list waits for the feeds to be read to their ends.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(5);
+
+/// A snapshot, and perhaps a dot and the first hash in it.
+#[derive(DeserializeFromStr)]
+struct Cursor(Place);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListQuery {
+    from: Option<Cursor>,
+    limit: Option<usize>,
+    #[serde(default)]
+    pending: bool,
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct List {
+    payments: Vec<PaymentJson>,
+    next: Option<String>,
+    caught_up: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IncomingQuery {
+    account: Option<String>,
+    from: Option<String>,
+    limit: Option<usize>,
+    wait_ms: Option<u64>,
+}
+
+pub fn routes() -> Routes {
+    Routes::new().route("/v1/payments", get(list)).route("/v1/incoming", get(list_incoming))
+}
+
+async fn list(State(desk): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
+    let (limit, head) = (extract::limit(query.limit)?, desk.core.members.head);
+    if query.pending {
+        let found = desk.inspect(move |wallet| wallet.list_pending(limit)).await?;
+        let payments: Vec<_> = found
+            .into_iter()
+            .map(|(task, it)| PaymentJson::new(Some(task.id), &it, head))
+            .collect();
+        return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
+    }
+    let is_read = read_feeds(&desk).await?;
+    let first = query.from.map_or(place(0, 0), |cursor| cursor.0);
+    let found = desk.inspect(move |wallet| wallet.list(first, limit)).await?;
+    let found = found.map_err(|why| {
+        Problem::new(ErrorCode::DiskFailure, format!("cannot read the journal: {why}"))
+    })?;
+    let hash = |place: Place| u128::from_be_bytes(place.key.0);
+    let (snapshot, hash) = match found.last() {
+        Some((last, ..)) => (last.snapshot, hash(*last).saturating_add(1)),
+        None => (first.snapshot, hash(first)),
+    };
+    let payments: Vec<_> =
+        found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
+    let (next, caught_up) =
+        (Some(format!("{snapshot}.{hash:x}")), is_read && payments.len() < limit);
+    Ok(Json(List { payments, next, caught_up }))
+}
+
+/// Whether all that was saved before the call is now read.
+async fn read_feeds(desk: &Desk) -> Result<bool> {
+    let (read, deadline) =
+        (desk.inspect(|it| it.want_all_read()).await?, Instant::now() + READ_PATIENCE);
+    loop {
+        let is_read = desk.inspect(move |wallet| wallet.has_read_all(read)).await?;
+        if is_read || Instant::now() >= deadline {
+            return Ok(is_read);
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn list_incoming(
+    State(desk): Shared,
+    Query(query): Query<IncomingQuery>,
+) -> Result<Json<IncomingPage>> {
+    let (name, address) = desk.account(query.account.as_deref())?;
+    let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
+    let page = incoming::read(&desk.core.members, (name, address), query.from, limit, wait).await;
+    page.map(Json).map_err(|error| match api_error(&error) {
+        Some(error) if matches!(error.code, ErrorCode::BadRequest | ErrorCode::Pruned) => {
+            error.clone().into()
+        }
+        _ => Problem::new(ErrorCode::NotReady, format!("no member gives the feed now: {error:#}")),
+    })
+}
+
+fn place(snapshot: u64, hash: u128) -> Place {
+    Place { snapshot, key: IdHash(hash.to_be_bytes()) }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let (snapshot, hash) = text.split_once('.').unwrap_or((text, "0"));
+        let parts = snapshot.parse().ok().zip(u128::from_str_radix(hash, 16).ok());
+        parts
+            .map(|(snapshot, hash)| Self(place(snapshot, hash)))
+            .ok_or("give a snapshot number, or an earlier `next`")
+    }
+}

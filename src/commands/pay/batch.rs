@@ -1,0 +1,131 @@
+//! Paying every row of a file, once.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use headwater_client::{Client, Journal};
+use headwater_files::read_text_up_to;
+use headwater_format::{self as format, Address, TransferId};
+use serde::Serialize;
+use serde_json::json;
+use serde_with::skip_serializing_none;
+
+use super::sheet::{self, Row, Sheet};
+use crate::commands::client::{PayerArgs, saved_by, why_unpaid};
+use crate::output::Output;
+
+const MAX_FILE_BYTES: u64 = 64 << 20;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+const MOST_ERRORS_SHOWN: usize = 20;
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct Outcome<'a> {
+    line: usize,
+    id: &'a str,
+    transfer: Option<TransferId>,
+    snapshot: Option<u64>,
+    error: Option<String>,
+}
+
+impl Row {
+    fn output(&self, to: Address) -> format::Output {
+        format::Output {
+            reference: self.reference.clone().into(),
+            ..format::Output::new(self.amount, to)
+        }
+    }
+
+    fn outcome(&self, saved: Result<(TransferId, u64), String>) -> Outcome<'_> {
+        let (transfer, snapshot) = saved.as_ref().ok().copied().unzip();
+        Outcome { line: self.line, id: &self.id, transfer, snapshot, error: saved.err() }
+    }
+}
+
+pub fn read(path: &Path, out: Output) -> Result<Vec<Row>> {
+    let sheet = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?);
+    let Sheet { rows, ignored } =
+        sheet.with_context(|| format!("nothing was paid: {}", path.display()))?;
+    if !ignored.is_empty() {
+        out.progress(format_args!("ignoring the columns {ignored:?}"));
+    }
+    Ok(rows)
+}
+
+fn total<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
+    rows.into_iter().map(|row| u128::from(row.amount)).sum()
+}
+
+pub fn show(rows: &[Row], out: Output) {
+    let row = |Row { id, to, amount, reference, .. }: &Row| json!({ "id": id, "to": to, "amount": amount.to_string(), "reference": reference });
+    let (count, total) = (rows.len(), total(rows));
+    let report =
+        json!({ "total": total.to_string(), "payments": rows.iter().map(row).collect::<Vec<_>>() });
+    out.result(
+        &report,
+        format_args!("the file is good: {count} payments, of {total} in all. Nothing was paid"),
+    );
+}
+
+pub async fn pay(rows: &[Row], payer: &PayerArgs, client: &Client, out: Output) -> Result<()> {
+    let head = client.manifest().await?.head_id();
+    let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
+    let (mut journaled, mut fresh, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+    for row in rows {
+        let to =
+            row.to.in_head(head).with_context(|| format!("nothing was paid: line {}", row.line))?;
+        if Journal::has(&folder, &row.id)? {
+            journaled.push(row);
+        } else {
+            fresh.push(row);
+            requests.push(payer.request(&row.id, from, row.output(to)));
+        }
+    }
+    out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
+
+    let mut outcomes = Vec::new();
+    // A run for that id alone may have left no mark in history.
+    for row in journaled {
+        let paid = payer.with_id(&row.id).pay(client, row.to, |to| row.output(to), out).await;
+        let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
+        outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
+    }
+    let (mut shown_at, done) = (Instant::now(), outcomes.len());
+    let progress = |count| {
+        if shown_at.elapsed() >= PROGRESS_INTERVAL {
+            shown_at = Instant::now();
+            out.progress(format_args!("{} of {} done", done + count, rows.len()));
+        }
+    };
+    let patience = payer.head_patience();
+    let command = payer.engine(client, head, tokio::time::Instant::now() + patience, out).await?;
+    let replies = command.run(requests, patience, |_| Ok(()), progress).await;
+    for (row, reply) in fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
+        outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
+    }
+    outcomes.sort_by_key(|outcome| outcome.line);
+    report(rows, &outcomes, out)
+}
+
+const RUN_AGAIN: &str = "some may be paid: run the same command again, which cannot pay twice";
+
+fn report(rows: &[Row], outcomes: &[Outcome], out: Output) -> Result<()> {
+    let paid: Vec<_> =
+        rows.iter().zip(outcomes).filter(|(_, it)| it.error.is_none()).map(|it| it.0).collect();
+    let (count, total) = (paid.len(), total(paid));
+    let errors = outcomes
+        .iter()
+        .filter_map(|it| Some(format!("\nline {}: {}", it.line, it.error.as_ref()?)));
+    let errors: String = errors.take(MOST_ERRORS_SHOWN).collect();
+    out.result(
+        &json!({ "paid": count, "total": total.to_string(), "payments": outcomes }),
+        format_args!("{count} of {} payments are paid, of {total} in all{errors}", rows.len()),
+    );
+    let left = rows.len() - count;
+    ensure!(
+        left == 0,
+        "{left} are not known to be paid (--json lists each). Running the file again cannot pay twice"
+    );
+    Ok(())
+}

@@ -1,0 +1,63 @@
+mod batch;
+mod sheet;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use headwater_client::Journal;
+use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::{self as format, HeadAddress};
+
+use super::client::{NodeArgs, PayerArgs, amount};
+use crate::output::Output;
+
+/// Pay an address in the head, or all in a CSV file, and wait until that is saved.
+///
+/// If it times out or is interrupted, run the same command again: that cannot pay twice.
+#[derive(clap::Args)]
+#[command(mut_arg("key", |key| key.required(false).required_unless_present("check")))]
+pub struct Args {
+    #[arg(required_unless_present = "csv")]
+    to: Option<HeadAddress>,
+    #[arg(value_parser = amount, required_unless_present = "csv")]
+    amount: Option<u64>,
+    /// A note for the payee, of up to 36 bytes.
+    #[arg(long, value_parser = reference)]
+    reference: Option<String>,
+    /// Instead, pay each row of this file once. Its columns are id, to, amount and optionally reference.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "reference", "id"])]
+    csv: Option<PathBuf>,
+    /// Only read that file, and show its total.
+    #[arg(long, requires = "csv", conflicts_with_all = ["to", "amount"])]
+    check: bool,
+    #[command(flatten)]
+    payer: PayerArgs,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let Args { to, amount, reference, csv, check, payer, node } = args;
+    if let Some(path) = csv {
+        let rows = batch::read(&path, out)?;
+        if check {
+            batch::show(&rows, out);
+            return Ok(());
+        }
+        return super::block_on(batch::pay(&rows, &payer, &node.client()?, out));
+    }
+    let (to, amount) = to.zip(amount).context("give an address and an amount")?;
+    let reference = reference.unwrap_or_default().into_bytes();
+    let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
+    let (payment, journal) = super::block_on(payer.pay(&node.client()?, to, output, out))?;
+    let (saved, id) = (&payment.answer.message, payment.id());
+    out.result(&payment, format_args!("paid {amount} to {to}\n{saved}\ntransfer {id}"));
+    journal.map_or(Ok(()), Journal::finish)
+}
+
+fn reference(text: &str) -> Result<String, String> {
+    if text.len() > MAX_REFERENCE_BYTES {
+        return Err(format!("it has {} bytes, and the most is {MAX_REFERENCE_BYTES}", text.len()));
+    }
+    Ok(text.into())
+}

@@ -1,0 +1,243 @@
+//! Reading a CSV file of payments. Nothing in it is guessed at: a doubtful line refuses the whole file.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use headwater_format::HeadAddress;
+
+use super::reference;
+use crate::commands::client;
+
+pub const MAX_ROWS: usize = 100_000;
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// A title, notes or empty rows may stand above the header.
+const MAX_ROWS_ABOVE_HEADER: usize = 50;
+const COLUMNS: [&str; 4] = ["id", "to", "amount", "reference"];
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Row {
+    pub line: usize,
+    pub id: String,
+    pub to: HeadAddress,
+    pub amount: u64,
+    pub reference: String,
+}
+
+pub struct Sheet {
+    pub rows: Vec<Row>,
+    /// The names of its other columns.
+    pub ignored: Vec<String>,
+}
+
+pub fn read(text: &str) -> Result<Sheet> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let lines = || {
+        text.split_inclusive('\n')
+            .scan(0, |at, line| Some((std::mem::replace(at, *at + line.len()), line)))
+    };
+    let find = |(above, (at, line))| {
+        let is_header = |separator: &u8| {
+            records(line, *separator).next().flatten().is_some_and(|it| Header::of(&it).is_some())
+        };
+        Some((above, at, SEPARATORS.into_iter().find(is_header)?))
+    };
+    let (above, at, separator) = lines().enumerate().take(MAX_ROWS_ABOVE_HEADER).find_map(find).context(
+        "it needs a header row that names the columns id, to and amount, and may name reference",
+    )?;
+    // A payment above the header would be left out in silence.
+    let has_address = |line: &str| {
+        line.split(|it: char| !it.is_alphanumeric()).any(|it| it.parse::<HeadAddress>().is_ok())
+    };
+    let has_cells = |line: &str| {
+        line.split(char::from(separator)).filter(|it| !it.trim().is_empty()).count() >= 3
+    };
+    if let Some(index) =
+        lines().take(above).position(|(_, line)| has_address(line) && has_cells(line))
+    {
+        bail!("line {} looks like a payment, but stands above the header", index + 1);
+    }
+    read_table(&text[at..], separator, above)
+}
+
+fn records(text: &str, separator: u8) -> impl Iterator<Item = Option<StringRecord>> {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).trim(Trim::All).delimiter(separator);
+    builder.from_reader(text.as_bytes()).into_records().map(Result::ok)
+}
+
+/// `text` starts with the header, which has `above` lines above it.
+fn read_table(text: &str, separator: u8, above: usize) -> Result<Sheet> {
+    let mut records = records(text, separator).map(|record| record.context("it is not CSV"));
+    let names = records.next().context("it is empty")??;
+    let header = Header::of(&names).context("it has no header")?;
+    for name in COLUMNS {
+        let count = names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count();
+        ensure!(count <= 1, "line {}: two columns are named {name}", above + 1);
+    }
+    let (mut rows, mut lines_of_ids) = (Vec::new(), HashMap::new());
+    for record in records {
+        let record = record?;
+        if record.iter().all(str::is_empty) || record == names {
+            continue;
+        }
+        // A record's position is where the one before it ended, which may be before empty lines.
+        let position = record.position().context("a record has no position")?;
+        let empty_lines =
+            text[position.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
+        let line = above + position.line() as usize + empty_lines;
+        let row = header.row(line, &record).with_context(|| format!("line {line}"))?;
+        if let Some(first) = lines_of_ids.insert(row.id.clone(), line) {
+            bail!(
+                "line {line}: the id {:?} is on line {first} too: give each payment its own",
+                row.id
+            );
+        }
+        ensure!(rows.len() < MAX_ROWS, "it has over {MAX_ROWS} payments: split it");
+        rows.push(row);
+    }
+    ensure!(!rows.is_empty(), "it has no payments under its header");
+    let is_ignored =
+        |name: &&str| !name.is_empty() && !COLUMNS.iter().any(|it| name.eq_ignore_ascii_case(it));
+    Ok(Sheet { rows, ignored: names.iter().filter(is_ignored).map(Into::into).collect() })
+}
+
+struct Header {
+    cells: usize,
+    id: usize,
+    to: usize,
+    amount: usize,
+    reference: Option<usize>,
+}
+
+impl Header {
+    fn of(names: &StringRecord) -> Option<Self> {
+        let [id, to, amount, reference] =
+            COLUMNS.map(|name| names.iter().position(|it| it.eq_ignore_ascii_case(name)));
+        Some(Self { cells: names.len(), id: id?, to: to?, amount: amount?, reference })
+    }
+
+    fn row(&self, line: usize, cells: &StringRecord) -> Result<Row> {
+        // Or 1,500 with no quotes could pass for an amount of 1 and a reference.
+        ensure!(
+            cells.len() == self.cells,
+            "it has {} cells, and the header has {}. A cell that holds the separator needs quotes",
+            cells.len(),
+            self.cells
+        );
+        ensure!(
+            cells.iter().all(|it| !it.contains('\n') || !it.contains("hw1")),
+            "a quote is not closed"
+        );
+        let (id, to) = (&cells[self.id], &cells[self.to]);
+        ensure!(
+            !id.is_empty() && !to.is_empty(),
+            "it has no id or no address. Remove a row that is no payment, such as a total"
+        );
+        // Two ids that look alike would be two payments.
+        let is_plain = id.chars().all(|it| it == ' ' || it.is_ascii_graphic());
+        ensure!(
+            is_plain,
+            "the id {id:?} has other characters than ASCII letters, digits and signs"
+        );
+        let is_rounded = id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok();
+        ensure!(!is_rounded, "a spreadsheet has rounded the id {id:?}: format that column as text");
+        let note = self.reference.map_or("", |at| &cells[at]);
+        Ok(Row {
+            line,
+            id: id.into(),
+            to: to.parse().with_context(|| format!("the address {to:?}"))?,
+            amount: amount(&cells[self.amount])?,
+            reference: reference(note).map_err(|why| anyhow!("the reference {note:?}: {why}"))?,
+        })
+    }
+}
+
+/// Takes digits in groups of three only where the mark between them cannot be a decimal one.
+fn amount(text: &str) -> Result<u64> {
+    let mark = text.chars().find(|it| !it.is_ascii_digit());
+    let groups: Vec<_> = text.split(|it| Some(it) == mark).collect();
+    let is_grouped = (1..=3).contains(&groups[0].len())
+        && !groups[0].starts_with('0')
+        && groups[1..].iter().all(|group| group.len() == 3);
+    let digits = match mark {
+        Some(' ' | '\'' | '\u{a0}' | '\u{202f}' | '\u{2019}') if is_grouped => groups.concat(),
+        _ if text.contains("E+") => bail!(
+            "a spreadsheet may have rounded the amount {text:?}: format that column as a number"
+        ),
+        Some(',' | '.') if is_grouped && groups.len() > 2 => groups.concat(),
+        Some(',' | '.') => bail!(
+            "the amount {text:?} could be read in two ways: write a whole number of the ledger's \
+             smallest unit, with digits only"
+        ),
+        _ => text.into(),
+    };
+    client::amount(&digits).map_err(|why| anyhow!("the amount {text:?}: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Address, SecretKey};
+
+    use super::*;
+
+    /// `@` stands for an address.
+    fn read_with_address(text: &str) -> Result<Vec<(usize, String, u64, String)>> {
+        let address = Address::owner_only(SecretKey::from_seed([1; 32]).public());
+        let rows = read(&text.replace('@', &address.to_string()))?.rows;
+        Ok(rows.into_iter().map(|row| (row.line, row.id, row.amount, row.reference)).collect())
+    }
+
+    #[test]
+    fn a_file_is_read_as_spreadsheets_save_it() {
+        for (text, line) in [
+            ("id,to,amount,reference\na,@,1500,März\n", 2),
+            (
+                "Payroll;;;\r\n;;;\r\n\r\nID; Amount ;Name;To;Reference\r\n;;;;\r\n\r\na;1 500;\"A; B\";@;März",
+                7,
+            ),
+            ("sep=|\rid|to|amount|reference|\r\ra|@|\"1'500\"| März |\r", 4),
+            (
+                "\"Payroll\nid\tto\tamount\treference\na\t@\t01500\tMärz\nid\tto\tamount\treference\n",
+                3,
+            ),
+        ] {
+            assert_eq!(read_with_address(text).unwrap(), [(line, "a".into(), 1500, "März".into())]);
+        }
+        for text in ["1,234,567", "1.234.567", "1\u{a0}234\u{a0}567"] {
+            assert_eq!(amount(text).unwrap(), 1_234_567);
+        }
+    }
+
+    #[test]
+    fn a_doubtful_line_is_refused_by_its_number() {
+        for (row, complaint) in [
+            ("b,@,1.500,", "two ways"),
+            ("b,@,\"1,500\",", "two ways"),
+            ("b,@,15.00,", "two ways"),
+            ("b,@,\"1,234.567\",", "two ways"),
+            ("b,@,1.5E+10,", "rounded"),
+            ("b\u{200b},@,5,", "ASCII"),
+            ("b,@,1,500,", "5 cells"),
+            ("b,@,15 00,", "whole number"),
+            ("b,@,-5,", "whole number"),
+            ("b,@,0,", "whole number"),
+            ("b,@,,", "whole number"),
+            ("a,@,5,", "on line 2 too"),
+            (",,5,", "no id"),
+            ("1.23457E+11,@,5,", "rounded"),
+            ("b,hw1x,5,", "address"),
+            ("b,@,5,\"rent\nc,@,5,", "not closed"),
+        ] {
+            let error = read_with_address(&format!("id,to,amount,reference\na,@,5,\n\n{row}\n"))
+                .unwrap_err();
+            let error = format!("{error:#}");
+            assert!(error.starts_with("line 4: ") && error.contains(complaint), "{row}: {error}");
+        }
+        for (text, complaint) in
+            [("a,@,5\n", "header row"), ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks")]
+        {
+            assert!(read_with_address(text).unwrap_err().to_string().contains(complaint));
+        }
+    }
+}
