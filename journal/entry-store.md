@@ -6,7 +6,7 @@ bytes at every member, because its digest goes into a header.
 
 **Choice.** Fixed-size records in chunked slabs, found through 256 small linear-probing tables that are prefetched 64
 transfers at a time. A checkpoint is the slabs' bytes, read a chunk at a time between rounds. A record that changes
-before its chunk is read is kept once, as it was.
+before its chunk is read is kept once, as it was. [checkpoints.md](checkpoints.md) has the image that replaced this one.
 
 ## Measurements
 
