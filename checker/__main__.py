@@ -13,9 +13,9 @@ from pathlib import Path
 
 from .checks import judge
 from .harness.cluster import DUST_ENTRIES, Plan
-from .harness.drills import DRILLS, PRUNED_HISTORY_MIB, UPGRADE_DRILLS
-from .harness.endings import ENDINGS
+from .harness.endings import ENDINGS, GROUP_ENDING
 from .harness.faults import ALL_FAULTS
+from .harness.hosts import prepare
 from .harness.run import plan_for, run
 from .record import load
 from .summary import coverage, symptoms
@@ -47,52 +47,63 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     running = commands.add_parser("run", help="run heads under faults, and check their records")
-    running.add_argument("--binary", type=Path, default=os.environ.get("HEADWATER_BIN", "target/release/headwater"))
+    preparing = commands.add_parser("prepare", help="make the folder for a run on separate machines")
+    preparing.add_argument("folder", type=Path)
+    preparing.add_argument("hosts", nargs="+", help="the clients' host, and then three for each member")
+    attaching = commands.add_parser("attach", help="load and check the head of a prepared folder")
+    attaching.add_argument("folder", type=Path)
+    attaching.add_argument("--seconds", type=float, default=600, help="how long the machines will be broken")
+    attaching.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
+    for each in (running, preparing, attaching):
+        each.add_argument("--binary", type=Path, default=os.environ.get("HEADWATER_BIN", "target/release/headwater"))
     running.add_argument("--seed", type=int, default=0, help="the first run's seed")
     running.add_argument("--runs", type=int, default=1, help="how many seeds; eight cover every ending")
     running.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about two cores")
     running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
-    running.add_argument("--ending", choices=ENDINGS, help="instead of the seed's")
+    running.add_argument("--ending", choices=[*ENDINGS, GROUP_ENDING], help="instead of the seed's")
     running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
     running.add_argument("--history-mib", type=int, help="instead of the seed's")
     running.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
     running.add_argument("--dust-entries", type=int, default=DUST_ENTRIES, help="idle entries, for larger checkpoints")
-    special = running.add_mutually_exclusive_group()
-    special.add_argument("--lose-journals", action="store_true", help="restore and delete the wallet's journal")
-    special.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
-    running.add_argument("--drill", choices=DRILLS + UPGRADE_DRILLS, help="a wallet's trouble, instead of the faults")
+    running.add_argument("--groups", type=int, default=0, help="how many members are groups of three")
+    running.add_argument("--tower", action="store_true", help="member 0 has a watchtower, whatever the seed")
+    running.add_argument("--wallets", choices=["one", "partners", "rivals"], default="one", help="on the same accounts")
+    running.add_argument("--lose-journals", action="store_true", help="damage, restore and delete wallets' journals")
+    running.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
     commands.add_parser("symptoms", help="show what each fault of a kept run looked like").add_argument(
         "folder", type=Path
     )
     arguments = parser.parse_args()
-    if arguments.command == "run" and not arguments.binary.is_file():
+    if arguments.command == "prepare" and len(arguments.hosts) not in range(7, 50, 3):
+        parser.error("give one host for the clients, and three for each of 2 to 16 members")
+    if "binary" in arguments and not arguments.binary.is_file():
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
     if arguments.command == "run" and arguments.upgrade_from and not arguments.upgrade_from.is_file():
         parser.error(f"{arguments.upgrade_from} is missing: build the release to upgrade from")
-    if arguments.command == "run" and arguments.drill:
-        if arguments.lose_journals:
-            parser.error("a drill loses journals by its own script: leave out --lose-journals")
-        if (arguments.drill in UPGRADE_DRILLS) != bool(arguments.upgrade_from):
-            parser.error(f"give --upgrade-from with the drills {', '.join(UPGRADE_DRILLS)}, and with no other")
-        if arguments.drill != "old_backups" and (arguments.history_mib or 0) > PRUNED_HISTORY_MIB:
-            parser.error("this drill needs history to be pruned: leave out --history-mib")
+    if arguments.command == "run" and arguments.upgrade_from and (arguments.groups or arguments.wallets != "one"):
+        parser.error("the last release has no groups and one wallet: leave out --groups and --wallets")
+    if arguments.command == "run" and arguments.ending == GROUP_ENDING and not arguments.groups:
+        parser.error(f"the ending {GROUP_ENDING} needs --groups")
     return arguments
 
 
 def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
     plan = plan_for(seed, arguments.seconds, arguments.ending, arguments.faults)
+    members = arguments.members or plan.members
     return replace(
         plan,
-        members=arguments.members or plan.members,
-        history_mib=arguments.history_mib or (PRUNED_HISTORY_MIB if arguments.drill else plan.history_mib),
+        members=members,
+        groups=min(arguments.groups, members),
+        tower=arguments.tower or plan.tower,
+        history_mib=arguments.history_mib or plan.history_mib,
         crowd_per_s=arguments.crowd_per_s,
         dust_entries=arguments.dust_entries,
+        wallets=arguments.wallets,
         loses_journals=arguments.lose_journals,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
-        drill=arguments.drill,
     )
 
 
@@ -103,6 +114,18 @@ def main() -> bool:
     if arguments.command == "symptoms":
         print(json.dumps(symptoms(load(arguments.folder)), indent=1))
         return True
+    if arguments.command == "prepare":
+        members = len(arguments.hosts) // 3
+        plan = replace(
+            plan_for(0, 0, GROUP_ENDING), members=members, groups=members, tower=False, hosts=arguments.hosts
+        )
+        asyncio.run(prepare(arguments.binary.resolve(), arguments.folder.resolve(), plan))
+        return True
+    if arguments.command == "attach":
+        plan = Plan(**json.loads((arguments.folder / "plan.json").read_text()))
+        plan = replace(plan, seconds=arguments.seconds, crowd_per_s=arguments.crowd_per_s)
+        asyncio.run(run(arguments.binary, arguments.folder.resolve(), plan))
+        return check(arguments.folder)
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
     plans = [plan_from(arguments, seed) for seed in seeds]
     with ProcessPoolExecutor(arguments.jobs) as pool:

@@ -5,6 +5,7 @@ Every event has a `kind`, and the time `t` when it was written. A request also h
 """
 
 import gzip
+import hashlib
 import json
 import time
 from collections import defaultdict
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .client.codec import Json
+from .client.headers import header_hash
 
 Record = dict[str, list[Json]]
 
@@ -30,6 +32,11 @@ class Recorder:
 
     def close(self) -> None:
         self._file.close()
+
+
+def history_digest(before: str, round_: Json) -> str:
+    """Stands in the record for a further copy of the same rounds."""
+    return hashlib.sha256("".join([before, header_hash(round_["header"]), *round_["transfers"]]).encode()).hexdigest()
 
 
 def load(folder: Path) -> Record:

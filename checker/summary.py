@@ -20,11 +20,8 @@ COUNTED = (
     "like_deposits",
     "journal_lost",
     "journal_damaged",
-    "gap_accepted",
-    "acceptance_killed",
-    "wrong_list",
-    "wallet_stopped",
-    "account_missing",
+    "wallet_fault",
+    "history_copy",
     "upgrade",
 )
 
@@ -44,7 +41,6 @@ def coverage(record: Record) -> Json:
         "faults": dict(Counter(fault["name"] for fault in record["fault"])),
         "answers": dict(Counter(_outcome(event["answer"]) for event in record["answer"])),
         "wallet": dict(Counter(_outcome(event["reply"].get("error", event["reply"])) for event in record["wallet"])),
-        "history_from": max((event["reply"]["history_from"] for event in record["status"]), default=0),
     }
 
 

@@ -12,6 +12,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     chain.one_chain,
     chain.each_member_can_enforce,
     chain.receipts_verify,
+    chain.receipts_hide_others,
     answers.saved_is_true,
     answers.rejected_is_proven,
     answers.refused_has_no_effect,
@@ -27,6 +28,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     reads.reads_are_true,
     reads.snapshots_rise,
     reads.feed_is_exact,
+    reads.history_is_whole,
     reads.feed_cursors_agree,
     reads.caught_up_is_true,
     reads.statements_are_true,
@@ -43,9 +45,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     wallet.wallet_pays_once,
     wallet.wallet_reports_are_true,
     wallet.wallet_finishes,
-    wallet.wallet_refuses_wrong_lists,
-    wallet.wallet_waits_for_all,
-    wallet.wallet_needs_every_account,
+    wallet.wallet_remembers,
 ]
 
 

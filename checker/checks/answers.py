@@ -10,6 +10,7 @@ from ..client.transfers import MadeBy, entry_id
 from .replay import Truth, flaws_of, is_valid_at
 
 LEASE_BLOCKS = 5
+NOT_NOW = ("busy", "stalled", "catching_up", "closing", "not_here_yet")
 
 
 class Told(NamedTuple):
@@ -133,22 +134,15 @@ def _wait_ran_out(told: Told, wait_ms: int | None) -> bool:
 
 
 def history_is_consulted(truth: Truth) -> Iterator[str]:
-    """A member whose status shows a transfer's snapshot in its history, before and after, must answer `saved`."""
-    statuses = defaultdict(list)
-    for event in truth.record["status"]:
-        statuses[event["node"]].append(event)
+    """Once any client knows that a transfer's snapshot is saved, no node may cast doubt on it. It may only wait."""
     for told in all_told(truth):
-        snapshot, seen = truth.saved_in.get(told.id), statuses[told.node]
-        if snapshot is None or told.answer["outcome"] in ("saved", "pending") or told.answer.get("code") == "busy":
+        snapshot, answer = truth.saved_in.get(told.id), told.answer
+        if snapshot is None or snapshot > truth.told.before(told.asked) or not truth.is_kept(snapshot, told.asked):
             continue
         if told.sent and (not told.sent["good_witness"] or _wait_ran_out(told, told.sent["wait_ms"])):
             continue
-        at = bisect_left(seen, told.asked, key=lambda event: event["t"])
-        after = next((seen[each] for each in range(at, len(seen)) if seen[each]["t0"] > told.answered), None)
-        if not at or not after or after["start"] != seen[at - 1]["start"]:
-            continue
-        if all(e["reply"]["history_from"] <= snapshot <= e["reply"]["saved"] for e in (seen[at - 1], after)):
-            yield f"{told}, though its history had snapshot {snapshot}, which saved it"
+        if answer["outcome"] not in ("saved", "pending") and answer.get("code") not in NOT_NOW:
+            yield f"{told}, though clients knew of snapshot {snapshot}, which saved it"
 
 
 def left_out_is_rejected(truth: Truth) -> Iterator[str]:

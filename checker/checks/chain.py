@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 
 from ..client.codec import Json
-from ..client.proofs import certificate_flaw, header_hash, merkle_root, receipt_flaw, receipt_header
+from ..client.headers import header_hash, transfers_root
+from ..client.proofs import certificate_flaw
+from ..client.receipts import chain_of, receipt_flaw, receipt_header
 from .replay import Truth
 
 
@@ -13,9 +15,9 @@ def chain_is_signed(truth: Truth) -> Iterator[str]:
         header, certificate, transfers = round_["header"], round_["certificate"], round_["transfers"]
         if header["number"] != number or (before and header["previous"] != header_hash(before)):
             yield f"snapshot {header['number']} from node {round_['node']} does not follow the one before"
-        if before and any(header[field] < before[field] for field in ("ledger_height", "time_ms")):
-            yield f"snapshot {number} goes back in height or time"
-        if (header["transfer_count"], header["transfers_root"]) != (len(transfers), merkle_root(transfers)):
+        if before and any(header[field] < before[field] for field in ("ledger_height", "time_ms", "version")):
+            yield f"snapshot {number} goes back in height, time or version"
+        if (header["transfer_count"], header["transfers_root"]) != (len(transfers), transfers_root(header, transfers)):
             yield f"the transfers of snapshot {number} are not those in its header"
         if certificate and (
             flaw := "it has another header"
@@ -37,8 +39,10 @@ def one_chain(truth: Truth) -> Iterator[str]:
     hashes = {number: header_hash(header) for number, header in truth.headers.items()}
     shown = [(e, number, hashed) for e in truth.record["followed"] for number, hashed in e["snapshots"]]
     certificates = [(e, e["reply"]) for e in truth.record["latest"] if "error" not in e["reply"]]
-    for kind in ("exit_kit", "receipt"):
-        certificates += [(e, e["reply"]["certificate"]) for e in truth.record[kind] if "error" not in e["reply"]]
+    certificates += [(e, e["reply"]["certificate"]) for e in truth.record["exit_kit"] if "error" not in e["reply"]]
+    for event in truth.record["receipt"]:
+        if "error" not in event["reply"]:
+            shown += [(event, number, hashed) for number, hashed in (chain_of(event["reply"]) or {}).items()]
     if truth.ledger:
         certificates.append((truth.ledger, truth.ledger["head"]["certificate"]))
     for event, certificate in certificates:
@@ -51,7 +55,10 @@ def one_chain(truth: Truth) -> Iterator[str]:
 
 
 def each_member_can_enforce(truth: Truth) -> Iterator[str]:
+    """One node of a group may be behind, and so may a group's watchtower. The best of any two nodes may not."""
     for event in truth.record["exit_kit"]:
+        if max(event["node"], 0) in truth.grouped and not event.get("is_members_best"):
+            continue
         if "error" not in event["reply"] and not truth.lost_data(event["node"], event["t0"], event["t"]):
             number, told = event["reply"]["certificate"]["header"]["number"], truth.told.before(event["t0"])
             if number < told:
@@ -64,13 +71,21 @@ def receipts_verify(truth: Truth) -> Iterator[str]:
         if "error" in receipt:
             continue
         by_settlement = not receipt["holds"] and any(event["t"] > e["t"] for e in truth.record["ending"])
-        if flaw := receipt_flaw(truth.manifest, receipt, truth.last if by_settlement else None):
+        if flaw := receipt_flaw(truth.manifest, receipt, truth.headers[truth.last] if by_settlement else None):
             yield f"{where(event)}: {flaw}"
         elif (receipt["id"], receipt_header(receipt)["number"]) != (
             event["subject"],
             truth.saved_in.get(event["subject"]),
         ):
             yield f"{where(event)}: it proves another transfer or snapshot"
+
+
+def receipts_hide_others(truth: Truth) -> Iterator[str]:
+    for event in truth.record["receipt"]:
+        if "error" not in (receipt := event["reply"]):
+            links = [*receipt["links"], receipt["certificate"]["header"], *receipt.get("later", [])]
+            if any(isinstance(link, dict) and link.get("version") == 2 for link in links):
+                yield f"{where(event)}: it shows a whole header, with every firm's total"
 
 
 def where(event: Json) -> str:

@@ -10,6 +10,7 @@ from .chain import where
 from .replay import Truth
 
 BLOCKS_PER_ROLLBACK = 11
+UNBROKEN_RUN = 13
 DEPOSIT_FEE = 1
 FINAL_DEPTH = 10
 
@@ -52,18 +53,30 @@ def _counted_blocks(ledger: Json, after: int, up_to: int) -> int:
     return len(set(range(after + 1, up_to + 1)) - set(ledger["congested"]))
 
 
+def _window_end(ledger: Json, close: int, window: int) -> int:
+    """The block that completes both the window's count and an unbroken run in or after its second half."""
+    height, counted, run = close, 0, 0
+    while counted < window or run < UNBROKEN_RUN:
+        height += 1
+        if height in ledger["congested"]:
+            run = run if run >= UNBROKEN_RUN else 0
+        else:
+            counted += 1
+            run += counted > window // 2
+    return height
+
+
 def exit_is_bounded(truth: Truth) -> Iterator[str]:
     if truth.ledger and (settled := truth.ledger["head"]["settled_height"]) is not None:
         dispute, window = truth.record["dispute"][0], truth.manifest["terms"]["window_blocks"]
         rollbacks = sum(event["done"] and event["t"] > dispute["t"] for event in truth.record["rollback"])
-        if _counted_blocks(truth.ledger, dispute["height"], settled) > window + 2 + BLOCKS_PER_ROLLBACK * rollbacks:
-            yield f"the exit began at height {dispute['height']} and paid at {settled}, with {rollbacks} rollbacks"
         closes = [operation["height"] for operation in truth.ledger["operations"] if operation["name"] == "close"]
-        if (
-            closes
-            and _counted_blocks(truth.ledger, closes[0], settled - 1) < window
-            and not truth.headers[truth.last]["last"]
-        ):
+        end = _window_end(truth.ledger, closes[0], window) if closes else dispute["height"]
+        for_the_run = _counted_blocks(truth.ledger, closes[0], end) - window if closes else 0
+        allowed = window + for_the_run + 2 + BLOCKS_PER_ROLLBACK * rollbacks
+        if _counted_blocks(truth.ledger, dispute["height"], settled) > allowed:
+            yield f"the exit began at height {dispute['height']} and paid at {settled}, with {rollbacks} rollbacks"
+        if closes and settled <= end and not truth.headers[truth.last]["last"]:
             yield f"the head closed at height {closes[0]} and settled at {settled}, within its window"
 
 

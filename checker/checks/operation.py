@@ -18,7 +18,8 @@ def nothing_crashes(truth: Truth) -> Iterator[str]:
     for event in truth.record["exited"]:
         process, status = event["process"], event["status"]
         was_stopped = event["signalled"] and status in (0, -9)
-        has_bad_journal = process == "wallet-copy" or (process == "wallet" and event["disk_full"])
+        was_damaged = any(e["wallet"] == process and e["t"] < event["t"] for e in truth.record["journal_damaged"])
+        has_bad_journal = process.startswith("wallet") and (event["disk_full"] or was_damaged)
         if not (was_stopped or (has_bad_journal and status == 1) or (process == "exit" and status == 0)):
             yield f"{process} ended at {event['t']:.1f} s with status {status}"
 

@@ -2,9 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import reduce
 from itertools import pairwise
 
 from ..client.codec import Json, owner_of
+from ..record import history_digest
 from .chain import where
 from .replay import Highest, Movement, Truth
 
@@ -109,6 +111,17 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
             is_in_order = [move.id for move in listed] == [move.id for move in wanted[: len(listed)]]
             if extra or (missing and snapshot < reached) or not is_in_order:
                 yield f"feed {reader} is wrong in snapshot {snapshot}: extra {list(extra)}, missing {list(missing)}"
+
+
+def history_is_whole(truth: Truth) -> Iterator[str]:
+    for copy in truth.record["history_copy"]:
+        if reduce(history_digest, truth.record["round"][copy["first"] - 1 : copy["last"]], "") != copy["digest"]:
+            yield f"{where(copy)}: its snapshots {copy['first']} to {copy['last']} are not those that were saved"
+    wanted = [(event, max(1, _place(event["cursor"])[0])) for event in truth.record["feed"]]
+    wanted += [(event, truth.saved_in.get(event["subject"], 0)) for event in truth.record["receipt"]]
+    for event, snapshot in wanted:
+        if event["reply"].get("error", {}).get("code") == "pruned" and truth.is_kept(snapshot, event["t0"]):
+            yield f"{where(event)}: {event['reply']}, though snapshot {snapshot} is kept for good"
 
 
 def feed_cursors_agree(truth: Truth) -> Iterator[str]:

@@ -65,6 +65,7 @@ class Truth:
         self.record = record
         self.manifest: Json = record["setup"][0]["manifest"]
         self.funds_keys = [card["keys"]["funds"] for card in self.manifest["members"]]
+        self.grouped: list[int] = record["setup"][0]["grouped"]
         self.ledger: Json | None = record["ledger"][0] if record["ledger"] else None
         self.headers: dict[int, Json] = {round_["header"]["number"]: round_["header"] for round_ in record["round"]}
         self.last = max(self.headers, default=0)
@@ -130,11 +131,15 @@ class Truth:
         self._owners += self.owner_totals[owner] > 0
         self._held += amount
 
-    def _make(self, number: int, source: str, kind: str, entry: str, out: Json) -> None:
+    def _make(self, number: int, source: str, kind: str, entry: str, out: Json, change: int = 0) -> None:
         amount, address = int(out["amount"]), out["address"]
         self.entries[entry] = Entry(amount, address, number)
         self._change(number, address, amount, 1)
-        self.movements.append(Movement(number, source, kind, address, amount, entry, out.get("reference", "")))
+        for its_kind, part in (("change", change), (kind, amount - change)):
+            if part:
+                self.movements.append(
+                    Movement(number, source, its_kind, address, part, entry, out.get("reference", ""))
+                )
 
     def _credit(self, number: int, deposit: str) -> None:
         self.credited_in[deposit] = number
@@ -158,6 +163,11 @@ class Truth:
             payers[entry.address] += entry.amount
             self._change(number, entry.address, -entry.amount, -1)
         self.movements += [Movement(number, transfer, "spent", payer, taken, "", "") for payer, taken in payers.items()]
+        # Of several outputs to a payer, the last are its change.
+        change = {}
+        for at, out in reversed(list(enumerate(body["outputs"]))):
+            change[at] = 0 if out.get("to_main_ledger") else min(payers[out["address"]], int(out["amount"]))
+            payers[out["address"]] -= change[at]
         for at, out in enumerate(body["outputs"]):
             if out.get("to_main_ledger"):
                 amount, reference = int(out["amount"]), out.get("reference", "")
@@ -165,8 +175,7 @@ class Truth:
                 self._withdrawn += amount
                 self.movements.append(Movement(number, transfer, "withdrawal", out["address"], amount, "", reference))
             else:
-                kind = "change" if list(payers) == [out["address"]] else "received"
-                self._make(number, transfer, kind, entry_id(MadeBy.TRANSFER, transfer, at), out)
+                self._make(number, transfer, "received", entry_id(MadeBy.TRANSFER, transfer, at), out, change[at])
         return None if is_valid_at(body, header["ledger_height"]) else "it is outside its interval"
 
     def _run(self, header: Json, transfers: list[str]) -> None:
@@ -185,6 +194,10 @@ class Truth:
         ]
         if replayed != (signed := ([int(total) for total in header["member_totals"]], *sums)):
             self.broken_rules.append(f"snapshot {number} has the totals {signed}, but its transfers give {replayed}")
+
+    def is_kept(self, snapshot: int, time: float) -> bool:
+        """An older release prunes history. From the upgrade on, all that was left is kept."""
+        return any(kept["first"] <= snapshot and kept["t"] <= time for kept in self.record["history_kept"])
 
     def lost_data(self, node: int, since: float, until: float) -> bool:
         """Whether the member's disk may lack, at `until`, something that it had at `since`."""

@@ -9,7 +9,7 @@ FLAWS = (
     *("not_for_main_ledger", "too_many_withdrawals"),
 )
 REJECTIONS = {1: "unbalanced", 2: "input_spent", 3: "expired", 4: "head_settled"}
-REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing"}
+REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet"}
 REASONS = {
     1: "bad_witness",
     2: "too_large",
@@ -29,9 +29,12 @@ def follow_frame(after: int | None, newest_only: bool) -> bytes:
 
 
 def _answer(reader: Reader) -> Json:
-    outcome = ("saved", "rejected", "refused", "pending", "unknown")[reader.number(1)]
+    kind = reader.number(1)
+    outcome = ("saved", "rejected", "refused", "pending", "unknown", "unknown")[kind]
     answer: Json = {"outcome": outcome}
-    if outcome == "saved":
+    if kind == 5:
+        answer["code"] = "history_gone"
+    elif outcome == "saved":
         answer["snapshot"] = reader.number(8)
     elif outcome == "rejected":
         tag = reader.number(1)

@@ -5,7 +5,7 @@ import contextlib
 
 from ..client.codec import Json, address_of, owner_of
 from ..client.transfers import sign
-from .cluster import DISPUTE_FEE, Cluster, Node
+from .cluster import DISPUTE_FEE, NO_BLOCKS_MS, Cluster, Node
 from .readers import Readers
 from .service import Stuck, until
 from .traders import Traders
@@ -24,7 +24,6 @@ async def question_survivor(survivor: Node, traders: Traders, readers: Readers) 
     await traders.submitter.drain(30)
     for transfer in traders.abandoned[-50:]:
         await traders.submitter.send(survivor, transfer)
-    # With no interval, a transfer's life is longer than any pruned history.
     for coin in list(traders.coins)[:20]:
         await traders.submitter.send(survivor, traders.build([coin], valid_from=None, valid_until=None))
     for _ in range(30):
@@ -49,7 +48,7 @@ async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
     # If money stays behind, the checks say whose it is.
     with contextlib.suppress(Stuck):
         await until("everyone was paid", all_paid, 60)
-    await asyncio.gather(*(member.stop() for member in cluster.members))
+    await asyncio.gather(*(node.stop() for node in cluster.machines))
 
 
 async def _entries(cluster: Cluster, address: str) -> dict[str, str]:
@@ -71,10 +70,10 @@ async def record_deposits(cluster: Cluster) -> None:
 
 async def record_ledger(cluster: Cluster, traders: Traders) -> None:
     ledger, operations, congested, height = cluster.ledger, list[Json](), list[int](), 1
-    await ledger.insist("/v1/admin/config", {"block_ms": 600_000})
+    await ledger.insist("/v1/admin/config", {"block_ms": NO_BLOCKS_MS})
     while blocks := await ledger.insist(f"/v1/blocks?from={height}"):
         for block in blocks:
-            if int(block["crowded_out_fee"]) >= DISPUTE_FEE:
+            if int(block["clearing_fee"]) >= DISPUTE_FEE:
                 congested.append(block["height"])
             for transaction in block["transactions"]:
                 for name in transaction["transfer"]["body"]["operation"] or []:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 import shutil
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import aiohttp
@@ -17,6 +17,8 @@ from .proxy import Proxy
 from .service import Port, Service, Stuck, child_environment, until
 
 BLOCK_MS = 250
+NO_BLOCKS_MS = 600_000
+GROUP_NAMES = "abc"
 WINDOW_BLOCKS = 44
 STALL_LIMIT_BLOCKS = 1500
 DISPUTE_FEE = 10_000
@@ -38,44 +40,80 @@ class Plan:
     traders: int
     crowd_per_s: int = 0
     dust_entries: int = DUST_ENTRIES
+    groups: int = 0
+    wallets: str = "one"
     loses_journals: bool = False
     old_binary: str | None = None
-    drill: str | None = None
+    hosts: list[str] = field(default_factory=list)
+
+
+def read_key(file: Path) -> Key:
+    return Key(bytes.fromhex(file.read_text().split()[2]))
 
 
 class Node(Service):
-    def __init__(self, index: int, folder: Path, http: aiohttp.ClientSession, recorder: Recorder) -> None:
+    """`index` is its number in the record. A member's first node has the member's number, and holds its keys."""
+
+    def __init__(self, index: int, member: int, folder: Path, http: aiohttp.ClientSession, recorder: Recorder) -> None:
         super().__init__(folder, http, recorder)
-        self.index = index
+        self.index, self.member = index, member
         self.data = folder / "data"
-        self.peer_port = Port()
+        self.peer_port, self.group_port = Port(), Port()
         self.token_file = folder / "admin.token"
         self.keys: dict[str, Key] = {}
+        self.group = [self]
+
+    @property
+    def is_lone(self) -> bool:
+        return len(self.group) == 1
+
+    @property
+    def mates(self) -> list["Node"]:
+        return [node for node in self.group if node is not self]
+
+    @property
+    def name(self) -> str:
+        return GROUP_NAMES[self.group.index(self)]
 
 
 class Cluster:
     def __init__(self, binary: Path, folder: Path, plan: Plan, http: aiohttp.ClientSession, recorder: Recorder) -> None:
-        self.binary, self.folder, self.plan, self.recorder, self.http = str(binary), folder, plan, recorder, http
-        self.ledger, self.tower, self.wallet, self.exit = (
-            Service(folder / name, http, recorder) for name in ("ledger", "tower", "wallet", "exit")
+        self.binary = self.new_binary = str(binary)
+        self.folder, self.plan, self.recorder, self.http = folder, plan, recorder, http
+        self.ledger, self.bad_ledger, self.tower, self.exit = (
+            Service(folder / name, http, recorder) for name in ("ledger", "bad-ledger", "tower", "exit")
         )
-        self.wallet_copy = Service(folder / "wallet-copy", http, recorder)
-        self.members = [Node(index, folder / f"member-{index}", http, recorder) for index in range(plan.members)]
-        self.twin = Node(plan.members, folder / "twin", http, recorder)
-        self.proxied = self.members if plan.members <= PROXIED_MEMBERS else self.members[:PROXIED_MEMBERS_OF_LARGE_HEAD]
+        self.wallets = [Service(folder / f"wallet-{n}", http, recorder) for n in range(1 + (plan.wallets != "one"))]
+        self.members = [Node(n, n, folder / f"member-{n}", http, recorder) for n in range(plan.members)]
+        self.twin = Node(plan.members, -1, folder / "twin", http, recorder)
+        self.machines = list(self.members)
+        for member in self.members[plan.members - plan.groups :]:
+            for name in GROUP_NAMES[1:]:
+                node = Node(
+                    len(self.machines) + 1, member.index, folder / f"member-{member.index}{name}", http, recorder
+                )
+                node.group = member.group
+                node.group.append(node)
+                self.machines.append(node)
+        reach = plan.members if plan.members <= PROXIED_MEMBERS else PROXIED_MEMBERS_OF_LARGE_HEAD
+        self.proxied = [node for node in self.machines if node.member >= plan.members - reach]
         self.links = {
-            (a.index, b.index): Proxy(b.peer_port.number) for a in self.proxied for b in self.proxied if a is not b
+            (a.index, b.index): Proxy((b.group_port if a.member == b.member else b.peer_port).number)
+            for a in self.proxied
+            for b in self.proxied
+            if a is not b
         }
-        self.ledger_links = [Proxy(self.ledger.port.number) for _ in self.members]
-        self.wallet_links = [Proxy(member.port.number) for member in self.members if plan.drill]
+        self.ledger_links = {node.index: Proxy(self.ledger.port.number) for node in self.machines}
         self.servers: list[asyncio.Server] = []
         self.manifest: Json = {}
         self.head = ""
         self.deposits: dict[str, Key] = {}
+        # An older release may have pruned what came before.
+        self.kept_from = 1
 
     def nodes(self) -> list[Node]:
-        """Whom clients try: every member, dead or alive, and the twin while it runs."""
-        return [*self.members, self.twin] if self.twin.running else self.members
+        """Whom clients try: every node, dead or alive, and the twin while it runs."""
+        return [*self.machines, self.twin] if self.twin.running else self.machines
 
     async def try_cli(self, folder: Path, *arguments: object, binary: str | None = None) -> tuple[int, str, str]:
         """The exit status, standard output and standard error."""
@@ -106,7 +144,7 @@ class Cluster:
 
     async def keygen(self, file: Path) -> Key:
         await self.cli(file.parent, "keygen", file.name)
-        return Key(bytes.fromhex(file.read_text().split()[2]))
+        return read_key(file)
 
     async def faucet(self, address: str, amounts: list[int]) -> list[str]:
         reply = await self.ledger.insist("/v1/admin/faucet", [{"amount": str(a), "address": address} for a in amounts])
@@ -119,13 +157,21 @@ class Cluster:
         await self.ledger.request("POST", "/v1/offer", data=transfer.encode())
 
     async def start(self) -> None:
-        proxies = [*self.links.values(), *self.ledger_links, *self.wallet_links]
-        self.servers = [await proxy.start() for proxy in proxies]
-        self.ledger.command = [self.binary, "ledger", "--data", "data", "--listen", self.ledger.port.address]
-        self.ledger.command += ["--block-ms", str(BLOCK_MS)]
+        self.servers = [await proxy.start() for proxy in [*self.links.values(), *self.ledger_links.values()]]
+        await self.start_ledger()
+        await self.make_head()
+        for node in self.machines:
+            await node.start()
+        await self.until_saving()
+
+    async def start_ledger(self, *options: str) -> None:
+        self.ledger.command = [self.binary, "ledger", "--data", "data", "--listen", self.ledger.port.listen]
+        self.ledger.command += ["--block-ms", str(BLOCK_MS), *options]
         await self.ledger.start()
         await self.ledger.insist("/v1/info")
         self.ledger.token = (self.ledger.folder / "data/admin.token").read_text().strip()
+
+    async def make_head(self) -> None:
         cards = await asyncio.gather(*map(self._make_card, self.members))
         await self.cli(
             self.folder,
@@ -149,12 +195,9 @@ class Cluster:
             await self._start_tower()
         for member in self.members:
             shutil.copy(self.folder / "manifest.json", member.folder)
-            await self.cli(
-                member.folder, "configure", *cards, "--ledger", self.ledger.url, "--api", member.port.address
-            )
-            self.configure(member, member)
-            await member.start()
-        await self.until_saving()
+            await self.cli(member.folder, "configure", *cards, "--ledger", self.ledger.url)
+        for node in self.machines:
+            self.configure(node, self.members[node.member])
 
     async def _make_card(self, member: Node) -> Path:
         for role in ("head", "fuel", "funds"):
@@ -172,24 +215,39 @@ class Cluster:
         tower.command += ["--data", "data", "--ledger", self.ledger.url, "--listen", tower.port.address]
         await tower.start()
         await tower.insist("/readyz")
-        tower.token = (tower.folder / "data/token").read_text().strip()
+        tower.token = Path(shutil.copy(tower.folder / "data/token", tower.folder)).read_text().strip()
+
+    def ledger_url(self, node: Node) -> str:
+        return f"http://127.0.0.1:{self.ledger_links[node.index].port}"
+
+    def node_settings(self) -> list[str]:
+        """They follow those of the API."""
+        return ["[testing]", 'sync_delay_file = "sync-delay"']
+
+    def _address(self, source: Node, target: Node) -> str:
+        if link := self.links.get((source.index, target.index)):
+            return f"127.0.0.1:{link.port}"
+        return (target.group_port if source.member == target.member else target.peer_port).address
 
     def configure(self, node: Node, identity: Node) -> None:
         """Makes `node` run with the keys of `identity`. Only member 0 has the watchtower."""
-        home = identity.folder
+        home, source = f"../{identity.folder.name}", identity if node is self.twin else node
         lines = [f'manifest = "{home}/manifest.json"', f'head_key = "{home}/head.key"', f'fuel_key = "{home}/fuel.key"']
         lines += ['data = "data"', "cores = 2", f"history_mib = {self.plan.history_mib}"]
-        lines += [f'ledger = "http://127.0.0.1:{self.ledger_links[identity.index].port}"']
-        lines += [f'listen = "{node.peer_port.address}"', "[peers]"]
+        lines += [f'ledger = "{self.ledger_url(source)}"']
+        lines += [f'listen = "{node.peer_port.listen}"', "[peers]"]
         for peer in self.members:
             if peer is not identity:
-                link = self.links.get((identity.index, peer.index))
-                lines.append(f'{peer.index} = "127.0.0.1:{link.port if link else peer.peer_port.number}"')
-        lines += ["[api]", f'listen = "{node.port.address}"']
+                addresses = [self._address(source, target) for target in peer.group]
+                lines.append(f"{peer.index} = {json.dumps(addresses[0] if peer.is_lone else addresses)}")
+        if not node.is_lone:
+            lines += ["[group]", f'name = "{node.name}"', f'listen = "{node.group_port.listen}"', "[group.nodes]"]
+            lines += [f'{mate.name} = "{self._address(node, mate)}"' for mate in node.group]
+        lines += ["[api]", f'listen = "{node.port.listen}"']
         lines += ["tokens = [", *(f'{{ file = "{home}/{s}.token", scope = "{s}" }},' for s in ("admin", "pay")), "]"]
-        lines += ["[testing]", 'sync_delay_file = "sync-delay"']
+        lines += self.node_settings()
         if self.plan.tower and identity.index == 0:
-            lines += ["[tower]", f'url = "{self.tower.url}"', f'token_file = "{self.tower.folder}/data/token"']
+            lines += ["[tower]", f'url = "{self.tower.url}"', f'token_file = "{self.tower.folder}/token"']
         (node.folder / "node.toml").write_text("\n".join(lines) + "\n")
         (node.folder / "sync-delay").write_text("0")
         node.token_file = identity.token_file
@@ -203,22 +261,46 @@ class Cluster:
             self.recorder.write("status", t0=t0, node=node.index, start=starts, reply=status)
         return status
 
+    async def leader_of(self, member: Node) -> Node:
+        """Or its first node, if none leads."""
+        for node in member.group:
+            if ((await self.status(node)).get("group") or {}).get("role") == "leader":
+                return node
+        return member
+
     async def until_saving(self) -> None:
+        """Also until each group has slack, and each node has all of history."""
+
         async def saving() -> bool:
-            for member in self.members:
-                if (await self.status(member)).get("condition") != "saving" or "error" in await member.get(
-                    "/v1/barrier"
+            for node in self.machines:
+                status = await self.status(node)
+                if (
+                    status.get("condition") != "saving"
+                    or not (node.is_lone or status["group"]["has_slack"])
+                    or (self.kept_from == 1 and status.get("history", {}).get("missing_snapshots"))
+                    or "error" in await node.get("/v1/barrier")
                 ):
                     return False
             return True
 
-        await until("every member was saving", saving)
+        await until("every node was saving, with slack and all history", saving)
+
+    async def until_it_saves_more(self, witness: Node, when: str) -> None:
+        """By more than the rounds that can be open at once."""
+        before = (await witness.insist("/v1/status"))["saved"]
+
+        async def saved_more() -> bool:
+            return bool((await self.status(witness)).get("saved", 0) > before + 64)
+
+        await until(f"the head saved again {when}", saved_more)
 
     async def stop(self) -> None:
-        for service in [*self.members, self.twin, self.wallet, self.wallet_copy, self.tower, self.exit, self.ledger]:
+        nodes = [*self.machines, self.twin]
+        for service in [*nodes, *self.wallets, self.tower, self.exit, self.bad_ledger, self.ledger]:
             await service.stop()
             service.port.socket.close()
-        for node in [*self.members, self.twin]:
+        for node in nodes:
             node.peer_port.socket.close()
+            node.group_port.socket.close()
         for server in self.servers:
             server.close()

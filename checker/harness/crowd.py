@@ -35,7 +35,7 @@ class Share:
     per_s: float
     folder: Path
     started: float
-    members: list[tuple[str, str]]
+    members: list[tuple[int, str, str]]
     secrets: list[bytes]
     coins: list[Coin]
 
@@ -44,7 +44,7 @@ class Worker:
     def __init__(self, share: Share, http: aiohttp.ClientSession, recorder: Recorder) -> None:
         self.recorder, self.rng = recorder, random.Random(f"{share.seed}/crowd/{share.number}")
         self.per_s, self.coins = share.per_s, deque(share.coins)
-        self.members = [Api(url, http, token, index) for index, (url, token) in enumerate(share.members)]
+        self.members = [Api(url, http, token, index) for index, url, token in share.members]
         self.keys = {key.address: key for key in map(Key, share.secrets)}
         self.addresses = list(self.keys)
         self.submitter = Submitter(recorder, self.rng, (share.number + 1) * TAGS_PER_WORKER)
@@ -127,7 +127,7 @@ class Crowd:
             await traders.resolve(split)
             coins += [Coin(entry_id(MadeBy.TRANSFER, split.id, at), amount, owner) for at, owner in enumerate(owners)]
         traders.paid.update(addresses)
-        members = [(member.url, member.token) for member in cluster.members]
+        members = [(node.index, node.url, node.token) for node in cluster.machines]
         share = Share(
             number,
             plan.seed,

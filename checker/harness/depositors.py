@@ -24,10 +24,10 @@ async def _race(traders: Traders, rng: random.Random, folder: Path) -> None:
     async def command(number: int) -> None:
         """Run again after every failure that leaves the outcome open, as the docs say."""
         while traders.active and results[number] is None:
-            node = rng.choice(cluster.members)
+            node = rng.choice(cluster.machines)
             options = ["--key", "whole.key", "--to", to, "--fee", 1, "--id", number, "--timeout", rng.choice([0, 1, 4])]
             options += ["--url", node.url, "--token-file", node.token_file]
-            options += ["--ledger", f"http://127.0.0.1:{cluster.ledger_links[node.index].port}"]
+            options += ["--ledger", cluster.ledger_url(node)]
             status, _, errors = await cluster.try_cli(folder, "deposit", amount, *options)
             ids.update(re.findall(r"deposit,? ([0-9a-f]{64})", errors))
             cluster.deposits.update(dict.fromkeys(ids, key))

@@ -11,8 +11,8 @@ import random
 
 from ..client.codec import Json
 from ..client.transfers import sign
-from .cluster import DISPUTE_FEE, WINDOW_BLOCKS, Cluster, Node
-from .faults import roll_back
+from .cluster import DISPUTE_FEE, NO_BLOCKS_MS, WINDOW_BLOCKS, Cluster, Node
+from .ledger_faults import roll_back
 from .readers import Readers
 from .service import Stuck, until
 
@@ -26,14 +26,22 @@ ENDINGS = [
     "cooperative",
     "tower",
 ]
+GROUP_ENDING = "two_nodes"
 
 
 class Ending:
     def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random, old_certificate: Json) -> None:
         self.cluster, self.readers, self.rng, self.old_certificate = cluster, readers, rng, old_certificate
         self.ledger = cluster.ledger
-        self.survivor = cluster.members[0] if cluster.plan.ending == "tower" else rng.choice(cluster.members)
-        self.others = [member for member in cluster.members if member is not self.survivor]
+        candidates = {"tower": cluster.members[:1], GROUP_ENDING: cluster.members[-1:]}
+        member = rng.choice(candidates.get(cluster.plan.ending, cluster.members))
+        self.others = [node for node in cluster.machines if node.member != member.index]
+        # Of a group, only two nodes see the exit through.
+        self.survivors = rng.sample(member.group, min(2, len(member.group)))
+
+    @property
+    def survivor(self) -> Node:
+        return self.survivors[0]
 
     async def _head(self) -> Json:
         head: Json = await self.ledger.insist(f"/v1/heads/{self.cluster.head}")
@@ -43,7 +51,7 @@ class Ending:
         await asyncio.gather(*(member.stop() for member in members))
 
     async def _stop_the_clock(self) -> None:
-        await self.ledger.insist("/v1/admin/config", {"block_ms": 600_000})
+        await self.ledger.insist("/v1/admin/config", {"block_ms": NO_BLOCKS_MS})
 
     async def _mine(self, blocks: int = 1) -> None:
         await self.ledger.insist("/v1/admin/mine", {"blocks": blocks})
@@ -65,25 +73,27 @@ class Ending:
 
     async def stale_close(self, disk_full: bool = False) -> None:
         await self._close_stale()
-        await self._vanish(self.cluster.members)
+        await self._vanish(self.cluster.machines)
         await self._stop_the_clock()
-        await self.survivor.start(disk_full)
+        for node in self.survivors:
+            await node.start(disk_full)
 
     async def stale_close_full_disk(self) -> None:
         await self.stale_close(disk_full=True)
 
     async def stale_close_unseen(self) -> None:
         """No member can see the close, so they go on saving for as long as their leases last."""
-        for link in self.cluster.ledger_links:
+        for link in self.cluster.ledger_links.values():
             link.cut()
         await self._close_stale()
         await asyncio.sleep(2)
         await self._vanish(self.others)
         await self._stop_the_clock()
-        self.cluster.ledger_links[self.survivor.index].heal()
+        for node in self.survivor.group:
+            self.cluster.ledger_links[node.index].heal()
 
     async def tower(self) -> None:
-        await self._vanish(self.cluster.members)
+        await self._vanish(self.cluster.machines)
         await self._close_stale()
         await self._stop_the_clock()
 
@@ -92,6 +102,13 @@ class Ending:
         await asyncio.sleep(2)
         await self._stop_the_clock()
         await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head})
+
+    async def two_nodes(self) -> None:
+        """The group's leader vanishes with all other members."""
+        leader = await self.cluster.leader_of(self.survivor)
+        self.survivors = leader.mates
+        self.others.append(leader)
+        await self.vanish()
 
     async def stall(self) -> None:
         await self._vanish(self.others)
@@ -105,13 +122,15 @@ class Ending:
         await self._stop_the_clock()
 
     async def no_node(self) -> None:
-        await self._vanish(self.cluster.members)
-        await self.survivor.start()
-        command, home = self.cluster.exit, self.survivor.folder
-        (command.folder / "kit.json").write_text(json.dumps(await self.survivor.insist("/v1/exit-kit")))
-        await self.survivor.stop()
+        await self._vanish(self.cluster.machines)
+        command, home = self.cluster.exit, self.survivor.group[0].folder
+        kits = [command.folder / f"kit-{node.name}.json" for node in self.survivors]
+        for node, kit in zip(self.survivors, kits, strict=True):
+            await node.start()
+            kit.write_text(json.dumps(await node.insist("/v1/exit-kit")))
+            await node.stop()
         await self._stop_the_clock()
-        command.command = [self.cluster.binary, "exit", "kit.json", "--yes", "--ledger", self.ledger.url]
+        command.command = [self.cluster.binary, "exit", *map(str, kits), "--yes", "--ledger", self.ledger.url]
         command.command += ["--key", f"{home}/head.key", "--fuel-key", f"{home}/fuel.key"]
         await command.start()
 
@@ -151,7 +170,7 @@ class Ending:
         # A watchtower cannot close, so nobody would replace an erased close.
         erased = "requeue" if self.cluster.plan.ending == "tower" else "drop"
         flood_at, flood_fee = (
-            self.rng.choice([0, 12, WINDOW_BLOCKS]),
+            self.rng.choice([0, 12, 30, WINDOW_BLOCKS]),
             self.rng.choice([DISPUTE_FEE - 1, 2 * DISPUTE_FEE]),
         )
         for step in range(4 * WINDOW_BLOCKS):
@@ -168,5 +187,6 @@ class Ending:
             raise Stuck("the head did not settle")
         recorder.write("settle_final", has_node=self.survivor.running)
         if self.cluster.plan.ending == "stale_close_full_disk":
-            await self.survivor.stop()
-        await self.survivor.start()
+            await self._vanish(self.survivors)
+        for node in self.survivors if self.cluster.plan.ending == GROUP_ENDING else self.survivor.group:
+            await node.start()

@@ -6,46 +6,51 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
-from pathlib import Path
 
-from .cluster import Cluster, Node
-from .readers import Readers
-from .service import passes
+from ..client.codec import Json
+from . import disks
+from .audit import audit
+from .cluster import Node
+from .ledger_faults import bad_endpoint
+from .traders import Traders
 from .upgrade import Upgrade
 
-# These may overlap, on different members. The others come alone.
-MILD = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk", "full_disk", "tower_kill")
-LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_while_running")
+# These may come second, on another member.
+BRIEF = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk")
+MILD = (*BRIEF, "full_disk", "tower_kill")
+OF_ENDPOINTS = ("ledger_stuck", "ledger_behind", "ledger_wrong")
+LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_history", "rot_while_running")
 TWINS = ("twin", "twin_from_copy", "twin_while_paused")
-ALONE = ("kill_all", *TWINS, "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up")
-ALL_FAULTS = [*MILD, *LOSSY, *ALONE]
+OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders")
+ALONE = (
+    *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
+    *("tower_old_disk", *TWINS, *OF_GROUPS),
+)
+ALL_FAULTS = [*MILD, *OF_ENDPOINTS, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
 
 
-def flip_a_bit(path: Path, rng: random.Random) -> int | None:
-    """In the part of the file that is used, and often near its start. Gives the offset."""
-    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-        if used := file.read().rstrip(b"\0"):
-            at = rng.randrange(rng.choice([len(used), min(len(used), 200)]))
-            file.seek(at)
-            file.write(bytes([used[at] ^ 1 << rng.randrange(8)]))
-            return at
-    return None
-
-
 class Faults:
-    def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random) -> None:
-        self.cluster, self.readers, self.rng, self.recorder = cluster, readers, rng, cluster.recorder
+    def __init__(self, traders: Traders, rng: random.Random) -> None:
+        self.traders, self.cluster, self.readers, self.rng = traders, traders.cluster, traders.readers, rng
+        self.recorder = traders.recorder
 
     async def _a_while(self) -> None:
         await asyncio.sleep(self.rng.choice([0.05, 0.3, 1.0, 2.0, 3.0, 6.5]))
 
+    async def _group_goes_on(self, node: Node) -> None:
+        """The fault of one node of a group lasts until the head has saved without it."""
+        if not node.is_lone:
+            await self.cluster.until_it_saves_more(self.rng.choice(node.mates), f"without {node.folder.name}")
+
     @contextlib.asynccontextmanager
     async def _spell(self, kind: str, node: Node) -> AsyncIterator[None]:
-        """Records a time during all of which the member was `silent` or `cut_off` from the ledger."""
+        """Records a time during all of which a lone member was `silent` or `cut_off` from the ledger."""
         t0 = self.recorder.now()
         yield
-        self.recorder.write(kind, t0=t0, node=node.index)
+        if node.is_lone:
+            self.recorder.write(kind, t0=t0, node=node.index)
+        await self._group_goes_on(node)
 
     @contextlib.asynccontextmanager
     async def _down(self, node: Node, by: int = signal.SIGKILL) -> AsyncIterator[None]:
@@ -56,7 +61,9 @@ class Faults:
         await node.start()
 
     def _loses_data(self, node: Node) -> None:
-        self.recorder.write("data_lost", node=node.index)
+        """A group that loses one node's data may lose nothing."""
+        if node.is_lone:
+            self.recorder.write("data_lost", node=node.index)
 
     async def kill(self, node: Node) -> None:
         async with self._down(node):
@@ -73,9 +80,11 @@ class Faults:
     async def pause(self, node: Node) -> None:
         node.signal(signal.SIGSTOP)
         await self._a_while()
+        await self._group_goes_on(node)
         node.signal(signal.SIGCONT)
 
-    async def _break_links(self, pairs: list[tuple[int, int]], source: int) -> None:
+    @contextlib.asynccontextmanager
+    async def _broken(self, pairs: list[tuple[int, int]], source: int) -> AsyncIterator[None]:
         how = self.rng.choice(["cut", "hold", "one_way"])
         for pair in pairs:
             if how == "cut":
@@ -85,15 +94,18 @@ class Faults:
                     *(["up", "down"] if how == "hold" else ["up" if pair[0] == source else "down"])
                 )
         await self._a_while()
+        yield
         for pair in pairs:
             self.cluster.links[pair].heal()
 
     async def partition(self, node: Node) -> None:
-        await self._break_links([pair for pair in self.cluster.links if node.index in pair], node.index)
+        async with self._broken([pair for pair in self.cluster.links if node.index in pair], node.index):
+            await self._group_goes_on(node)
 
     async def one_link(self, node: Node) -> None:
         peer = self.rng.choice([member.index for member in self.cluster.proxied if member is not node])
-        await self._break_links([(node.index, peer), (peer, node.index)], node.index)
+        async with self._broken([(node.index, peer), (peer, node.index)], node.index):
+            pass
 
     async def ledger_cut(self, node: Node) -> None:
         link = self.cluster.ledger_links[node.index]
@@ -104,6 +116,24 @@ class Faults:
         async with self._spell("cut_off", node):
             await asyncio.sleep(self.rng.choice([0.5, 3.0, 6.5]))
         link.heal()
+
+    async def _bad_endpoint(self, node: Node, behind_s: float | None) -> None:
+        async with bad_endpoint(self.cluster, node, behind_s), self._spell("cut_off", node):
+            await asyncio.sleep(self.rng.choice([3.0, 6.5]))
+            if node.is_lone and self.rng.random() < 0.4:
+                await node.stop()
+                await node.start()
+                await asyncio.sleep(3)
+
+    async def ledger_stuck(self, node: Node) -> None:
+        await self._bad_endpoint(node, 0.5)
+
+    async def ledger_behind(self, node: Node) -> None:
+        """Its tip is below the height that the node knows to be final."""
+        await self._bad_endpoint(node, 4)
+
+    async def ledger_wrong(self, node: Node) -> None:
+        await self._bad_endpoint(node, None)
 
     async def slow_disk(self, node: Node) -> None:
         """Widens the gap between a write and its sync, and then cuts the power in it."""
@@ -125,20 +155,27 @@ class Faults:
         await node.start()
 
     async def tower_kill(self, _: Node) -> None:
-        if self.cluster.plan.tower:
-            await self.cluster.tower.stop()
-            async with self._spell("silent", self.cluster.members[0]):
-                await self._a_while()
-            await self.cluster.tower.start()
+        await self.cluster.tower.stop()
+        async with self._spell("silent", self.cluster.members[0]):
+            await self._a_while()
+        await self.cluster.tower.start()
+
+    async def tower_old_disk(self, _: Node) -> None:
+        """Or an empty one. Its member is killed too, and keeps its data."""
+        tower = self.cluster.tower
+        await tower.stop()
+        self.recorder.write("data_lost", node=tower.index)
+        if not (tower.folder / "backup").exists():
+            (tower.folder / "backup").mkdir(0o700)
+            shutil.copy(tower.folder / "token", tower.folder / "backup")
+        disks.restore_backup(tower.folder)
+        await tower.start()
+        if self.rng.random() < 0.5:
+            await self.kill(self.cluster.members[0])
 
     def _restore_backup(self, node: Node) -> None:
-        """The backup is often older than all the peers' history. The newer disk becomes the next one."""
-        backup = node.folder / "backup"
         self._loses_data(node)
-        node.data.rename(node.folder / "newer")
-        if backup.exists():
-            backup.rename(node.data)
-        (node.folder / "newer").rename(backup)
+        disks.restore_backup(node.folder)
 
     def _wipe(self, node: Node) -> None:
         self._loses_data(node)
@@ -153,8 +190,7 @@ class Faults:
 
     async def back_up(self, node: Node) -> None:
         await node.stop()
-        shutil.rmtree(node.folder / "backup", ignore_errors=True)
-        shutil.copytree(node.data, node.folder / "backup")
+        disks.back_up(node.folder)
         await node.start()
 
     async def empty_disk(self, node: Node) -> None:
@@ -165,7 +201,7 @@ class Faults:
         self._loses_data(node)
         files = sorted(node.data.glob(pattern))
         for path in self.rng.sample(files, self.rng.randint(min(1, len(files)), len(files))):
-            self.recorder.write("rot", node=node.index, file=path.name, at=flip_a_bit(path, self.rng))
+            self.recorder.write("rot", node=node.index, file=path.name, at=disks.flip_a_bit(path, self.rng))
 
     async def rot_log(self, node: Node) -> None:
         async with self._down(node):
@@ -179,23 +215,82 @@ class Faults:
         async with self._down(node):
             self._rot(node, "index-*")
 
+    async def rot_history(self, node: Node) -> None:
+        """Damage there is found when it is read, so all of it is read before another copy can be lost."""
+        async with self._down(node):
+            self._rot(node, "history/*")
+        await audit(node, self.traders, self.rng)
+
+    async def lose_each_in_turn(self, _: Node) -> None:
+        """In the end no disk is left that saw history being made."""
+        for node in self.rng.sample(self.cluster.machines, len(self.cluster.machines)):
+            await node.stop()
+            self._wipe(node)
+            await node.start()
+            await self._until_healthy()
+
     async def rot_while_running(self, node: Node) -> None:
         self._rot(node)
         await self._a_while()
         await self.kill(node)
 
-    async def kill_all(self, first: Node, others_lose_data: bool = False) -> None:
-        """One member then runs alone, and shows what it could enforce."""
-        await asyncio.gather(*(member.stop() for member in self.cluster.members))
-        for member in self.cluster.members:
-            if others_lose_data and member is not first:
-                self._damage(member)
-        await first.start()
-        await first.insist("/v1/exit-kit")
-        await self.readers.read(first, "exit_kit", "", "/v1/exit-kit")
-        for member in self.rng.sample(self.cluster.members, len(self.cluster.members)):
+    def _damage_all(self, group: list[Node]) -> None:
+        for node in group:
+            self.recorder.write("data_lost", node=node.index)
+            self._damage(node)
+
+    async def _start_all(self, nodes: list[Node]) -> None:
+        for node in self.rng.sample(nodes, len(nodes)):
             await asyncio.sleep(self.rng.uniform(0, 0.4))
-            await member.start()
+            await node.start()
+
+    async def _show_what_it_can_enforce(self, group: list[Node]) -> None:
+        """A lone node alone, and a group with any two."""
+        kits, t0, shown = list[Json](), self.recorder.now(), self.rng.sample(group, min(2, len(group)))
+        for node in shown:
+            await node.start()
+            kits.append(await node.insist("/v1/exit-kit"))
+        best = max(kits, key=lambda kit: kit["certificate"]["header"]["number"])
+        self.recorder.write("exit_kit", t0=t0, node=shown[0].index, reply=best, is_members_best=True)
+
+    async def kill_all(self, first: Node, others_lose_data: bool = False) -> None:
+        await asyncio.gather(*(node.stop() for node in self.cluster.machines))
+        for member in self.cluster.members:
+            if others_lose_data and member.index != first.member:
+                self._damage_all(member.group)
+        await self._show_what_it_can_enforce(first.group)
+        await self._start_all(self.cluster.machines)
+
+    async def hand_over(self, node: Node) -> None:
+        await node.request("POST", "/v1/group/hand-over")
+
+    async def kill_group(self, node: Node, loses_data: bool = False) -> None:
+        await asyncio.gather(*(each.stop() for each in node.group))
+        t0 = self.recorder.now()
+        await self._a_while()
+        self.recorder.write("silent", t0=t0, node=node.index)
+        if loses_data:
+            self._damage_all(node.group)
+        else:
+            await self._show_what_it_can_enforce(node.group)
+            if self.rng.random() < 0.5:
+                await node.stop()
+                self._damage(node)
+        await self._start_all(node.group)
+
+    async def lose_group(self, node: Node) -> None:
+        await self.kill_group(node, loses_data=True)
+
+    async def freeze_group(self, node: Node) -> None:
+        for each in node.group:
+            each.signal(signal.SIGSTOP)
+        for each in self.rng.sample(node.group, len(node.group)):
+            await self._a_while()
+            each.signal(signal.SIGCONT)
+
+    async def kill_leaders(self, _: Node) -> None:
+        leaders = [await self.cluster.leader_of(member) for member in self.cluster.members if not member.is_lone]
+        await asyncio.gather(*(self.rng.choice([self.kill, self.pause, self.empty_disk])(node) for node in leaders))
 
     async def lose_all_but_one(self, node: Node) -> None:
         await self.kill_all(node, others_lose_data=True)
@@ -203,7 +298,7 @@ class Faults:
     async def storm(self, _: Node) -> None:
         """Kills, pauses and broken links at any member, too close together for a recovery to finish."""
         for _step in range(self.rng.randint(10, 40)):
-            member, link = self.rng.choice(self.cluster.members), self.rng.choice(list(self.cluster.links.values()))
+            member, link = self.rng.choice(self.cluster.machines), self.rng.choice(list(self.cluster.links.values()))
             match self.rng.choice(["kill", "pause", "cut", "hold"]):
                 case "kill":
                     await member.stop()
@@ -226,7 +321,7 @@ class Faults:
 
     async def broken_catch_up(self, node: Node) -> None:
         """A member fetches what it lost, often onto a slow disk. Again and again, it or its peers are killed."""
-        peers = [member for member in self.cluster.members if member is not node]
+        peers = [peer for peer in self.cluster.machines if peer is not node]
         await node.stop()
         for attempt in range(self.rng.randint(3, 8)):
             if attempt == 0 or self.rng.random() < 0.3:
@@ -281,55 +376,53 @@ class Faults:
 
     async def _strike(self, name: str, node: Node) -> None:
         t0 = self.recorder.now()
-        if name in OF_LINKS and node not in self.cluster.proxied:
-            node = self.rng.choice(self.cluster.proxied)
         with (self.cluster.folder / "faults.txt").open("a") as log:
-            log.write(f"{t0:.3f} {name} at member {node.index}\n")
+            log.write(f"{t0:.3f} {name} at {node.folder.name}\n")
         fault: Callable[[Node], Awaitable[None]] = getattr(self, name)
         await fault(node)
         self.recorder.write("fault", t0=t0, name=name, node=node.index)
 
+    def _open_to(self, name: str) -> list[Node]:
+        """The members that a fault can strike."""
+        cluster = self.cluster
+        if name.startswith("tower"):
+            return cluster.members[:1] if cluster.plan.tower else []
+        if name in TWINS or name in OF_GROUPS:
+            return [member for member in cluster.members if member.is_lone == (name in TWINS)]
+        return [member for member in cluster.members if name not in OF_LINKS or member in cluster.proxied]
+
+    async def _node_of(self, member: Node) -> Node:
+        return await self.cluster.leader_of(member) if self.rng.random() < 0.5 else self.rng.choice(member.group)
+
+    async def _until_healthy(self) -> None:
+        t0 = self.recorder.now()
+        await self.cluster.until_saving()
+        await self.readers.catch_up(self.readers.newest_told)
+        self.recorder.write("healthy", t0=t0)
+
+    async def _deal(self, name: str, faults: list[str]) -> None:
+        victim = await self._node_of(self.rng.choice(self._open_to(name)))
+        if name == "old_disk" and not (victim.folder / "backup").exists():
+            await self.back_up(victim)
+            await self._until_healthy()
+            await asyncio.sleep(self.rng.uniform(0.3, 3))
+        strikes, second = [(name, victim)], self.rng.choice(BRIEF)
+        others = [member for member in self._open_to(second) if member.index != victim.member]
+        if name not in ALONE and self.rng.random() < 0.35 and second in faults and others:
+            strikes.append((second, await self._node_of(self.rng.choice(others))))
+        await asyncio.gather(*(self._strike(*strike) for strike in strikes))
+        await self._until_healthy()
+        await asyncio.sleep(self.rng.uniform(0.3, 3))
+
     async def run(self, seconds: float, upgrade: Upgrade) -> None:
         """Deals the plan's faults from a shuffled deck, each at least once. One member always keeps its data."""
-        members, faults = self.cluster.members, self.cluster.plan.faults
-        deck, dealt = list[str](), 0
-        await self.back_up(self.rng.choice(members))
-        end = self.recorder.now() + seconds
-        while self.recorder.now() < end or dealt < len(faults) or upgrade.waiting:
-            dealt += 1
-            t0 = self.recorder.now()
-            await self.cluster.until_saving()
-            await self.readers.catch_up(self.readers.newest_told)
-            self.recorder.write("healthy", t0=t0)
-            await asyncio.sleep(self.rng.uniform(0.3, 3))
-            if dealt > 1:
-                await upgrade.next_service()
-            deck = deck or self.rng.sample(faults, len(faults))
-            name, (victim, other) = deck.pop(), self.rng.sample(members, 2)
-            if name == "old_disk" and not (victim.folder / "backup").exists():
-                await self.back_up(victim)
-                await asyncio.sleep(self.rng.uniform(0.3, 3))
-            strikes = [self._strike(name, victim)]
-            second = self.rng.choice(MILD[:7])
-            if name not in ALONE and self.rng.random() < 0.35 and second in faults:
-                strikes.append(self._strike(second, other))
-            await asyncio.gather(*strikes)
-        await self.cluster.until_saving()
-
-
-async def roll_back(cluster: Cluster, depth: int, erased: str) -> None:
-    reply = await cluster.ledger.post("/v1/admin/rollback", {"depth": depth, "erased": erased})
-    cluster.recorder.write("rollback", depth=depth, erased=erased, done="error" not in (reply or {}))
-
-
-async def shake_ledger(cluster: Cluster, rng: random.Random, calm: asyncio.Event) -> None:
-    while not await passes(calm, rng.uniform(3, 12)):
-        match rng.choice(["requeue", "requeue", "drop", "drop", "flood", "kill"]):
-            case "flood":
-                await cluster.ledger.post("/v1/admin/flood", {"fee": rng.choice(["50", "20000"]), "blocks": 6})
-            case "kill":
-                async with cluster.ledger.turn:
-                    await cluster.ledger.stop()
-                    await cluster.ledger.start()
-            case erased:
-                await roll_back(cluster, rng.choice([1, 3, 7, 10, 10]), erased)
+        faults = [name for name in self.cluster.plan.faults if self._open_to(name)]
+        await self.back_up(self.rng.choice(self.cluster.machines))
+        await self._until_healthy()
+        while upgrade.waiting:
+            await self._deal(self.rng.choice(BRIEF), faults)
+            await upgrade.next_step()
+        deck, dealt, end = list[str](), 0, self.recorder.now() + seconds
+        while faults and (self.recorder.now() < end or dealt < len(faults)):
+            deck, dealt = deck or self.rng.sample(faults, len(faults)), dealt + 1
+            await self._deal(deck.pop(), faults)

@@ -27,6 +27,11 @@ class Proxy:
         for writer in self._writers:
             writer.transport.abort()
 
+    def lead_to(self, target_port: int) -> None:
+        self.cut()
+        self.target_port = target_port
+        self.heal()
+
     def heal(self) -> None:
         self._refusing = False
         for flowing in self._flowing.values():

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import random
-from collections import defaultdict, deque
+from collections import deque
 
 import aiohttp
 
 from ..client.codec import Json, owner_of
 from ..client.stream import follow_frame, snapshots_in
 from .cluster import Cluster, Node
-from .service import NETWORK_ERRORS, Stuck, until
+from .service import NETWORK_ERRORS, Service, Stuck, until
 
 
 class Readers:
@@ -22,19 +22,18 @@ class Readers:
         self.old_ids: list[str] = ["22" * 32]
         self.feeds_at: dict[str, int] = {}
         self.newest_told = 0
-        self.spent: dict[str, list[Json]] = defaultdict(list)
 
     def _any_node(self) -> Node:
         return self.rng.choice(self.cluster.nodes())
 
     @property
     def slowest(self) -> int:
-        """All snapshots up to this have been read by everyone who needs them before they are pruned."""
+        """All snapshots up to this have been read by everyone who follows them."""
         return min([self.header["number"], *self.feeds_at.values()])
 
     @property
     def keep_up(self) -> bool:
-        """History is short, so trade waits while this is false."""
+        """Trade waits while this is false, so that the record keeps up with the head."""
         return self.newest_told - self.slowest < (2000 if self.cluster.plan.crowd_per_s else 150)
 
     async def catch_up(self, number: int) -> None:
@@ -59,15 +58,16 @@ class Readers:
         feed, cursor = f"{scope}/{subject}", "0"
         self.feeds_at[feed] = 0
         while True:
-            page = await self._feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]))
+            page = await self.feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]))
             if "error" not in page:
                 cursor = page["next"]
-                self.spent[subject] += [item for item in page["payments"] if item["kind"] == "spent"]
                 self.feeds_at[feed] = int(cursor.split(".")[0]) - 1
             await asyncio.sleep(0.03)
 
-    async def _feed_page(self, reader: str, scope: str, subject: str, cursor: str, limit: int) -> Json:
-        node, t0 = self._any_node(), self.recorder.now()
+    async def feed_page(
+        self, reader: str, scope: str, subject: str, cursor: str, limit: int, node: Node | None = None
+    ) -> Json:
+        node, t0 = node or self._any_node(), self.recorder.now()
         path = "/v1/payments" if scope == "all" else f"/v1/{scope}/{subject}/payments"
         page = await node.get(f"{path}?from={cursor}&limit={limit}", 1.5)
         self.recorder.write(
@@ -76,13 +76,13 @@ class Readers:
         return page
 
     async def sample_feed(self) -> None:
-        """Reads the same few pages of everyone's feed twice, from a place that may have been pruned."""
+        """Reads the same few pages of everyone's feed twice."""
         while True:
-            start = max(1, self.header["number"] - self.rng.choice([5, 50, 500, 5000]))
+            start = max(1, self.header["number"] - self.rng.choice([5, 50, 500, 5000, 10**9]))
             for _ in range(2):
                 reader, cursor = f"sample/{self.recorder.now()}", str(start)
                 for _ in range(2):
-                    page = await self._feed_page(reader, "all", "", cursor, self.rng.randint(1, 30))
+                    page = await self.feed_page(reader, "all", "", cursor, self.rng.randint(1, 30))
                     cursor = page.get("next", cursor)
             await asyncio.sleep(0.3)
 
@@ -115,7 +115,7 @@ class Readers:
                         self.newest_told = max([self.newest_told, *(number for number, _ in seen)])
             await asyncio.sleep(0.1)
 
-    async def read(self, node: Node, what: str, subject: str, path: str) -> Json:
+    async def read(self, node: Service, what: str, subject: str, path: str) -> Json:
         t0, starts = self.recorder.now(), node.starts
         reply = await node.get(path, 7)
         self.recorder.write(what, t0=t0, node=node.index, start=starts, subject=subject, reply=reply)
@@ -139,12 +139,14 @@ class Readers:
         await self.read(node, *self.rng.choice(reads))
 
     async def look_up(self, node: Node) -> None:
-        """Status comes before and after, to show how far the member's history reached meanwhile."""
         transfer = self.rng.choice(self.rng.choice([self.recent_ids, self.recent_ids, self.old_ids]))
-        await self.cluster.status(node)
         await self.read(node, "lookup", transfer, f"/v1/transfers/{transfer}")
         await self.read(node, "receipt", transfer, f"/v1/transfers/{transfer}/receipt")
-        await self.cluster.status(node)
+
+    async def probe_tower(self) -> None:
+        while self.cluster.plan.tower:
+            await self.read(self.cluster.tower, "exit_kit", "", "/v1/exit-kit")
+            await asyncio.sleep(0.2)
 
     async def probe(self, node: Node, addresses: list[str] | None) -> None:
         while True:

@@ -13,18 +13,20 @@ import aiohttp
 from ..client.codec import owner_of
 from ..record import Recorder
 from .aftermath import finish_payouts, question_survivor, record_deposits, record_ledger
+from .audit import audit, audit_all
 from .cluster import BLOCK_MS, Cluster, Plan
 from .crowd import Crowd
 from .depositors import make_like_deposits
-from .drills import Drills
 from .endings import ENDINGS, Ending
-from .faults import ALL_FAULTS, Faults, shake_ledger
-from .journals import Journals
+from .faults import ALL_FAULTS, Faults
+from .hosts import HostedCluster, HostedEnding
+from .ledger_faults import shake_ledger
 from .readers import Readers
 from .service import Stuck
 from .traders import Traders
 from .upgrade import Upgrade
 from .wallet import WalletCallers
+from .wallet_faults import WalletFaults
 
 
 def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[str] | None = None) -> Plan:
@@ -37,7 +39,7 @@ def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[
     )
 
 
-async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, first_binary: str, group: asyncio.TaskGroup) -> None:
+async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> None:
     plan, recorder = cluster.plan, cluster.recorder
 
     def rng(purpose: str) -> random.Random:
@@ -53,7 +55,6 @@ async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, first_binary: 
             *trading,
             traders.send_once_and_leave(),
             traders.keep_depositing(),
-            traders.fill_history(),
             make_like_deposits(traders, rng(f"depositors/{len(cluster.deposits)}")),
             crowd.pace(traders),
             *(wallet.call() for _ in range(8)),
@@ -64,49 +65,54 @@ async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, first_binary: 
         await asyncio.gather(*load)
 
     await cluster.start()
-    recorder.write("setup", plan=asdict(plan), manifest=cluster.manifest, block_ms=BLOCK_MS)
+    grouped = [node.index for node in cluster.machines if not node.is_lone]
+    recorder.write("setup", plan=asdict(plan), manifest=cluster.manifest, block_ms=BLOCK_MS, grouped=grouped)
+    if not plan.old_binary:
+        recorder.write("history_kept", first=1)
     readers = Readers(cluster, rng("readers"))
     traders = Traders(cluster, readers, rng("traders"))
     wallet = WalletCallers(traders, rng("wallet"))
-    await wallet.set_up(first_binary)
-    reading = spawn(readers.keep_history(), readers.sample_feed())
+    await wallet.set_up()
+    reading = spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
     reading += spawn(*(readers.follow_feed("addresses", address) for address in wallet.accounts.values()))
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
-    for node in [*cluster.members, cluster.twin]:
+    for node in [*cluster.machines, cluster.twin]:
         reading += spawn(readers.probe(node, traders.addresses), readers.probe(node, None))
-    reading += spawn(*map(readers.follow_snapshots, cluster.members))
+    reading += spawn(*map(readers.follow_snapshots, cluster.machines))
     await asyncio.gather(traders.start(), traders.fund(list(wallet.accounts.values())), crowd.start(traders))
     load = start_load()
     await asyncio.sleep(1)
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
-    calm, journals = asyncio.Event(), Journals(wallet, rng("journals"))
-    if plan.drill:
-        shaking = []
-        await Drills(journals, rng("drill")).run(plan.drill)
+    calm = asyncio.Event()
+    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), WalletFaults(wallet, rng("wallet faults"), calm).run())
+    if plan.hosts:
+        print(f"The head is under load. Break its machines for the next {plan.seconds:.0f} s.", flush=True)
+        await asyncio.sleep(plan.seconds)
     else:
-        shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet.crash(calm, journals.mishandle))
-        shaking += spawn(journals.operate(calm))
-        await Faults(cluster, readers, rng("faults")).run(plan.seconds, Upgrade(cluster, new_binary, rng("upgrade")))
+        await Faults(traders, rng("faults")).run(plan.seconds, Upgrade(cluster, rng("upgrade")))
     calm.set()
-    await asyncio.gather(stop_load(), *shaking)
+    await asyncio.gather(*shaking)
+    await stop_load()
     await cluster.until_saving()
     await asyncio.gather(traders.submitter.drain(60), crowd.drain())
-    await journals.until_current()
+    await wallet.until_one_pays()
     await wallet.take_last_look()
     await wallet.look_at_all_finished()
     await readers.catch_up(readers.newest_told)
     recorder.write("healthy", t0=recorder.now())
     recorder.write("quiet")
+    await audit_all(traders, rng("audit"))
 
     load = start_load()
     await asyncio.sleep(3)
-    ending = Ending(cluster, readers, rng("ending"), old_certificate)
+    ending = (HostedEnding if plan.hosts else Ending)(cluster, readers, rng("ending"), old_certificate)
     await ending.run()
     await stop_load()
     await question_survivor(ending.survivor, traders, readers)
+    await audit(ending.survivor, traders, rng("last audit"))
     await crowd.drain()
     await wallet.take_last_look()
     for task in reading:
@@ -117,19 +123,20 @@ async def _drive(cluster: Cluster, crowd: Crowd, new_binary: str, first_binary: 
 
 
 async def run(binary: Path, folder: Path, plan: Plan) -> None:
-    """Leaves the record and every process's log in `folder`, which must be empty."""
+    """Leaves the record and every process's log in `folder`, which must be empty, or prepared for the plan's hosts."""
     recorder = Recorder(folder)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
         # Copies, so that a build meanwhile cannot change what restarts.
         newest = Path(shutil.copy(binary, folder / "headwater"))
         first = Path(shutil.copy(plan.old_binary, folder / "headwater-old")) if plan.old_binary else newest
-        cluster = Cluster(newest if plan.drill else first, folder, plan, http, recorder)
+        cluster = (HostedCluster if plan.hosts else Cluster)(first, folder, plan, http, recorder)
+        cluster.new_binary = str(newest)
         crowd = Crowd(cluster)
         try:
             async with asyncio.TaskGroup() as group:
-                await _drive(cluster, crowd, str(newest), str(first), group)
+                await _drive(cluster, crowd, group)
         except* Stuck as stuck:
-            statuses = [await cluster.status(member) for member in cluster.members]
+            statuses = [await cluster.status(node) for node in cluster.machines]
             recorder.write("stuck", why=str(stuck.exceptions[0]), statuses=statuses)
         finally:
             await crowd.stop()

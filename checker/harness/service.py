@@ -48,7 +48,11 @@ class Port:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.socket.bind(("127.0.0.1", 0))
         self.number: int = self.socket.getsockname()[1]
-        self.address = f"127.0.0.1:{self.number}"
+        self.address = self.listen = f"127.0.0.1:{self.number}"
+
+    def move(self, host: str, number: int) -> None:
+        """To a fixed port that other machines can reach."""
+        self.number, self.address, self.listen = number, f"{host}:{number}", f"0.0.0.0:{number}"
 
 
 def child_environment() -> dict[str, str]:
@@ -95,20 +99,22 @@ class Api:
 
 class Service(Api):
     def __init__(self, folder: Path, http: aiohttp.ClientSession, recorder: Recorder) -> None:
-        folder.mkdir()
+        folder.mkdir(exist_ok=True)
         self.folder, self.recorder = folder, recorder
         self.port = Port()
         super().__init__(f"http://{self.port.address}", http)
         self.command: list[str] = []
         self.turn = asyncio.Lock()
         self.starts = 0
+        # On another machine it is taken to run, and cannot be started or stopped from here.
+        self.is_elsewhere = False
         self._process: asyncio.subprocess.Process | None = None
         self._watcher: asyncio.Task[None] | None = None
         self._signalled = self._disk_full = False
 
     @property
     def running(self) -> bool:
-        return self._process is not None and self._process.returncode is None
+        return self.is_elsewhere or (self._process is not None and self._process.returncode is None)
 
     async def start(self, disk_full: bool = False) -> None:
         def prepare() -> None:

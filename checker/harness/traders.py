@@ -35,6 +35,7 @@ class Traders:
         self.coins: deque[Coin] = deque()
         self.spenders: dict[str, list[Key]] = {}
         self.abandoned: list[Transfer] = []
+        self.made: list[Transfer] = []
         outsiders = [self.new_key() for _ in range(4)]
         for owner in [*(member.keys["funds"] for member in cluster.members), *outsiders]:
             account = self.new_key()
@@ -125,6 +126,7 @@ class Traders:
         transfer = sign(body, [self.rng.choice(self.spenders[coin.address]) for coin in coins])
         self.recorder.write("built", id=transfer.id, body=body)
         self.paid.update(out["address"] for out in outputs)
+        self.made.append(transfer)
         self.readers.recent_ids.append(transfer.id)
         return transfer
 
@@ -217,19 +219,6 @@ class Traders:
         ]
         await self.submitter.send(self._any_node(), self.build([coin], **self.rng.choice(mistakes)))
         self.coins.append(coin)
-
-    async def fill_history(self) -> None:
-        """Large transfers with no real input. They take room in every log, so that history is pruned early."""
-        key = self.new_key()
-        outputs = [output(1, self.addresses[1], bytes(36))] * 130
-        while self.active:
-            if self.readers.keep_up:
-                bodies = [
-                    {"version": 1, "inputs": [self.rng.randbytes(32).hex()], "outputs": outputs, "fee": "0"}
-                    for _ in range(8)
-                ]
-                await self.submitter.pipeline(self._any_node(), [sign(body, [key]) for body in bodies])
-            await asyncio.sleep(0.06)
 
     async def _next_coin(self) -> Coin | None:
         while self.active:

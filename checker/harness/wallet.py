@@ -1,87 +1,72 @@
-"""Runs `headwater wallet serve`, its callers, and its own faults."""
+"""Sets up `headwater wallet serve`, and plays its callers."""
 
 import asyncio
 import itertools
 import random
-import shutil
-from collections.abc import Awaitable, Callable
 
 from ..client.codec import Json, address_of
-from .faults import flip_a_bit
-from .service import passes, until
+from .service import Service, until
 from .traders import Traders
 
-TWO_ACCOUNT_DRILLS = ("one_of_two", "other_account", "running_gap", "removed_account")
+ACCOUNTS = ("desk", "side")
 
 
 class WalletCallers:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
-        self.service = self.cluster.wallet
-        self.paying = ["desk", "side"] if self.cluster.plan.drill in TWO_ACCOUNT_DRILLS else ["desk"]
+        self.services = self.cluster.wallets
         self.accounts: dict[str, str] = {}
+        self.holds_back = False
         self._numbers = itertools.count()
         self._open: set[str] = set()
         self._finished: list[Json] = []
-        self._saved: set[str] = set()
-        self.holds_back = False
-        self.may_forget = self.cluster.plan.loses_journals
 
-    async def set_up(self, binary: str) -> None:
-        cluster, service = self.cluster, self.service
+    async def set_up(self) -> None:
+        cluster, home = self.cluster, self.services[0].folder
         owner = cluster.members[0].keys["funds"].public
-        for name in self.paying:
-            self.accounts[name] = address_of(owner, (await cluster.keygen(service.folder / f"{name}.key")).public)
-        service.token = cluster.wallet_copy.token = self.rng.randbytes(24).hex()
-        (service.folder / "token").touch(0o600)
-        (service.folder / "token").write_text(service.token)
-        self.configure(self.paying)
-        service.command = [binary, "wallet", "serve"]
-        await self.cli("init")
-        await service.start()
+        for name in ACCOUNTS:
+            self.accounts[name] = address_of(owner, (await cluster.keygen(home / f"{name}.key")).public)
+        self.recorder.write("wallet_setup", accounts=list(self.accounts.values()), wallets=len(self.services))
+        (home / "token").touch(0o600)
+        (home / "token").write_text(self.rng.randbytes(24).hex())
+        for service in self.services:
+            service.token = (home / "token").read_text()
+            self._configure(service)
+            service.command = [cluster.binary, "wallet", "serve"]
+            await self.make_journal(service)
+            await service.start()
 
-    def configure(self, accounts: list[str]) -> None:
-        cluster, owner = self.cluster, self.cluster.members[0].keys["funds"].public
-        members = [f"http://127.0.0.1:{link.port}" for link in cluster.wallet_links] or [m.url for m in cluster.members]
-        # The copy's only member is a port of ours where nothing listens, so it can pay nobody.
-        for wallet, urls in ((self.service, members), (cluster.wallet_copy, [cluster.exit.url])):
-            lines = [
-                'journal = "journal"',
-                'manifest = "../manifest.json"',
-                "[api]",
-                f'listen = "{wallet.port.address}"',
-            ]
-            lines += ['tokens = [{ file = "../wallet/token", scope = "pay" }]']
-            for name in accounts:
-                lines += [f"[accounts.{name}]", f'key = "../wallet/{name}.key"', f'owner = "{owner}"']
-            for url, member in zip(urls, cluster.members, strict=False):
-                lines += ["[[members]]", f'url = "{url}"', f'token_file = "{member.folder}/pay.token"']
-            (wallet.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
+    def _configure(self, service: Service) -> None:
+        cluster, home = self.cluster, self.services[0].folder
+        lines = ['journal = "journal"', 'manifest = "../manifest.json"', "[api]", f'listen = "{service.port.address}"']
+        lines += [f'tokens = [{{ file = "{home}/token", scope = "pay" }}]']
+        for name in ACCOUNTS:
+            lines += [f"[accounts.{name}]", f'key = "{home}/{name}.key"']
+            lines += [f'owner = "{cluster.members[0].keys["funds"].public}"']
+        for node in self.rng.sample(cluster.machines, len(cluster.machines)):
+            lines += ["[[members]]", f'url = "{node.url}"', f'token_file = "{node.token_file.parent}/pay.token"']
+        if cluster.plan.wallets == "partners":
+            partner = next(other for other in self.services if other is not service)
+            lines += ["[partner]", f'url = "{partner.url}"', f'token_file = "{home}/token"']
+        (service.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
 
-    async def cli(self, *arguments: str) -> Json:
-        """With the wallet's own release."""
-        return await self.cluster.cli(self.service.folder, "wallet", *arguments, binary=self.service.command[0])
+    async def make_journal(self, service: Service) -> None:
+        await self.cluster.cli(service.folder, "wallet", "init", binary=service.command[0])
 
-    async def try_cli(self, *arguments: str) -> tuple[int, str, str]:
-        return await self.cluster.try_cli(self.service.folder, "wallet", *arguments, binary=self.service.command[0])
-
-    async def _call(self, action: str, order: Json, wait_ms: int = 1500) -> Json:
+    async def _call(self, action: str, order: Json, wait_ms: int = 1500, service: Service | None = None) -> Json:
+        service = service or self.rng.choice(self.services)
         payment, t0 = order["id"], self.recorder.now()
         if action in ("look", "last_look"):
-            reply = await self.service.get(f"/v1/payments/{payment}?wait_ms={wait_ms}", 70)
+            reply = await service.get(f"/v1/payments/{payment}?wait_ms={wait_ms}", 70)
         elif action == "cancel":
-            reply = await self.service.post(f"/v1/payments/{payment}/cancel?wait_ms={wait_ms}", None)
+            reply = await service.post(f"/v1/payments/{payment}/cancel?wait_ms={wait_ms}", None)
         else:
-            body = {"id": payment, "to": order["to"], "amount": order["amount"], "reference": payment}
-            if len(self.accounts) > 1:
-                body["account"] = order["account"]
+            body = {field: order[field] for field in ("id", "to", "amount", "account")} | {"reference": payment}
             path = "withdrawals" if order["withdrawal"] else "payments"
-            reply = await self.service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
-        self.recorder.write("wallet", t0=t0, id=payment, action=action, reply=reply)
+            reply = await service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
+        self.recorder.write("wallet", t0=t0, wallet=service.folder.name, id=payment, action=action, reply=reply)
         if reply.get("final"):
             self._open.discard(payment)
-        if reply.get("status") == "saved":
-            self._saved.add(payment)
         return reply
 
     async def _until_final(self, action: str, order: Json, delay_s: float = 0) -> None:
@@ -96,9 +81,8 @@ class WalletCallers:
         withdrawal = self.rng.random() < 0.03
         payee = self.rng.choice(self.traders.payees_on_ledger if withdrawal else self.traders.addresses)
         amount = amount or (10**15 if self.rng.random() < 0.01 else self.rng.randint(1, 1000))
-        number = next(self._numbers)
-        order = {"id": f"order-{number}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
-        order["account"] = account or self.paying[number % len(self.paying)]
+        order = {"id": f"order-{next(self._numbers)}", "to": payee, "amount": str(amount), "withdrawal": withdrawal}
+        order["account"] = account or self.rng.choice(ACCOUNTS)
         self.recorder.write("wallet_order", **order)
         self._open.add(str(order["id"]))
         return order
@@ -112,9 +96,8 @@ class WalletCallers:
                 case "again" if self._finished:
                     order = self.rng.choice(self._finished)
                     await self._call(self.rng.choice(["pay", "cancel", "look"]), order)
-                    # A lost journal may forget an unpaid id, which would then be free for other details.
-                    if order["id"] in self._saved or not self.may_forget:
-                        await self._call("alter", order | {"amount": str(int(order["amount"]) + 1)})
+                    altered = {"amount": str(int(order["amount"]) + 1), "account": self.rng.choice(ACCOUNTS)}
+                    await self._call("alter", order | altered)
                 case "twice":
                     order = self._order()
                     await asyncio.gather(self._until_final("pay", order), self._until_final("pay", order))
@@ -127,112 +110,35 @@ class WalletCallers:
                 case _:
                     await self._until_final("pay", self._order())
 
-    async def pay_everything(self) -> None:
+    async def pay_everything(self, account: str) -> None:
         """Leaves no change, unless another caller gets in between."""
-        if accounts := (await self.service.get("/v1/status")).get("accounts"):
-            order = self._order(int(accounts["desk"]["available"]))
-            if (await self._call("pay", order)).get("final"):
+        service = self.rng.choice(self.services)
+        accounts = (await service.get("/v1/status", 1)).get("accounts")
+        if accounts and (available := int(accounts[account]["available"])):
+            order = self._order(available, account)
+            if (await self._call("pay", order, service=service)).get("final"):
                 self._finished.append(order)
-
-    async def order_everything(self) -> Json:
-        """Waits for no outcome."""
-        order = self._order(int((await self.service.insist("/v1/status"))["accounts"]["desk"]["available"]), "desk")
-        await self._call("pay", order, 0)
-        self._finished.append(order)
-        return order
-
-    async def place(self, account: str, count: int) -> list[Json]:
-        """Sends new orders once, and waits for no outcome."""
-        orders = [self._order(self.rng.randint(1, 1000), account) for _ in range(count)]
-        await self.send("pay", orders)
-        return orders
-
-    async def send(self, action: str, orders: list[Json], wait_ms: int = 0) -> None:
-        await asyncio.gather(*(self._call(action, order, wait_ms) for order in orders))
-
-    async def until_saved(self, action: str, order: Json) -> None:
-        async def saved() -> bool:
-            return (await self._call(action, order)).get("status") == "saved"
-
-        await until(f"the account {order['account']} had paid {order['id']}", saved)
-        self._finished.append(order)
-
-    async def pay_from(self, account: str) -> None:
-        await self.until_saved("pay", self._order(self.rng.randint(1, 1000), account))
-
-    def paid_by(self, account: str) -> list[Json]:
-        """Oldest first."""
-        return [order for order in self._finished if order["id"] in self._saved and order["account"] == account]
-
-    async def order_again_from(self, account: str, paid: list[Json]) -> None:
-        """The last three, and some others. A new amount shows whose details a reply has."""
-        orders = paid[-3:] + self.rng.sample(paid, min(20, len(paid)))
-        await self.send("alter", [it | {"account": account, "amount": str(int(it["amount"]) + 1)} for it in orders])
-
-    async def look(self, order: Json) -> Json:
-        return await self._call("look", order, 0)
-
-    async def until_idle(self) -> None:
-        await asyncio.sleep(1)
-        for payment in sorted(self._open):
-            await self._call("look", {"id": payment}, 10_000)
 
     async def send_again(self) -> None:
         """As callers would whose own records were restored too."""
-        orders = self._finished[-100:] + self.rng.sample(self._finished, min(100, len(self._finished)))
+        orders = self._finished[-50:] + self.rng.sample(self._finished, min(50, len(self._finished)))
         await asyncio.gather(*(self._call("pay", order) for order in orders))
+
+    async def until_one_pays(self) -> None:
+        async def paying() -> bool:
+            return any([(await service.get("/readyz")).get("status") == 200 for service in self.services])
+
+        await until("a wallet was paying", paying)
+
+    async def take_last_look(self) -> None:
+        """At each wallet, as an order may be known to only one."""
+        deadline = self.recorder.now() + 60
+        for service in self.services:
+            is_paying = (await service.insist("/v1/status"))["role"] not in ("standby", "replaced")
+            for payment in sorted(self._open) if is_paying else []:
+                wait_ms = max(0, int(1000 * (deadline - self.recorder.now())))
+                await self._call("last_look", {"id": payment}, wait_ms, service)
 
     async def look_at_all_finished(self) -> None:
         for order in {order["id"]: order for order in self._finished}.values():
             await self._call("look", order, 0)
-
-    async def crash(self, calm: asyncio.Event, meanwhile: Callable[[], Awaitable[None]]) -> None:
-        """Some outages outlast the members' history."""
-        while not await passes(calm, self.rng.uniform(2, 10)):
-            async with self.service.turn:
-                if self.rng.random() < 0.2:
-                    self.service.fill_disk()
-                    await asyncio.sleep(0.5)
-                await self.service.stop()
-                await self.try_a_damaged_journal()
-                await meanwhile()
-                await passes(calm, self.rng.choices([0, 1, 45], [12, 7, 1])[0])
-                await self.service.start()
-
-    async def try_a_damaged_journal(self, removal_chance: float = 0.5) -> bool:
-        """Whether a wallet runs on a damaged copy of the journal. It may refuse to, but may not forget an id."""
-        copy = self.cluster.wallet_copy
-        copy.command = self.service.command
-        journal = copy.folder / "journal"
-        shutil.rmtree(journal, ignore_errors=True)
-        await asyncio.to_thread(shutil.copytree, self.service.folder / "journal", journal)
-        file = self.rng.choice(sorted(path for path in journal.rglob("*") if path.is_file()))
-        if removed := self.rng.random() < removal_chance:
-            file.unlink()
-        else:
-            flip_a_bit(file, self.rng)
-
-        async def runs_or_refused() -> bool:
-            return not copy.running or "error" not in await copy.get("/v1/status")
-
-        # A service manager would try again, and the first try may have changed the journal.
-        for _ in range(2):
-            await copy.start()
-            await until("the wallet on a damaged journal ran or refused to", runs_or_refused)
-        for order in self.rng.sample(self._finished, min(10, len(self._finished))):
-            t0, action = (
-                self.recorder.now(),
-                f"look with {file.relative_to(journal)} {'removed' if removed else 'damaged'}",
-            )
-            reply = await copy.get(f"/v1/payments/{order['id']}")
-            self.recorder.write("wallet", t0=t0, id=order["id"], action=action, reply=reply)
-        runs = copy.running
-        self.recorder.write("journal_damaged", file=str(file.relative_to(journal)), runs=runs)
-        await copy.stop()
-        return runs
-
-    async def take_last_look(self) -> None:
-        await self.service.insist("/v1/status")
-        deadline = self.recorder.now() + 60
-        for payment in sorted(self._open):
-            await self._call("last_look", {"id": payment}, max(0, int(1000 * (deadline - self.recorder.now()))))

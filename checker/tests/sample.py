@@ -4,9 +4,11 @@ from collections import defaultdict
 from typing import Any
 
 from ..client.codec import ZERO_HASH, Json, Key, counted, digest, entry_bytes, raw, u64
-from ..client.proofs import head_id, header_hash, merkle_root
+from ..client.headers import header_hash, public_header, salts, transfers_root
+from ..client.merkle import parent
+from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id, output, transfer_id
-from ..record import Record
+from ..record import Record, history_digest
 
 KEYS = [Key(bytes([seed]) * 32) for seed in range(1, 10)]
 HEAD_KEYS, ACME, BOLT = KEYS[:2], KEYS[2].address, KEYS[3].address
@@ -58,7 +60,9 @@ def rounds() -> list[Json]:
     for number, (transfers, acme, bolt) in enumerate(steps, 1):
         unpaid = [{"amount": "30", "address": PAYEE}] * (number > 1)
         header = {
-            "version": 1,
+            "version": 2,
+            "manifest": HEAD,
+            "record": ZERO_HASH,
             "head": HEAD,
             "number": number,
             "inputs": ZERO_HASH,
@@ -66,7 +70,6 @@ def rounds() -> list[Json]:
             "time_ms": number,
             "previous": header_hash(made[-1]["header"]) if made else ZERO_HASH,
             "transfer_count": len(transfers),
-            "transfers_root": merkle_root(transfers),
             "member_totals": [str(acme), str(bolt)],
             "other_owners": {"total": "0", "count": 0, "root": ZERO_HASH},
             "deposits": {"count": 1, "total": "300", "approved": ZERO_HASH},
@@ -79,6 +82,7 @@ def rounds() -> list[Json]:
             "checkpoint": {"number": 0, "digest": ZERO_HASH},
             "last": False,
         }
+        header["transfers_root"] = transfers_root(header, transfers)
         signatures = [key.sign("headwater/header", header_hash(header)) for key in HEAD_KEYS]
         certificate = {"header": header, "signatures": signatures, "unpaid": unpaid}
         made.append({"header": header, "certificate": certificate, "transfers": transfers})
@@ -104,6 +108,22 @@ def feed_of_acme() -> Json:
     return {"payments": [item | {"address": ACME, "amount": "100"} for item in items], "next": "4.0", "caught_up": True}
 
 
+def receipt_of_payment(certificate: Json) -> Json:
+    header = certificate["header"]
+    hashed, (salt, other_salt) = header_hash(header), salts(header, 2)
+    held = digest("hold", raw(HEAD) + u64(header["number"]) + raw(hashed))
+    return {
+        "id": PAYMENT,
+        "transfer": PAYMENT_BODY,
+        "index": 0,
+        "salt": salt,
+        "proof": [parent(other_salt, WITHDRAWAL)],
+        "links": [],
+        "certificate": {"header": public_header(header), "signatures": certificate["signatures"]},
+        "holds": [{"number": 2, "header": hashed, "signature": key.sign("headwater/hold", held)} for key in HEAD_KEYS],
+    }
+
+
 def sample() -> Record:
     record: Record = defaultdict(list)
 
@@ -117,7 +137,9 @@ def sample() -> Record:
 
     chain = rounds()
     second, final = chain[1]["certificate"], chain[2]["certificate"]
-    add("setup", 0, manifest=MANIFEST, block_ms=100)
+    add("setup", 0, manifest=MANIFEST, block_ms=100, grouped=[])
+    add("history_kept", 0, first=1)
+    add("wallet_setup", 0, accounts=[ACME])
     add("deposit", 0, id=DEPOSIT, entries=[{"amount": "100", "address": ACME}] * 3, refund=DEPOSITOR)
     add("deposit", 0, id=LATE_DEPOSIT, entries=[{"amount": "7", "address": BOLT}], refund=LATE_DEPOSITOR)
     for each in BODIES:
@@ -129,7 +151,7 @@ def sample() -> Record:
     submit(2, RIVAL, {"outcome": "rejected", "code": "input_spent", "spent_by": PAYMENT})
     submit(2, REFUSED, {"outcome": "refused", "code": "busy"}, stream=None)
     for t in (4, 6):
-        add("status", t, reply={"signed": 2, "saved": 2, "history_from": 1})
+        add("status", t, reply={"signed": 2, "saved": 2})
     add("lookup", 5, subject=PAYMENT, reply={"outcome": "saved", "snapshot": 2})
     add("balance", 5, subject=BOLT, reply={"snapshot": 2, "amount": "70", "entries": 1})
     add(
@@ -142,16 +164,14 @@ def sample() -> Record:
     add("accounts", 5, subject=KEYS[2].public, reply={"snapshot": 2, "accounts": [{"address": ACME, "amount": "200"}]})
     add("barrier", 5, reply={"snapshot": 2})
     add("exit_kit", 5, reply={"certificate": second})
-    holds = [
-        {"number": 2, "signature": key.sign("headwater/hold", digest("hold", raw(HEAD) + u64(2)))} for key in HEAD_KEYS
-    ]
-    receipt = {"id": PAYMENT, "index": 0, "proof": [WITHDRAWAL], "links": [], "certificate": second, "holds": holds}
+    receipt = receipt_of_payment(second)
     add("receipt", 5, subject=PAYMENT, reply=receipt)
     add("wallet_order", 6, id="order-0", to=BOLT, amount="100", withdrawal=False)
     for t in (7, 8):
         add(
             "wallet",
             t,
+            wallet="wallet-0",
             id="order-0",
             action="pay",
             reply={"status": "saved", "final": True, "transfer": BY_WALLET, "amount": "100"},
@@ -178,6 +198,7 @@ def sample() -> Record:
         refund=LIKE_DEPOSITOR,
         results=[False, None],
     )
+    add("history_copy", 9, first=1, last=1, digest=history_digest("", chain[0]))
     add("drained", 9, streams=[0])
     add("quiet", 9)
     add("ending", 10)

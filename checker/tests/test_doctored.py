@@ -31,7 +31,9 @@ ITEMS = feed_of_acme()["payments"]
 OLD_CERTIFICATE = rounds()[0]["certificate"]
 ANY_FEED = {"kind": "feed", "t0": 0, "t": 8, "node": 0, "scope": "all", "subject": "", "cursor": "1"}
 EMPTY_PAGE = {"payments": [], "next": "1.0", "caught_up": False}
-STOPPED = {"started": 6.5, "t0": 6.5, "t": 9, "snapshot": 3, "paid": ["order-0"], "taken": []}
+NOT_FOUND = {"error": {"code": "not_found"}}
+PENDING = {"status": "pending", "final": False, "amount": "100"}
+JOURNAL_LOST = {"t": 7.5, "wallet": "wallet-0"}
 
 # The check, the lie, and the edits that tell it. A path ends in `+` to append.
 LIES: list[tuple[str, str, dict[str, Any]]] = [
@@ -54,6 +56,8 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("receipts_verify", "a false hold", {"receipt/0/reply/holds/0/number": 3}),
     ("receipts_verify", "a false proof", {"receipt/0/reply/index": 1}),
     ("receipts_verify", "another transfer's", {"receipt/0/subject": WITHDRAWAL}),
+    ("receipts_verify", "another amount", {"receipt/0/reply/transfer/outputs/0/amount": "99"}),
+    ("receipts_hide_others", "a whole header", {"receipt/0/reply/certificate": rounds()[1]["certificate"]}),
     ("saved_is_true", "not in the chain", {"answer/2/answer": {"outcome": "saved", "snapshot": 2}}),
     ("saved_is_true", "another snapshot", {"lookup/0/reply/snapshot": 1}),
     ("rejected_is_proven", "saved after all", {"answer/0/answer": {"outcome": "rejected", "code": "expired"}}),
@@ -69,6 +73,11 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("none_is_dropped", "only pending", {"answer/2/answer": {"outcome": "pending"}}),
     ("none_is_dropped", "two answers", {"answer/3/tag": 2}),
     ("history_is_consulted", "unknown though kept", {"lookup/0/reply": {"outcome": "unknown"}}),
+    ("history_is_consulted", "gone", {"lookup/0/reply": {"outcome": "unknown", "code": "history_gone"}}),
+    ("history_is_consulted", "missing", {"lookup/0/reply": {"outcome": "refused", "code": "input_missing"}}),
+    ("history_is_whole", "another history", {"history_copy/0/last": 2}),
+    ("history_is_whole", "a receipt pruned", {"receipt/0/reply": {"error": {"code": "pruned"}}}),
+    ("history_is_whole", "a feed pruned", {"feed/+": ANY_FEED | {"reply": {"error": {"code": "pruned"}}}}),
     (
         "left_out_is_rejected",
         "unknown",
@@ -108,6 +117,11 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("exit_is_bounded", "late", {"ledger/0/head/settled_height": 147}),
     ("exit_is_bounded", "within the window", {"ledger/0/head/settled_height": 145}),
     ("exit_is_bounded", "a flood ate the window", {"ledger/0/congested": [120]}),
+    (
+        "exit_is_bounded",
+        "a flood broke the run",
+        {"ledger/0/congested": [135], "ledger/0/head/settled_height": 148},
+    ),
     ("deposits_end_once", "both", {f"ledger/0/entries/{DEPOSITOR}/refund": "300"}),
     ("deposits_end_once", "neither", {f"ledger/0/entries/{LATE_DEPOSITOR}": {}}),
     ("deposits_end_once", "final, then undone", {"deposit_progress/0/reply/stage": "credited"}),
@@ -131,43 +145,23 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ),
     ("wallet_reports_are_true", "cancelled yet paid", {f"wallet/{at}/reply/status": "cancelled" for at in (0, 1)}),
     ("wallet_reports_are_true", "saved yet not paid", {"round/2/transfers": []}),
-    ("wallet_reports_are_true", "no longer final", {"wallet/1/reply": {"status": "pending", "final": False}}),
     (
         "wallet_reports_are_true",
         "another snapshot",
         {"wallet/1/reply": {"status": "saved", "final": True, "transfer": BY_WALLET, "snapshot": 2}},
     ),
-    ("wallet_reports_are_true", "forgotten", {"wallet/1/reply": {"error": {"code": "not_found"}}}),
-    (
-        "wallet_reports_are_true",
-        "a payment forgotten with the journal",
-        {"journal_lost/+": {"t": 7.5}, "wallet/1/reply": {"error": {"code": "not_found"}}},
-    ),
     (
         "wallet_reports_are_true",
         "an old backup's cancellation, of a paid id",
-        {"journal_lost/+": {"t": 7.5}, "wallet/1/reply": {"status": "cancelled", "final": True}},
+        {"journal_lost/+": JOURNAL_LOST, "wallet/1/reply": {"status": "cancelled", "final": True}},
     ),
     ("wallet_reports_are_true", "other details taken", {"wallet/1/action": "alter"}),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
-    (
-        "wallet_refuses_wrong_lists",
-        "a wrong list taken",
-        {"wrong_list": [{"flaw": "a payment left out", "transfer": BY_WALLET, "history_from": 1, "status": 0}]},
-    ),
-    ("wallet_waits_for_all", "paid in a gap", {"wallet_stopped": [STOPPED | {"started": 5}]}),
-    (
-        "wallet_waits_for_all",
-        "a new order taken",
-        {"wallet_stopped": [STOPPED | {"started": 5, "t0": 5, "snapshot": 2, "paid": []}]},
-    ),
-    ("wallet_waits_for_all", "an order ended", {"wallet_stopped": [STOPPED | {"paid": [], "taken": ["order-0"]}]}),
-    (
-        "wallet_waits_for_all",
-        "a paid id not answered",
-        {"wallet_stopped": [STOPPED], "wallet/1/reply": {"error": {"code": "not_ready"}, "http_status": 503}},
-    ),
-    ("wallet_needs_every_account", "it ran", {"account_missing": [{"command": "serve", "status": 0, "errors": ""}]}),
+    ("wallet_remembers", "no longer final", {"wallet/1/reply": PENDING}),
+    ("wallet_remembers", "a payment forgotten", {"wallet/1/reply": NOT_FOUND}),
+    ("wallet_remembers", "an order forgotten", {"wallet/0/reply": PENDING, "wallet/1/reply": NOT_FOUND}),
+    ("wallet_remembers", "forgotten with the journal", {"journal_lost/+": JOURNAL_LOST, "wallet/1/reply": NOT_FOUND}),
+    ("wallet_remembers", "other details", {"wallet/0/reply": PENDING, "wallet/1/action": "alter"}),
 ]
 
 
@@ -189,7 +183,6 @@ def doctored(edits: dict[str, Any]) -> Record:
 
 def test_a_true_record_passes() -> None:
     assert judge(doctored({})) == {}
-    assert judge(doctored({"wallet_stopped": [STOPPED]})) == {}
 
 
 @pytest.mark.parametrize(

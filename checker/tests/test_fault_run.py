@@ -11,13 +11,14 @@ from ..record import load
 from ..summary import coverage
 
 FAULTS = ["kill_all", "pause", "partition", "ledger_cut", "old_disk", "empty_disk", "rot_log", "full_disk", "twin"]
+FAULTS += ["kill_leaders", "lose_each_in_turn"]
 
 
 def test_promises_hold_under_faults(tmp_path: Path) -> None:
     binary = Path(os.environ.get("HEADWATER_BIN", Path(__file__).parents[2] / "target/release/headwater"))
     assert binary.is_file(), "run `cargo build --release`, or set HEADWATER_BIN"
     # With no time given, each fault strikes once.
-    plan = replace(plan_for(0, 0, "stale_close", FAULTS), members=3, history_mib=16, traders=12)
+    plan = replace(plan_for(0, 0, "stale_close", FAULTS), members=3, groups=1, history_mib=16, traders=12)
     asyncio.run(run(binary, tmp_path, plan))
     record = load(tmp_path)
     assert judge(record) == {}

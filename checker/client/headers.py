@@ -1,0 +1,96 @@
+"""Headers of both versions: their bytes, their JSON form and their hashes."""
+
+from blake3 import blake3
+
+from .codec import Json, Reader, counted, digest, optional, raw, u8, u32, u64, u128
+from .merkle import merkle_root, parent
+
+
+def _sums_bytes(header: Json) -> bytes:
+    others, deposits, withdrawals = header["other_owners"], header["deposits"], header["withdrawals"]
+    fields = [
+        u64(others["total"]) + u64(others["count"]) + raw(others["root"]),
+        u64(deposits["count"]) + u128(deposits["total"]) + raw(deposits["approved"]),
+        u64(withdrawals["count"]) + u128(withdrawals["total"]),
+        u64(withdrawals["first_unpaid"]) + raw(withdrawals["unpaid"]),
+        u64(header["checkpoint"]["number"]) + raw(header["checkpoint"]["digest"]) + u8(header["last"]),
+    ]
+    return b"".join(fields)
+
+
+def _time_fall_bytes(header: Json) -> bytes:
+    fall = header.get("time_fall")
+    return optional(u64(fall["number"]) + u64(fall["peak_ms"]) if fall else None)
+
+
+def header_bytes(header: Json) -> bytes:
+    fields = [
+        u8(header["version"]),
+        raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) if header["version"] == 2 else b"",
+        raw(header["head"]) + u64(header["number"]),
+        raw(header["previous"] + header["inputs"]) + u32(header["transfer_count"]) + raw(header["transfers_root"]),
+        u64(header["ledger_height"]) + u64(header["time_ms"]) + counted(map(u64, header["member_totals"])),
+    ]
+    return b"".join(fields) + _sums_bytes(header)
+
+
+def read_header(reader: Reader) -> Json:
+    number, hashed = reader.number, reader.hash
+    header: Json = {"version": number(1)}
+    if header["version"] == 2:
+        header |= {"manifest": hashed(), "record": hashed()}
+        header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
+    return header | {
+        "head": hashed(),
+        "number": number(8),
+        "previous": hashed(),
+        "inputs": hashed(),
+        "transfer_count": number(4),
+        "transfers_root": hashed(),
+        "ledger_height": number(8),
+        "time_ms": number(8),
+        "member_totals": [number(8) for _ in range(number(4))],
+        "other_owners": {"total": number(8), "count": number(8), "root": hashed()},
+        "deposits": {"count": number(8), "total": number(16), "approved": hashed()},
+        "withdrawals": {"count": number(8), "total": number(16), "first_unpaid": number(8), "unpaid": hashed()},
+        "checkpoint": {"number": number(8), "digest": hashed()},
+        "last": bool(number(1)),
+    }
+
+
+def public_header(header: Json) -> Json:
+    """What a receipt shows of a whole version 2 header."""
+    inputs = raw(header["inputs"])
+    totals = [
+        digest("total", raw(digest("total salt", inputs + u32(place))) + u64(total))
+        for place, total in enumerate(header["member_totals"])
+    ]
+    hidden = inputs + raw(header["record"]) + _time_fall_bytes(header) + u64(header["ledger_height"])
+    shown = ("head", "number", "previous", "manifest", "time_ms", "transfer_count", "transfers_root")
+    layers = {"totals_root": merkle_root(totals), "hidden": digest("hidden", hidden + _sums_bytes(header))}
+    return {field: header[field] for field in shown} | layers
+
+
+def outer_hash(head: str, number: int, previous: str, summary: str) -> str:
+    return digest("header", u8(2) + raw(head) + u64(number) + raw(previous + summary))
+
+
+def header_hash(header: Json) -> str:
+    """Of a whole header, or a public one."""
+    if header.get("version") == 1:
+        return digest("header", header_bytes(header))
+    public = header if "hidden" in header else public_header(header)
+    summary = raw(public["manifest"]) + u64(public["time_ms"]) + u32(public["transfer_count"])
+    summary += raw(public["transfers_root"] + public["totals_root"] + public["hidden"])
+    return outer_hash(public["head"], public["number"], public["previous"], digest("summary", summary))
+
+
+def salts(header: Json, count: int) -> list[str]:
+    stream = blake3(key=raw(header["inputs"])).digest(length=32 * count)
+    return [stream[at : at + 32].hex() for at in range(0, len(stream), 32)]
+
+
+def transfers_root(header: Json, transfers: list[str]) -> str:
+    if header["version"] == 1:
+        return merkle_root(transfers)
+    return merkle_root(list(map(parent, salts(header, len(transfers)), transfers)))

@@ -1,0 +1,67 @@
+"""Receipts of both versions, by the four rules of docs/format.md."""
+
+from .codec import Json, digest, raw, signed_by, u64
+from .headers import header_hash, outer_hash
+from .merkle import parent, proves
+from .proofs import head_keys, signatures_flaw
+from .transfers import transfer_id
+
+OPEN_ROUNDS = 64
+
+
+def receipt_header(receipt: Json) -> Json:
+    header: Json = receipt["links"][0] if receipt["links"] else receipt["certificate"]["header"]
+    return header
+
+
+def chain_of(receipt: Json) -> dict[int, str] | None:
+    """The hash of each header in the receipt, by number. None if the chain is broken."""
+    first = receipt_header(receipt)
+    if isinstance(first, str):
+        return None
+    hashes, previous = {}, first["previous"]
+    links = [*receipt["links"], receipt["certificate"]["header"], *receipt.get("later", [])]
+    for number, link in enumerate(links, first["number"]):
+        if isinstance(link, str):
+            previous = outer_hash(first["head"], number, previous, link)
+        elif (link["number"], link["previous"]) == (number, previous):
+            previous = header_hash(link)
+        else:
+            return None
+        hashes[number] = previous
+    return hashes
+
+
+def _is_valid_hold(key: str, hold: Json, certified: Json, chain: dict[int, str]) -> bool:
+    named = hold.get("header")
+    hashed = digest("hold", raw(certified["head"]) + u64(hold["number"]) + raw(named or ""))
+    is_on_chain = certified.get("version") == 1 or (named is not None and chain.get(hold["number"]) == named)
+    is_signed = signed_by(key, "headwater/hold", hashed, hold["signature"])
+    return hold["number"] >= certified["number"] and is_on_chain and is_signed
+
+
+def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | None:
+    """`settled` is the head's final header, if the verifier has seen it settle."""
+    if flaw := signatures_flaw(manifest, receipt["certificate"]):
+        return flaw
+    own, certified, keys = receipt_header(receipt), receipt["certificate"]["header"], head_keys(manifest)
+    if (chain := chain_of(receipt)) is None:
+        return "its links are broken"
+    if receipt.get("transfer") and transfer_id(receipt["transfer"]) != receipt["id"]:
+        return "its transfer has another id"
+    leaf = receipt["id"] if own.get("version") == 1 else parent(receipt.get("salt") or "", receipt["id"])
+    if not proves(leaf, receipt["index"], own["transfer_count"], receipt["proof"], own["transfers_root"]):
+        return "its proof does not lead to the root"
+    if certified["number"] >= own["number"] + OPEN_ROUNDS:
+        return None
+    if (
+        settled
+        and settled["number"] >= certified["number"]
+        and (certified.get("version") == 1 or chain.get(settled["number"]) == header_hash(settled))
+    ):
+        return None
+    if len(receipt["holds"]) != len(keys):
+        return "it lacks one hold for each member"
+    if not all(_is_valid_hold(key, hold, certified, chain) for key, hold in zip(keys, receipt["holds"], strict=True)):
+        return "a hold is too low, false, or for another header"
+    return None
