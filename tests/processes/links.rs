@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use headwater_client::api::Condition;
+use headwater_client::api::{Condition, ServerFrame};
 use headwater_devnet::{Plan, Signal};
+use headwater_format::{Answer, Body, EntryId, Output, encode};
 use headwater_node::{LINK_MAGIC, LINK_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -87,4 +90,74 @@ async fn a_second_process_with_the_same_key_fences_off_the_first() {
     net.member(member(1)).kill();
     net.send(2, 0, 1).await;
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 10 - 5 + 1);
+}
+
+/// Carries connections to `target` at 3 Mbit/s each way, and resets them all at each `reset`.
+async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
+    const SLICE_BYTES: usize = 7_500;
+    async fn trickle(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> std::io::Result<()> {
+        let mut slice = vec![0; SLICE_BYTES];
+        while let length @ 1.. = from.read(&mut slice).await? {
+            tokio::time::sleep(Duration::from_millis(20) * length as u32 / SLICE_BYTES as u32)
+                .await;
+            to.write_all(&slice[..length]).await?;
+        }
+        Ok(())
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let Ok(far) = TcpStream::connect(&target).await else { continue };
+            let (near, far, mut reset) = (near.into_split(), far.into_split(), reset.clone());
+            reset.mark_unchanged();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = trickle(near.0, far.1) => {}
+                    _ = trickle(far.0, near.1) => {}
+                    _ = reset.changed() => {}
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_slow_link_that_is_reset_with_megabytes_in_flight_recovers() {
+    const TRANSFERS: u64 = 130;
+    let (mut plan, reset) = (Plan::new(spec(2)).unwrap(), watch::Sender::new(()));
+    for (from, to) in [(0, 1), (1, 0)] {
+        let address = plan.member(member(to)).peer_address();
+        let route = slow_link(address.clone(), reset.subscribe()).await;
+        plan.member_mut(member(from)).routes.insert(address, route);
+    }
+    let net = Net::lay_out(plan);
+    net.start_ledger().await.unwrap();
+    net.start_members().unwrap();
+    net.fund().await;
+
+    // A chain of the largest transfers: 2 MB, which takes over 5 s on this link.
+    let (client, address) = (net.client(member(0)).unwrap(), net.address(member(0)));
+    let mut entry = client.entries(&address, Default::default()).await.unwrap().entries[0].id;
+    let link = |tag: u64| {
+        let mut outputs = vec![Output::new(1, address); 300];
+        outputs[0].amount = DEPOSIT - 299 * (tag + 1);
+        let body = Body::new(vec![entry], outputs);
+        entry = EntryId::of_output(body.id(), 0);
+        (tag, encode(&body.sign([&net.plan().member(member(0)).funds_key])))
+    };
+    let transfers: Vec<_> = (0..TRANSFERS).map(link).collect();
+    let (mut sender, mut receiver) = client.stream().await.unwrap();
+    sender.submit(&transfers).await.unwrap();
+    let (mut saved, mut is_reset) = (0, false);
+    while saved < TRANSFERS {
+        let frame = timeout(HANG_UP_PATIENCE, receiver.next()).await.expect("it stalled for good");
+        let ServerFrame::Answers(answers) = frame.unwrap() else { panic!() };
+        if !std::mem::replace(&mut is_reset, true) {
+            reset.send_replace(());
+        }
+        saved += answers.iter().filter(|it| matches!(it.1, Answer::Saved { .. })).count() as u64;
+    }
+    wait_for_log(net.member(member(0)), "link down").await;
 }

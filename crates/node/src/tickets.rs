@@ -27,7 +27,7 @@ impl Tickets {
     pub fn admit(&mut self, call: Call) -> Event {
         let first = self.next;
         match call {
-            Call::Submit { transfers, answers } => {
+            Call::Submit { transfers, answers, is_within_share } => {
                 let tags: Vec<_> = transfers.iter().map(|(tag, _)| *tag).collect();
                 let open = tags.len();
                 self.next += open as u64;
@@ -36,7 +36,7 @@ impl Tickets {
                 }
                 let numbered = transfers.into_iter().zip(first..);
                 let transfers = numbered.map(|((_, bytes), ticket)| (ticket, bytes)).collect();
-                Event::Submit { transfers, is_within_share: false }
+                Event::Submit { transfers, is_within_share }
             }
             Call::Request { request, reply } => {
                 self.next += 1;
@@ -93,7 +93,7 @@ mod tests {
         let mut submit = |tags: &[u64]| {
             let (answers, received) = mpsc::unbounded_channel();
             let transfers = tags.iter().map(|&tag| (tag, Default::default())).collect();
-            tickets.admit(Call::Submit { transfers, answers });
+            tickets.admit(Call::Submit { transfers, answers, is_within_share: false });
             received
         };
         let (mut first, _, mut second) = (submit(&[70, 71]), submit(&[]), submit(&[70]));

@@ -15,6 +15,8 @@ pub enum Call {
     Submit {
         transfers: Vec<(u64, Bytes)>,
         answers: mpsc::UnboundedSender<Vec<(u64, Answer)>>,
+        /// Their token has far fewer unanswered transfers than others.
+        is_within_share: bool,
     },
     Request {
         request: Request,

@@ -1,6 +1,7 @@
 //! What each token may have the member do at once. Callers with no token share one budget.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use axum::extract::{Request, State};
@@ -37,14 +38,29 @@ pub struct Budgets {
 pub struct Budget {
     pub credit: Credit,
     own_threads: Arc<Semaphore>,
-    all_threads: Arc<Semaphore>,
+    common: Arc<Common>,
+    /// Its unanswered transfers. Changed only under the lock of `common.open`.
+    open: AtomicUsize,
     questions: Arc<Semaphore>,
     statuses: Arc<Semaphore>,
 }
 
+struct Common {
+    threads: Arc<Semaphore>,
+    open: Mutex<OpenTransfers>,
+}
+
+#[derive(Default)]
+struct OpenTransfers {
+    total: usize,
+    /// Those that have any.
+    tokens: usize,
+}
+
 impl Budgets {
     pub fn new() -> Self {
-        let strangers = Budget::new(Arc::new(Semaphore::new(ALL_THREADS)));
+        let threads = Arc::new(Semaphore::new(ALL_THREADS));
+        let strangers = Budget::new(Arc::new(Common { threads, open: Mutex::default() }));
         Self { by_token: Mutex::default(), strangers }
     }
 
@@ -54,17 +70,34 @@ impl Budgets {
 
     fn of(&self, token: TokenId) -> Arc<Budget> {
         let mut by_token = self.by_token.lock().unwrap_or_else(PoisonError::into_inner);
-        let new = || Budget::new(self.strangers.all_threads.clone());
+        let new = || Budget::new(self.strangers.common.clone());
         by_token.entry(token).or_insert_with(new).clone()
     }
 }
 
 impl Budget {
-    fn new(all_threads: Arc<Semaphore>) -> Arc<Self> {
+    fn new(common: Arc<Common>) -> Arc<Self> {
         let [own_threads, questions, statuses] =
             [TOKEN_THREADS, TOKEN_QUESTIONS as usize, TOKEN_STATUSES]
                 .map(|permits| Arc::new(Semaphore::new(permits)));
-        Arc::new(Self { credit: Credit::new(), own_threads, all_threads, questions, statuses })
+        let (credit, open) = (Credit::new(), AtomicUsize::new(0));
+        Arc::new(Self { credit, own_threads, common, open, questions, statuses })
+    }
+
+    pub fn count_open(&self, added: usize, removed: usize) {
+        let mut all = self.common.open.lock().unwrap_or_else(PoisonError::into_inner);
+        let before = self.open.load(Relaxed);
+        let after = before + added - removed;
+        self.open.store(after, Relaxed);
+        all.total = all.total + added - removed;
+        all.tokens = all.tokens + usize::from(after > 0) - usize::from(before > 0);
+    }
+
+    /// Whether an overload is other tokens' doing. At the mean and not half of it, two greedy
+    /// tokens would take turns at being modest.
+    pub fn is_within_share(&self) -> bool {
+        let all = self.common.open.lock().unwrap_or_else(PoisonError::into_inner);
+        2 * self.open.load(Relaxed) * all.tokens < all.total
     }
 
     /// Charges all that `work` does to this budget.
@@ -74,7 +107,7 @@ impl Budget {
 
     /// A turn on a reader's thread.
     pub async fn thread(&self) -> impl Send + use<> {
-        (take(&self.own_threads, 1).await, take(&self.all_threads, 1).await)
+        (take(&self.own_threads, 1).await, take(&self.common.threads, 1).await)
     }
 
     /// A turn to put `question` to the member.

@@ -1,13 +1,13 @@
 //! What a token may make the member check. `journal/sharing-the-api.md` has the figures.
 //!
 //! Each transfer is paid for before it is checked. One that gets saved is repaid with interest, so
-//! an honest token is never held back. One that fails is not, and a token that has nothing left
-//! gets only a trickle.
+//! an honest token's credit grows with its traffic. One that fails is not, and a token that has
+//! nothing left gets only a trickle.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use headwater_format::{Answer, Invalid, Refusal};
+use headwater_format::{Answer, Invalid, Refusal, Rejection};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -16,10 +16,19 @@ const WITNESS_COST: u64 = 4;
 const BYTES_PER_COST: usize = 512;
 const WITNESS_BYTES: usize = 32 + 64;
 /// Twice what a member lets wait in usual transfers, so that overload is the member's to refuse.
-/// A token starts with this much, as its resends after a failover earn nothing.
 const MOST: u64 = 600_000;
-/// Time alone refills up to this much, in a second. It covers the dearest transfer.
+/// What a token has without earning it: a full frame of usual transfers.
+const FREE: u64 = 25_000;
+/// Refills up to [`FREE`], each second.
 const TRICKLE: u64 = 6_000;
+/// Earned credit fades with this time constant, so that none is hoarded for one burst of junk.
+const FADING: Duration = Duration::from_secs(10);
+/// The trickle comes in steps, as each hand-over wakes several threads.
+const STEP: Duration = Duration::from_millis(20);
+/// Repays resends of saved transfers, as after a fail-over. New saves fill it again.
+const MOST_FOR_RESENDS: u64 = MOST;
+/// A transfer that costs more is always checked apart: a few bad ones would hold up a whole batch.
+pub const DEAR: u64 = 40;
 /// A bad signature weighs this many saved transfers, so one in a hundred is put up with.
 const FORGERY_WEIGHT: u64 = 100;
 const SUSPECT_WEIGHT: u64 = 10 * FORGERY_WEIGHT;
@@ -37,7 +46,7 @@ pub fn cost(transfer: &[u8]) -> u64 {
     let most_witnesses = (inputs + 1).min(transfer.len() / WITNESS_BYTES);
     let witnesses = (1..=most_witnesses).rev().find(is_count).unwrap_or(1);
     let cost = (inputs + transfer.len() / BYTES_PER_COST) as u64 + WITNESS_COST * witnesses as u64;
-    cost.min(TRICKLE)
+    cost.min(FREE)
 }
 
 pub struct Credit {
@@ -49,7 +58,8 @@ pub struct Credit {
 
 struct Account {
     balance: u64,
-    refilled: Instant,
+    for_resends: u64,
+    updated: Instant,
     /// Rises with bad signatures, and falls with saved transfers.
     forgery_weight: u64,
 }
@@ -57,7 +67,10 @@ struct Account {
 /// The sum of some answers' effects on a token's credit.
 #[derive(Default)]
 pub struct Repayment {
-    amount: u64,
+    refund: u64,
+    interest: u64,
+    /// The cost of transfers that were saved before they came.
+    resent: u64,
     saved: u64,
     forged: u64,
 }
@@ -67,15 +80,18 @@ impl Repayment {
     pub fn add(&mut self, cost: u64, answer: Answer, saved_before: u64) {
         match answer {
             // Anyone can send a transfer of the past again.
-            Answer::Saved { snapshot } if snapshot > saved_before => {
-                self.amount += cost + cost / 2;
+            Answer::Saved { snapshot } if snapshot <= saved_before => self.resent += cost,
+            Answer::Saved { .. } => {
+                self.refund += cost;
+                self.interest += cost / 2;
                 self.saved += 1;
             }
             Answer::Refused(Refusal::Invalid(Invalid::BadWitness)) => self.forged += 1,
             // The member's own state is no fault of the token's.
             Answer::Refused(
                 Refusal::Busy | Refusal::Stalled | Refusal::CatchingUp | Refusal::Closing,
-            ) => self.amount += cost,
+            )
+            | Answer::Rejected(Rejection::Settled) => self.refund += cost,
             _ => {}
         }
     }
@@ -83,7 +99,12 @@ impl Repayment {
 
 impl Credit {
     pub fn new() -> Self {
-        let account = Account { balance: MOST, refilled: Instant::now(), forgery_weight: 0 };
+        let account = Account {
+            balance: FREE,
+            for_resends: MOST_FOR_RESENDS,
+            updated: Instant::now(),
+            forgery_weight: 0,
+        };
         Self { account: Mutex::new(account), repaid: Notify::new(), line: Default::default() }
     }
 
@@ -103,8 +124,11 @@ impl Credit {
         }
     }
 
-    pub fn repay(&self, Repayment { amount, saved, forged }: Repayment) {
+    pub fn repay(&self, Repayment { refund, interest, resent, saved, forged }: Repayment) {
         let mut account = self.account();
+        let forgiven = resent.min(account.for_resends);
+        account.for_resends = MOST_FOR_RESENDS.min(account.for_resends - forgiven + interest);
+        let amount = refund + interest + forgiven;
         account.balance = MOST.min(account.balance + amount);
         let weight = (account.forgery_weight + forged * FORGERY_WEIGHT).saturating_sub(saved);
         account.forgery_weight = weight.min(MOST_WEIGHT);
@@ -127,18 +151,27 @@ impl Credit {
 impl Account {
     /// If it cannot pay for the first, says how long the trickle takes to cover that.
     fn pay(&mut self, costs: &[u64]) -> Result<usize, Duration> {
-        let now = Instant::now();
-        let earned = ((now - self.refilled).as_secs_f64() * TRICKLE as f64) as u64;
-        if earned > 0 {
-            self.balance = self.balance.max(TRICKLE.min(self.balance + earned));
-            self.refilled = now;
-        }
+        self.pass_time();
         let lacking = costs.first().map_or(0, |first| first.saturating_sub(self.balance));
         if lacking > 0 {
-            return Err(Duration::from_secs_f64(lacking as f64 / TRICKLE as f64));
+            return Err(Duration::from_secs_f64(lacking as f64 / TRICKLE as f64).max(STEP));
         }
         let take = |cost: &u64| self.balance.checked_sub(*cost).map(|left| self.balance = left);
         Ok(costs.iter().map_while(take).count())
+    }
+
+    fn pass_time(&mut self) {
+        let passed = self.updated.elapsed();
+        if passed < STEP {
+            return;
+        }
+        self.updated += passed;
+        self.balance = match self.balance.checked_sub(FREE) {
+            Some(earned) => {
+                FREE + (earned as f64 * (-passed.div_duration_f64(FADING)).exp()) as u64
+            }
+            None => FREE.min(self.balance + (passed.as_secs_f64() * TRICKLE as f64) as u64),
+        };
     }
 }
 
@@ -164,19 +197,36 @@ mod tests {
         total
     }
 
+    const FRESH: Answer = Answer::Saved { snapshot: 8 };
+    const RESENT: Answer = Answer::Saved { snapshot: 7 };
+    const MISSING: Answer = Answer::Refused(Refusal::Invalid(Invalid::InputMissing));
+
     #[tokio::test(start_paused = true)]
     async fn failures_get_a_trickle_and_saves_win_the_full_rate_back() {
         let forged = Answer::Refused(Refusal::Invalid(Invalid::BadWitness));
-        let missing = Answer::Refused(Refusal::Invalid(Invalid::InputMissing));
-        for failure in [forged, missing, Answer::Unknown, Answer::Saved { snapshot: 7 }] {
+        for failure in [forged, MISSING, Answer::Unknown, RESENT] {
             let credit = Credit::new();
-            assert_eq!(passed(&credit, 1, Answer::Refused(Refusal::Busy)).await, 1_000_000);
             passed(&credit, 1, failure).await;
             assert!((900..=1100).contains(&passed(&credit, 1, failure).await), "{failure:?}");
             assert_eq!(credit.is_suspect(), failure == forged);
-            assert!(passed(&credit, 1, Answer::Saved { snapshot: 8 }).await > 800_000);
+            assert!(passed(&credit, 1, FRESH).await > 800_000);
+            assert_eq!(passed(&credit, 1, Answer::Refused(Refusal::Busy)).await, 1_000_000);
             assert!(!credit.is_suspect());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_token_can_resend_much_and_fail_little() {
+        assert!(passed(&Credit::new(), 1, RESENT).await > 100_000);
+        assert!(passed(&Credit::new(), 1, MISSING).await < 5_500);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn earned_credit_is_not_hoarded() {
+        let credit = Credit::new();
+        passed(&credit, 1, FRESH).await;
+        tokio::time::sleep(FADING * 10).await;
+        assert!(passed(&credit, 1, MISSING).await < 5_500);
     }
 
     #[test]

@@ -13,12 +13,12 @@ use tokio::sync::mpsc;
 use crate::Call;
 use crate::app::App;
 use crate::budget::Budget;
-use crate::credit::{Repayment, cost};
+use crate::credit::{DEAR, Repayment, cost};
 use crate::problem::{Problem, Result};
 
 /// Answers that are ready together are taken together, up to about this many.
 const ANSWERS_AT_ONCE: usize = 4096;
-/// A suspect token's transfers are checked this many at a time, so that others get their turns.
+/// Transfers that are checked apart go this many at a time, so that others get their turns.
 const SCREENED_AT_ONCE: usize = 64;
 
 pub type Answers = Vec<(u64, Answer)>;
@@ -65,20 +65,26 @@ impl Submitter {
     /// Waits for the token's credit, and for room in the member's queue.
     pub async fn submit(self, Listed { mut transfers, costs }: Listed) -> Result<()> {
         let (credit, mut costs) = (&self.budget.credit, &costs[..]);
+        let has_dear = costs.iter().any(|&cost| cost > DEAR);
         while !costs.is_empty() {
-            let is_suspect = credit.is_suspect();
-            let most = if is_suspect { SCREENED_AT_ONCE.min(costs.len()) } else { costs.len() };
+            let is_screened = has_dear || credit.is_suspect();
+            let most = if is_screened { SCREENED_AT_ONCE.min(costs.len()) } else { costs.len() };
             let count = credit.pay(&costs[..most]).await;
             let rest = transfers.split_off(count);
             let mut paid = std::mem::replace(&mut transfers, rest);
+            let least_screened = if credit.is_suspect() { 0 } else { DEAR };
+            let needs_screening =
+                is_screened && costs[..count].iter().any(|&it| it > least_screened);
             costs = &costs[count..];
 
             self.refuse(&mut paid, Invalid::TooLarge, |bytes| bytes.len() > MAX_TRANSFER_BYTES);
-            if is_suspect {
+            if needs_screening {
                 paid = self.without_forgeries(paid).await?;
             }
             if !paid.is_empty() {
-                let call = Call::Submit { transfers: paid, answers: self.answers.clone() };
+                let (answers, is_within_share) =
+                    (self.answers.clone(), self.budget.is_within_share());
+                let call = Call::Submit { transfers: paid, answers, is_within_share };
                 self.app.backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
             }
         }
@@ -129,6 +135,7 @@ impl Unanswered {
             cost
         };
         let costs = transfers.iter_mut().map(list).collect();
+        self.budget.count_open(transfers.len(), 0);
         Listed { transfers, costs }
     }
 
@@ -156,6 +163,7 @@ impl Unanswered {
 
     fn take(&mut self, mut answers: Answers) -> Answers {
         let (mut timed, mut repayment) = (Vec::with_capacity(answers.len()), Repayment::default());
+        let open_before = self.open.len();
         answers.retain_mut(|(key, answer)| {
             let open = match answer {
                 Answer::Pending => self.open.get(*key as usize).copied(),
@@ -170,8 +178,15 @@ impl Unanswered {
         if self.open.is_empty() && self.open.capacity() > ANSWERS_AT_ONCE {
             self.open = Slab::new();
         }
+        self.budget.count_open(0, open_before - self.open.len());
         self.budget.credit.repay(repayment);
         self.app.metrics.record(timed);
         answers
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        self.budget.count_open(0, self.open.len());
     }
 }

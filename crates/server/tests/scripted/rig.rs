@@ -76,7 +76,7 @@ impl Rig {
 
     pub async fn submission(&mut self) -> (Vec<(u64, Bytes)>, Answers) {
         match self.calls.recv().await.unwrap() {
-            Call::Submit { transfers, answers } => (transfers, answers),
+            Call::Submit { transfers, answers, .. } => (transfers, answers),
             Call::Request { request, .. } => panic!("expected transfers, got {request:?}"),
         }
     }

@@ -53,31 +53,57 @@ async fn a_token_that_forges_has_its_signatures_checked_apart() {
 
 #[tokio::test]
 async fn a_token_whose_transfers_fail_runs_out_of_checks_and_another_does_not() {
-    const OFFERED: usize = 8_000;
     let mut rig = Rig::start(|_| {}).await;
     let (mut sender, _receiver) = rig.client(Scope::Pay).stream().await.unwrap();
     let wide = transfer(128, false);
-    tokio::spawn(async move { sender.submit(&vec![(0, &wide); OFFERED]).await });
-    // Once its credit is gone, they come one at a time.
-    let (missing, mut failed) = (Answer::Refused(Refusal::Invalid(Invalid::InputMissing)), 0);
-    loop {
+    tokio::spawn(async move { sender.submit(&vec![(0, &wide); 1000]).await });
+    // Once its credit is gone, they come a few at a time.
+    let (missing, mut lots) =
+        (Answer::Refused(Refusal::Invalid(Invalid::InputMissing)), Vec::new());
+    while lots.len() < 8 {
         let (taken, answers) = rig.submission().await;
         answers.send(all(&taken, missing)).unwrap();
-        failed += taken.len();
-        assert!(failed < OFFERED, "all of them reached the member at full speed");
-        if taken.len() == 1 {
-            break;
-        }
+        lots.push(taken.len());
     }
+    assert!(lots.iter().sum::<usize>() < 400, "{lots:?}");
 
     let (mut sender, _receiver) = rig.client(Scope::Admin).stream().await.unwrap();
-    let other = transfer(127, false);
-    sender.submit(&[(0, &other); 200]).await.unwrap();
+    let other = transfer(1, false);
+    sender.submit(&vec![(0, &other); 4000]).await.unwrap();
     loop {
         let (taken, _) = rig.submission().await;
         if taken[0].1 == other {
-            break assert_eq!(taken.len(), 200);
+            break assert_eq!(taken.len(), 4000);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_dear_forgery_never_reaches_the_member() {
+    let mut rig = Rig::start(|_| {}).await;
+    let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    sender.submit(&[(1, transfer(128, true)), (2, transfer(128, false))]).await.unwrap();
+    assert_eq!(rig.submission().await.0.len(), 1);
+    assert_eq!(take_answers(&mut receiver, 1).await, [(1, FORGED)]);
+}
+
+#[tokio::test]
+async fn the_member_is_told_which_token_is_not_the_cause_of_an_overload() {
+    let mut rig = Rig::start(|_| {}).await;
+    let mut streams = Vec::new();
+    for scope in [Scope::Pay, Scope::Admin] {
+        streams.push(rig.client(scope).stream().await.unwrap());
+    }
+    let mut unanswered = Vec::new();
+    for (token, count, is_modest) in
+        [(0, 900, false), (1, 10, true), (0, 1, false), (1, 500, false)]
+    {
+        streams[token].0.submit(&vec![(0, b"x"); count]).await.unwrap();
+        let call = rig.calls.recv().await.unwrap();
+        assert!(
+            matches!(call, Call::Submit { is_within_share, .. } if is_within_share == is_modest)
+        );
+        unanswered.push(call);
     }
 }
 
