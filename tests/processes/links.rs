@@ -92,9 +92,9 @@ async fn a_second_process_with_the_same_key_fences_off_the_first() {
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 10 - 5 + 1);
 }
 
-/// Carries connections to `target` at 3 Mbit/s each way, and resets them all at each `reset`.
+/// Carries connections to `target` at 1.5 Mbit/s each way, and resets them all at each `reset`.
 async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
-    const SLICE_BYTES: usize = 7_500;
+    const SLICE_BYTES: usize = 3_750;
     async fn trickle(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> std::io::Result<()> {
         let mut slice = vec![0; SLICE_BYTES];
         while let length @ 1.. = from.read(&mut slice).await? {
@@ -124,8 +124,8 @@ async fn slow_link(target: String, reset: watch::Receiver<()>) -> String {
 }
 
 #[tokio::test]
-async fn a_slow_link_that_is_reset_with_megabytes_in_flight_recovers() {
-    const TRANSFERS: u64 = 130;
+async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
+    const TRANSFERS: u64 = 68;
     let (mut plan, reset) = (Plan::new(spec(2)).unwrap(), watch::Sender::new(()));
     for (from, to) in [(0, 1), (1, 0)] {
         let address = plan.member(member(to)).peer_address();
@@ -137,7 +137,7 @@ async fn a_slow_link_that_is_reset_with_megabytes_in_flight_recovers() {
     net.start_members().unwrap();
     net.fund().await;
 
-    // A chain of the largest transfers: 2 MB, which takes over 5 s on this link.
+    // A chain of the largest transfers: 1 MB, which takes 5 s here. Silence counts after 4 s.
     let (client, address) = (net.client(member(0)).unwrap(), net.address(member(0)));
     let mut entry = client.entries(&address, Default::default()).await.unwrap().entries[0].id;
     let link = |tag: u64| {

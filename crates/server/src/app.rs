@@ -17,6 +17,8 @@ use crate::{Backend, Call, Limits};
 
 /// The member fails a stalled read well before this.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Less than the node waits for its server.
+const STOP_GRACE: Duration = Duration::from_millis(1500);
 
 pub type Shared = axum::extract::State<Arc<App>>;
 pub type Routes = axum::Router<Arc<App>>;
@@ -63,6 +65,12 @@ impl App {
             _ = stopping.wait_for(|stopping| *stopping) => {}
             () = self.backend.calls.closed() => {}
         }
+    }
+
+    /// Completes a moment after the stop, which transfers under way may use to get their answers.
+    pub async fn out_of_time(&self) {
+        self.stopped().await;
+        let _ = timeout(STOP_GRACE, self.backend.calls.closed()).await;
     }
 
     pub fn saved(&self) -> u64 {

@@ -72,11 +72,24 @@ impl Stream {
                 }
                 Some(message) = followed.recv() => self.send(message).await?,
                 () = &mut stopped => {
-                    self.answer(open.ready()).await?;
+                    self.answer_last(open).await?;
                     return self.end(Problem::stopping()).await;
                 }
             }
         }
+    }
+
+    async fn answer_last(&mut self, open: &mut Unanswered) -> Step {
+        let app = self.app.clone();
+        let mut out_of_time = std::pin::pin!(app.out_of_time());
+        while open.len() > 0 {
+            tokio::select! {
+                biased;
+                Some(answers) = open.next() => self.answer(answers).await?,
+                () = &mut out_of_time => break,
+            }
+        }
+        Ok(())
     }
 
     async fn take(

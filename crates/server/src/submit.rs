@@ -150,12 +150,6 @@ impl Unanswered {
         Some(self.take(ready))
     }
 
-    /// All the answers that are there already.
-    pub fn ready(&mut self) -> Answers {
-        let ready = std::iter::from_fn(|| self.answers.try_recv().ok()).flatten().collect();
-        self.take(ready)
-    }
-
     /// For when the client has left: its token is still repaid for what gets saved, and only that.
     pub async fn settle(mut self) {
         while !self.open.is_empty() && self.next().await.is_some() {}

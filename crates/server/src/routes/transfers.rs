@@ -86,7 +86,7 @@ async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result
         }
     });
     let outcome = async { while newest.changed().await.is_ok() {} };
-    tokio::select! { biased; _ = timeout(wait, outcome) => {}, () = app.stopped() => {} }
+    tokio::select! { biased; _ = timeout(wait, outcome) => {}, () = app.out_of_time() => {} }
     Ok(*newest.borrow())
 }
 

@@ -12,7 +12,7 @@ use headwater_ledger_net::LedgerClient;
 use headwater_server::{Backend, Call};
 use headwater_store::{Archive, FakeDisk, Log, Record, StoreConfig};
 use tempfile::TempDir;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub type Answers = mpsc::UnboundedSender<Vec<(u64, Answer)>>;
 
@@ -24,6 +24,8 @@ pub struct Rig {
     pub archive: Archive,
     pub url: String,
     pub folder: TempDir,
+    /// Dropping it stops the server.
+    pub running: Option<oneshot::Sender<()>>,
     config: ServerConfig,
 }
 
@@ -61,8 +63,9 @@ impl Rig {
             ledger: LedgerClient::new(&url, None).unwrap(),
             data_dir: folder.path().into(),
         };
-        tokio::spawn(headwater_server::serve(server, backend, std::future::pending()));
-        Self { calls, saved, head, log, archive, url, folder, config }
+        let (running, stopped) = oneshot::channel();
+        tokio::spawn(headwater_server::serve(server, backend, async { _ = stopped.await }));
+        Self { calls, saved, head, log, archive, url, folder, running: Some(running), config }
     }
 
     pub fn token(&self, scope: Scope) -> Token {

@@ -58,6 +58,22 @@ async fn streams_are_limited_and_told_of_a_stop() {
 }
 
 #[tokio::test]
+async fn transfers_under_way_at_a_stop_still_get_their_answers() {
+    let mut rig = Rig::start(|_| {}).await;
+    let client = rig.client(Scope::Pay);
+    let ((mut sender, mut receiver), (_idle, mut told)) =
+        (client.stream().await.unwrap(), client.stream().await.unwrap());
+    sender.submit(&[(1, b"x")]).await.unwrap();
+    let posting = tokio::spawn(async move { client.submit(b"y", Duration::from_secs(60)).await });
+    let under_way = [rig.submission().await, rig.submission().await];
+    rig.running = None;
+    assert_eq!(told.next().await.unwrap_err().code(), Some(ErrorCode::Stopping));
+    under_way.iter().for_each(|(taken, answers)| answers.send(all(taken, SAVED)).unwrap());
+    assert_eq!(posting.await.unwrap().unwrap(), SAVED);
+    assert_eq!(take_answers(&mut receiver, 1).await, [(1, SAVED)]);
+}
+
+#[tokio::test]
 async fn only_the_member_says_pending() {
     let mut rig = Rig::start(|_| {}).await;
     let client = rig.client(Scope::Pay);
