@@ -148,16 +148,23 @@ async fn a_slow_link_that_is_reset_with_a_megabyte_in_flight_recovers() {
         (tag, encode(&body.sign([&net.plan().member(member(0)).funds_key])))
     };
     let transfers: Vec<_> = (0..TRANSFERS).map(link).collect();
+    let small = net.prepare(member(1), Output::new(1, address)).await.unwrap();
     let (mut sender, mut receiver) = client.stream().await.unwrap();
     sender.submit(&transfers).await.unwrap();
-    let (mut saved, mut is_reset) = (0, false);
-    while saved < TRANSFERS {
-        let frame = timeout(HANG_UP_PATIENCE, receiver.next()).await.expect("it stalled for good");
-        let ServerFrame::Answers(answers) = frame.unwrap() else { panic!() };
-        if !std::mem::replace(&mut is_reset, true) {
-            reset.send_replace(());
+    let mut count = async |is_wanted: fn(&Answer) -> bool| {
+        let mut found = 0;
+        while found < TRANSFERS {
+            let ServerFrame::Answers(answers) = receiver.next().await.unwrap() else { panic!() };
+            found += answers.iter().filter(|(_, answer)| is_wanted(answer)).count() as u64;
         }
-        saved += answers.iter().filter(|it| matches!(it.1, Answer::Saved { .. })).count() as u64;
-    }
+    };
+    let recovery = async {
+        count(|answer| *answer == Answer::Pending).await;
+        reset.send_replace(());
+        // With work of its own, the other member looks for silence four times as often.
+        let saved = count(|answer| matches!(answer, Answer::Saved { .. }));
+        tokio::join!(net.save(member(1), &small), saved).0.unwrap();
+    };
+    timeout(HANG_UP_PATIENCE, recovery).await.expect("it stalled for good");
     wait_for_log(net.member(member(0)), "link down").await;
 }
