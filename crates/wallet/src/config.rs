@@ -65,6 +65,7 @@ struct AccountFiles {
 
 /// A checked configuration, with its keys and tokens read.
 pub struct Setup {
+    pub(crate) path: PathBuf,
     pub journal: PathBuf,
     pub head: HeadId,
     pub(crate) api: ServerConfig,
@@ -77,11 +78,11 @@ pub struct Setup {
 impl Setup {
     /// Relative paths in the file start at its folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let folder = path.parent().unwrap_or(Path::new("."));
-        Self::resolve(read_toml(path)?, folder).with_context(|| path.display().to_string())
+        Self::resolve(read_toml(path)?, path).with_context(|| path.display().to_string())
     }
 
-    fn resolve(file: File, folder: &Path) -> Result<Self> {
+    fn resolve(file: File, path: &Path) -> Result<Self> {
+        let folder = path.parent().unwrap_or(Path::new("."));
         let head = read_manifest(&folder.join(file.manifest)).context("`manifest`")?.head_id();
         let listen = file.api.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let mut api =
@@ -121,7 +122,7 @@ impl Setup {
         });
         let (journal, partner, webhook) =
             (folder.join(file.journal), partner.transpose()?, webhook.transpose()?);
-        Ok(Self { journal, head, api, members, signers, partner, webhook })
+        Ok(Self { path: path.into(), journal, head, api, members, signers, partner, webhook })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.

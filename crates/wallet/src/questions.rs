@@ -148,8 +148,9 @@ async fn answer(
                 {
                     None
                 }
-                Some(until_ms) => Some(until_ms),
-                None => Some(members.ask(clock).await?),
+                time_ms => Some(time_ms.context(
+                    "the member does not say how late the history that is gone reaches",
+                )?),
             };
             Ok(Event::Gone { account, first, until_ms })
         }

@@ -43,6 +43,7 @@ impl Service {
         let role = if setup.partner.is_some() { Role::Standby } else { Role::Service };
         let core = Core::new(role, signers, contents, keeper)?;
         let server = Server::bind(&setup.api).await.context("`api`")?;
+        server.reload_tokens_from(&setup.path)?;
         Ok(Self { setup, server, core, damage, delivered })
     }
 

@@ -1,14 +1,18 @@
 //! The wallet's paths, held against its OpenAPI file.
 
 use anyhow::ensure;
-use headwater_devnet::wait_for;
-use headwater_format::HeadId;
+use headwater_devnet::{Signal, wait_for};
+use headwater_files::write_key;
+use headwater_format::{Address, HeadId, Output, SecretKey};
+use headwater_http::Token;
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm};
 use crate::api::openapi::Checker;
 use crate::support::*;
+
+const OPENAPI: &str = include_str!("../../../docs/wallet-openapi.yaml");
 
 #[tokio::test]
 async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
@@ -17,8 +21,7 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     assert_fails(&firm.home, "wallet init", "not empty");
     assert_eq!(run(&firm.home, "wallet serve --check")["accounts"]["desk"], json!(firm.account));
     let (url, null) = (firm.url.lock().unwrap().clone(), Value::Null);
-    let checker =
-        Checker::of(include_str!("../../../docs/wallet-openapi.yaml"), url, firm.token.clone());
+    let checker = Checker::of(OPENAPI, url, firm.token.clone());
     let (order, cancel) = (firm.order("a", 5), "/v1/payments/{id}/cancel");
     let paid = checker.call("/v1/payments", "/v1/payments?wait_ms=60000", &order).await;
     assert_eq!(paid["status"], "saved");
@@ -88,4 +91,63 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     checker.assert_error(reply, (404, "not_found"));
     assert_eq!(firm.received().await.len(), 1);
     firm.process.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_that_is_limited_to_an_account_neither_sees_nor_touches_another() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (at, key) = (firm.folder.path().to_owned(), SecretKey::generate());
+    let shop = Address::owner_only(key.public());
+    write_key(&at.join("shop.key"), &key).unwrap();
+    firm.net.pay(member(0), Output::new(100, shop)).await.unwrap();
+    firm.config["accounts"]["shop"] = json!({ "key": "../shop.key" });
+    let firm = firm.started().await;
+    let mut order = firm.order("secret", 4321);
+    order["account"] = json!("desk");
+    firm.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
+
+    // The token is added while the wallet runs.
+    let (token, mut config) = (Token::create(&at.join("shop.token")).unwrap(), firm.config.clone());
+    let limited = json!({ "file": "../shop.token", "scope": "pay", "accounts": [shop] });
+    config["api"]["tokens"].as_array_mut().unwrap().push(limited);
+    std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    firm.process.signal(Signal::HUP);
+    let url = firm.url.lock().unwrap().clone();
+    let checker = Checker::of(OPENAPI, url, token.secret().into());
+    let send = async |method, path, body: &Value| {
+        checker.send(method, path, token.secret(), body.to_string()).await
+    };
+    let (own, null) = (firm.order("own", 5), Value::Null);
+    let paying = || async {
+        let (_, reply) = send(Method::POST, "/v1/payments", &own).await;
+        ensure!(reply.contains("saved") && reply.contains(&shop.to_string()), "{reply}");
+        Ok(())
+    };
+    wait_for(None, paying).await.unwrap();
+    assert_eq!(
+        checker.call("/v1/payments/{id}/cancel", "/v1/payments/own/cancel", &null).await["status"],
+        "saved"
+    );
+    assert_eq!(
+        checker.call("/v1/incoming", "/v1/incoming", &null).await["payments"][0]["amount"],
+        "100"
+    );
+
+    let (forbidden, bad) = ((403, "forbidden"), (400, "bad_request"));
+    for (method, path, body, expected) in [
+        (Method::POST, "/v1/payments", &order, bad),
+        (Method::POST, "/v1/batches", &json!({ "payments": [order] }), bad),
+        (Method::GET, "/v1/incoming?account=desk", &null, bad),
+        (Method::POST, "/v1/payments", &firm.order("secret", 1), (409, "conflict")),
+        (Method::GET, "/v1/payments/secret", &null, forbidden),
+        (Method::POST, "/v1/payments/secret/cancel", &null, forbidden),
+        (Method::POST, "/v1/payments/future/cancel", &null, (404, "not_found")),
+        (Method::GET, "/v1/payments", &null, forbidden),
+        (Method::GET, "/v1/status", &null, forbidden),
+        (Method::GET, "/metrics", &null, forbidden),
+    ] {
+        let reply = send(method, path, body).await;
+        assert!(!reply.1.contains("4321") && !reply.1.contains("desk"), "{reply:?}");
+        checker.assert_error(reply, expected);
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 
 use anyhow::ensure;
 use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery};
-use headwater_devnet::{Process, wait_for};
+use headwater_devnet::{Process, Spec, wait_for};
 use headwater_files::write_key;
 use headwater_format::{Address, Output, SecretKey};
 use headwater_http::Token;
@@ -53,7 +53,11 @@ impl Firm {
 
     /// Starts no wallet, so that `config` can be changed.
     pub async fn prepare(funds: u64) -> Self {
-        let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+        Self::prepare_in(spec(2), funds).await
+    }
+
+    pub async fn prepare_in(spec: Spec, funds: u64) -> Self {
+        let (net, folder) = (Net::funded(spec).await, tempfile::tempdir().unwrap());
         let (at, key, owner) = (folder.path(), SecretKey::generate(), net.address(member(0)).owner);
         let account = Address { owner, account: Some(key.public()) };
         if funds > 0 {

@@ -1,15 +1,12 @@
 //! Old, empty, damaged and shared journals, and history that is gone.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use headwater_devnet::Spec;
 use headwater_format::Output;
 use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 
 use super::firm::{FUNDS, Firm};
 use crate::support::*;
@@ -97,116 +94,48 @@ async fn a_frozen_wallet_that_wakes_after_its_copy_has_paid_gives_way() {
     assert_eq!(firm.received().await.len(), 4);
 }
 
-/// Stands before member 0, and says of every feed that history before a snapshot is gone.
-struct Forgetter {
-    url: String,
-    /// That snapshot, and the time of the one before.
-    start: Arc<[AtomicU64; 2]>,
-}
-
-impl Forgetter {
-    async fn before(net: &Net) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, start) = (format!("http://{}", listener.local_addr().unwrap()), Arc::default());
-        let node = net.plan().member(member(0)).api_url().replace("http://", "");
-        let shared = Arc::clone(&start);
-        tokio::spawn(async move {
-            loop {
-                let (near, _) = listener.accept().await.unwrap();
-                tokio::spawn(relay(near, node.clone(), Arc::clone(&shared)));
-            }
-        });
-        Self { url, start }
-    }
-
-    /// Returns the time that what is gone reaches up to.
-    async fn forget_all(&self, net: &Net) -> Time {
-        net.send(0, 0, 1).await;
-        let header = net.client(member(0)).unwrap().latest_snapshot().await.unwrap().header;
-        self.start[1].store(header.highest_time_ms(), Relaxed);
-        self.start[0].store(header.number + 1, Relaxed);
-        Time(header.highest_time_ms())
-    }
-}
-
-async fn relay(
-    mut near: TcpStream,
-    node: String,
-    start: Arc<[AtomicU64; 2]>,
-) -> std::io::Result<()> {
-    let mut far = TcpStream::connect(node).await?;
-    let (mut asked, mut told) = (vec![0; 1 << 16], vec![0; 1 << 16]);
-    loop {
-        tokio::select! {
-            count = far.read(&mut told) => match count? {
-                0 => return Ok(()),
-                count => near.write_all(&told[..count]).await?,
-            },
-            count = near.read(&mut asked) => match count? {
-                0 => return Ok(()),
-                count => match refusal(&String::from_utf8_lossy(&asked[..count]), &start) {
-                    Some(refusal) => near.write_all(refusal.as_bytes()).await?,
-                    None => far.write_all(&asked[..count]).await?,
-                },
-            },
-        }
-    }
-}
-
-fn refusal(request: &str, start: &[AtomicU64; 2]) -> Option<String> {
-    let (_, query) = request.lines().next()?.split_once("/payments?")?;
-    let from = query
-        .split_once("from=")
-        .and_then(|(_, it)| it.split(['.', '&', ' ']).next()?.parse().ok());
-    let [first, time_ms] = start.each_ref().map(|it| it.load(Relaxed));
-    let error = json!({ "code": "pruned", "message": "gone", "history_from": first, "history_from_ms": time_ms });
-    let body = json!({ "error": error }).to_string();
-    let response = format!("HTTP/1.1 410 Gone\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    (from.unwrap_or(1) < first).then_some(response)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test]
 async fn history_that_is_gone_stops_only_old_orders_and_only_at_an_outdated_journal() {
-    let mut firm = Firm::prepare(FUNDS).await;
-    let forgetter = Forgetter::before(&firm.net).await;
-    firm.config["members"] =
-        json!([{ "url": forgetter.url, "token_file": firm.config["members"][0]["token_file"] }]);
-    let firm = firm.started().await;
+    let firm = Firm::prepare_in(forgetful(), FUNDS).await.started().await;
     let order = async |id: &str, created_at: Option<Time>| {
         let mut order = firm.order(id, 5);
         order["created_at"] = json!(created_at);
-        firm.call(Method::POST, "/v1/payments?wait_ms=60000", &order).await
+        let is_decided = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+        firm.until(Method::POST, "/v1/payments", &order, is_decided).await
     };
     let long_ago = Time::now();
     assert_eq!(order("paid", Some(long_ago)).await["status"], "saved");
     firm.process.stop().await.unwrap();
-    forgetter.forget_all(&firm.net).await;
+    lose_history(&firm.net).await;
     firm.crash().await;
-    assert_eq!(
-        order("next", None).await["status"],
-        "saved",
-        "its entries show that it missed nothing"
-    );
+    let next = order("next", None).await;
+    assert_eq!(next["status"], "saved", "its entries show that it missed nothing");
 
-    let until = forgetter.forget_all(&firm.net).await;
+    firm.process.pause();
+    lose_history(&firm.net).await;
     firm.crash_and(lose_journal).await;
+    let until = firm.status_when(|it| it["role"] == "paying").await["history_gone_until"].clone();
     for (id, created_at) in [("paid", Some(long_ago)), ("next", None), ("new", None)] {
-        let error = &order(id, created_at).await["error"];
-        assert!(
-            error["code"] == "pruned" && text(&error["message"]).contains(&until.to_string()),
-            "{error}"
-        );
+        let refused = order(id, created_at).await;
+        assert!(text(&refused["error"]["message"]).contains(text(&until)), "{refused}");
     }
     assert_eq!(firm.cancel("paid").await["error"]["code"], "pruned");
-    assert_eq!(order("new", Some(Time(until.0 + 1))).await["status"], "saved");
-    assert_eq!(firm.received().await.len(), 3);
+    let Time(until_ms) = text(&until).parse().unwrap();
+    assert_eq!(order("new", Some(Time(until_ms + 1))).await["status"], "saved");
+    assert_eq!(firm.net.balance(member(1)).await.unwrap(), DEPOSIT + 15);
+}
+
+fn forgetful() -> Spec {
+    let mut spec = spec(2);
+    spec.terms.checkpoint_transfers = 1;
+    spec
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_command_pays_an_id_once_with_any_journal() {
-    let net = Net::funded(spec(2)).await;
-    let (folder, forgetter) = (net.folder(member(0)), Forgetter::before(&net).await);
-    let payer = format!("--url {} --token-file token --key funds.key", forgetter.url);
+    let net = Net::funded(forgetful()).await;
+    let (folder, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let payer = format!("--url {url} --token-file token --key funds.key");
     let pay = |rest: &str| format!("pay {} {rest} {payer}", net.address(member(1)));
     let copies = std::thread::scope(|scope| {
         let (folder, pay) = (&folder, &pay);
@@ -220,8 +149,16 @@ async fn a_command_pays_an_id_once_with_any_journal() {
     assert_fails(&folder, &pay("11 --id rent --journal e"), "belongs to a payment of 10");
     assert_fails(&folder, &pay(&format!("{DEPOSIT} --id large")), "nothing was paid");
 
-    let until = forgetter.forget_all(&net).await;
+    let leaving = run(&folder, &format!("withdraw 30 --id out --no-wait {payer}"));
+    assert_eq!(leaving["final"], leaving["withdrawal"]["final"]);
+    let follow = format!(
+        "withdraw --follow {} --url {url} --token-file token",
+        leaving["withdrawal"]["number"]
+    );
+    assert_eq!(run(&folder, &follow)["withdrawal"]["final"], true);
+
+    lose_history(&net).await;
     assert_fails(&folder, &pay("10 --id rent --journal f"), "--created-at");
-    run(&folder, &pay(&format!("7 --id water --journal f --created-at {}", Time(until.0 + 1))));
+    run(&folder, &pay(&format!("7 --id water --journal f --created-at {}", Time::now())));
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 17);
 }

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use axum::{Json, extract::State, routing::get};
+use axum::{Extension, Json, extract::State, routing::get};
 use headwater_client::api::ErrorCode;
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, skip_serializing_none};
 use tokio::time::{Instant, sleep};
 
-use super::{Routes, Shared};
+use super::{Caller, Routes, Shared};
 use crate::desk::Desk;
 use crate::incoming::{self, IncomingPage};
 use crate::questions::api_error;
@@ -53,7 +53,11 @@ struct IncomingQuery {
 }
 
 pub fn routes() -> Routes {
-    Routes::new().route("/v1/payments", get(list)).route("/v1/incoming", get(list_incoming))
+    Routes::new().route("/v1/payments", get(list))
+}
+
+pub fn incoming_routes() -> Routes {
+    Routes::new().route("/v1/incoming", get(list_incoming))
 }
 
 async fn list(State(desk): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
@@ -99,9 +103,10 @@ async fn read_feeds(desk: &Desk) -> Result<bool> {
 
 async fn list_incoming(
     State(desk): Shared,
+    Extension(grant): Caller,
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
-    let (name, address) = desk.account(query.account.as_deref())?;
+    let (name, address) = desk.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let page = incoming::read(&desk.core.members, (name, address), query.from, limit, wait).await;
     page.map(Json).map_err(|error| match api_error(&error) {

@@ -7,37 +7,43 @@ mod status;
 
 use std::sync::Arc;
 
-use axum::{Router, extract::State};
+use axum::{Extension, Router, extract::State};
 use headwater_client::api::ErrorCode;
 use headwater_format::Address;
 use headwater_http::Scope;
-use headwater_http::access::Access;
+use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
 
 use crate::core::Wallet;
 use crate::desk::Desk;
 
 type Shared = State<Arc<Desk>>;
+type Caller = Extension<Arc<Grant>>;
 type Routes = Router<Arc<Desk>>;
 
 pub fn router(access: &Access, desk: Arc<Desk>) -> Router {
-    let reads =
-        status::routes().merge(orders::reads()).merge(lists::routes()).merge(metrics::routes());
+    let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let all = status::open_routes()
-        .merge(access.guard(Scope::Read, reads))
-        .merge(access.guard(Scope::Pay, orders::routes()));
+        .merge(access.guard(Scope::Read, whole))
+        .merge(
+            access.guard_by_account(Scope::Read, orders::reads().merge(lists::incoming_routes())),
+        )
+        .merge(access.guard_by_account(Scope::Pay, orders::routes()));
     problem::with_fallbacks(all).with_state(desk)
 }
 
 impl Desk {
-    /// With one account, it needs no name.
-    fn account(&self, name: Option<&str>) -> Result<(&str, Address)> {
+    /// If the token may use only one, it needs no name.
+    fn account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
+        let all = self.accounts.iter().map(|(name, address)| (name.as_str(), *address));
+        let own = all.filter(|(_, address)| grant.require_account(address).is_ok());
         let account = match name {
-            Some(name) => self.accounts.get_key_value(name),
-            None => self.accounts.first_key_value().filter(|_| self.accounts.len() == 1),
+            Some(name) => own.clone().find(|(known, _)| *known == name),
+            None => own.clone().next().filter(|_| own.clone().count() == 1),
         };
-        let unknown = || bad(format!("`account` must be one of {:?}", self.accounts.keys()));
-        account.map(|(name, address)| (name.as_str(), *address)).ok_or_else(unknown)
+        account.ok_or_else(|| {
+            bad(format!("`account` must be one of {:?}", own.map(|it| it.0).collect::<Vec<_>>()))
+        })
     }
 
     async fn inspect<T: Send + 'static>(

@@ -3,12 +3,11 @@
 
 use std::collections::HashSet;
 use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
-use headwater_client::api::{ApiError, WaitQuery};
+use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{Address, HeadAddress, Output};
 use headwater_http::access::Grant;
@@ -19,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Desk, Routes, Shared, bad, stopping};
+use super::{Caller, Desk, Routes, Shared, bad, stopping};
 use crate::core::Ticket;
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
@@ -74,20 +73,16 @@ pub fn routes() -> Routes {
     let order = |to_main_ledger| {
         post(
             async move |State(desk): Shared,
-                        grant: Extension<Arc<Grant>>,
+                        Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
                         body: Body| {
-                let request = desk.order(body.json()?, to_main_ledger)?;
+                let request = desk.order(&grant, body.json()?, to_main_ledger)?;
                 if grant.allow_transfers(1) == 0 {
                     return Err(Problem::rate_limited("transfers_per_s"));
                 }
-                desk.answer(request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
+                desk.answer(&grant, request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
             },
         )
-    };
-    let cancel = async |State(desk): Shared, Path(id), Query(query): Query<IdQuery>| {
-        desk.answer(query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
-            .await
     };
     Routes::new()
         .route("/v1/payments", order(false))
@@ -96,10 +91,24 @@ pub fn routes() -> Routes {
         .route("/v1/payments/{id}/cancel", post(cancel))
 }
 
+async fn cancel(
+    State(desk): Shared,
+    Extension(grant): Caller,
+    Path(id): Path<PaymentId>,
+    Query(query): Query<IdQuery>,
+) -> Result<Json<PaymentJson>> {
+    if grant.accounts().is_some() {
+        // All accounts share their ids, so it may end only one that is known to be its own.
+        let _own = desk.answer(&grant, query.request(id.clone(), Action::Look), 0).await?;
+    }
+    desk.answer(&grant, query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
+        .await
+}
+
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.
 async fn batch(
     State(desk): Shared,
-    Extension(grant): Extension<Arc<Grant>>,
+    Extension(grant): Caller,
     Query(query): Query<WaitQuery>,
     request: axum::extract::Request,
 ) -> Result<Json<BatchReport>> {
@@ -110,11 +119,12 @@ async fn batch(
     }
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
-        let at = |why: &str| bad(format!("at `payments[{index}]`: {why}"));
+        let at = |code, why: &str| Problem::new(code, format!("at `payments[{index}]`: {why}"));
         if !ids.insert(body.id.0.clone()) {
-            return Err(at("an earlier payment has the same `id`"));
+            return Err(at(ErrorCode::BadRequest, "an earlier payment has the same `id`"));
         }
-        requests.push(desk.order(body, false).map_err(|problem| at(&problem.0.message))?);
+        let request = desk.order(&grant, body, false);
+        requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     let allowed = grant.allow_transfers(requests.len());
     let replies = desk.settle(&requests[..allowed], Instant::now() + wait).await?;
@@ -123,19 +133,22 @@ async fn batch(
         return Err(explain_refusal("", &Refusal::StandingBy).into());
     }
     let mut replies = replies.into_iter();
-    let item = |Request { id, .. }| match replies.next() {
-        Some(Ok(report)) => {
-            BatchItem::Report(PaymentJson::new(Some(id), &report, desk.core.members.head).into())
+    let item = |request: Request| {
+        let reply = replies.next().ok_or_else(|| Problem::rate_limited("transfers_per_s"));
+        match reply.and_then(|reply| desk.show(&grant, &request, reply)) {
+            Ok(report) => BatchItem::Report(report.into()),
+            Err(Problem(error)) => BatchItem::Refused { id: request.id, error },
         }
-        Some(Err(refusal)) => BatchItem::Refused { error: explain_refusal(&id, &refusal), id },
-        None => BatchItem::Refused { id, error: Problem::rate_limited("transfers_per_s").0 },
     };
     Ok(Json(BatchReport { payments: requests.into_iter().map(item).collect() }))
 }
 
 pub fn reads() -> Routes {
-    let look = async |State(desk): Shared, Path(id), Query(query): Query<IdQuery>| {
-        desk.answer(query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
+    let look = async |State(desk): Shared,
+                      Extension(grant): Caller,
+                      Path(id),
+                      Query(query): Query<IdQuery>| {
+        desk.answer(&grant, query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
     };
     Routes::new().route("/v1/payments/{id}", get(look))
 }
@@ -147,8 +160,8 @@ impl IdQuery {
 }
 
 impl Desk {
-    fn order(&self, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
-        let (_, from) = self.account(body.account.as_deref())?;
+    fn order(&self, grant: &Grant, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
+        let (_, from) = self.account(grant, body.account.as_deref())?;
         // An account key is hot. It should not be able to spend what has left the head.
         let to = body.to.map(|to| to.in_head(self.core.members.head)).transpose();
         let to = to
@@ -164,11 +177,35 @@ impl Desk {
         Ok(Request { id: body.id.0, action: Action::Pay(order), created_at_ms })
     }
 
-    async fn answer(&self, request: Request, wait_ms: u64) -> Result<Json<PaymentJson>> {
+    async fn answer(
+        &self,
+        grant: &Grant,
+        request: Request,
+        wait_ms: u64,
+    ) -> Result<Json<PaymentJson>> {
         let deadline = Instant::now() + extract::wait(wait_ms)?;
         let reply = self.settle(std::slice::from_ref(&request), deadline).await?.remove(0);
-        let report = reply.map_err(|refusal| explain_refusal(&request.id, &refusal))?;
-        Ok(Json(PaymentJson::new(Some(request.id), &report, self.core.members.head)))
+        self.show(grant, &request, reply).map(Json)
+    }
+
+    /// Tells a token that is limited to some accounts nothing of the others' orders.
+    fn show(&self, grant: &Grant, request: &Request, reply: Reply) -> Result<PaymentJson> {
+        let id = &request.id;
+        let report = reply.map_err(|refusal| match refusal {
+            Refusal::Conflict(first) if grant.require_account(&first.from).is_err() => {
+                Problem::new(
+                    ErrorCode::Conflict,
+                    format!("the id {id} is another account's: choose another"),
+                )
+            }
+            refusal => explain_refusal(id, &refusal).into(),
+        })?;
+        match (&report.order, &request.action) {
+            (Some(order), _) | (None, Action::Pay(order)) => grant.require_account(&order.from)?,
+            (None, _) if grant.accounts().is_some() => return Err(Problem::beyond_accounts()),
+            (None, _) => {}
+        }
+        Ok(PaymentJson::new(Some(id.clone()), &report, self.core.members.head))
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.
