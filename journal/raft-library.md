@@ -1,0 +1,36 @@
+# Which Raft library a group runs on
+
+## The problem
+
+A [group](../docs/groups.md) needs terms, elections and commitment. The simulator must run the same code, on virtual time and
+from one seed. The member's log already exists, and a second one would double every write and sync.
+
+## Options
+
+| | `raft` 0.7.0 | `openraft` 0.10.2 |
+|---|---|---|
+| Shape | A state machine with no I/O | Tasks on an async runtime, which call your storage and network |
+| Time and chance | Only in `tick`, which we never call | From the runtime, a trait with its own sleeps, clock and generator |
+| Lines of source, its tests included | 10,700 | 81,200 |
+| Crates in an empty project | 34 | 71 |
+| CPU for that project's debug build | 56 s | 73 s |
+| Upkeep | Last released in 2023 | Current |
+| Needs `protoc` | No: a build dependency brings its own | No |
+
+Both were built, but only `raft` was wired in, so there is no figure for speed. To run `openraft` in the simulator we would
+have had to write a deterministic async runtime, for one component of a system that is otherwise plain function calls.
+That decided it. Writing our own was the third option, and was not tried: the election and commit rules are where such
+code goes wrong.
+
+## What we use of it
+
+Pre-vote, votes, the commit rule, and confirmed reads. The rest did not fit:
+
+| Part | Instead | Why |
+|---|---|---|
+| Its time-outs | [Our own](group-time-outs.md), which call `campaign` | Its draw comes from the thread's generator, which no seed controls. And a closed link should start an election at once. |
+| Its protobuf messages on the wire | Borsh, as on every other link | No protobuf decoder faces the network. |
+| Its log | [Terms only](group-log.md) | One write, not two. |
+| Membership changes | Three fixed seats, and names that are retired for good | A change needs a leader and a commit, and a node is replaced just when a restarted group may have neither. A new node in an old seat is the same as that node with an empty disk, which [the starting rule](group-rules.md) covers anyway. |
+
+The library's age is its main risk. Only `crates/group/src/consensus`, about 900 lines, names it.
