@@ -79,6 +79,13 @@ def _place(cursor: str) -> tuple[int, ...]:
     return tuple(map(int, cursor.split(".")))
 
 
+def _split_anew(truth: Truth) -> set[str]:
+    """Release 0.4 called the change of a transfer with several payers `received`. These it may have listed."""
+    upgraded = min((truth.told.before(kept["t"]) for kept in truth.record["history_kept"]), default=truth.last)
+    payers = Counter(move.id for move in truth.movements if move.kind == "spent" and move.snapshot <= upgraded)
+    return {move.id for move in truth.movements if move.kind == "change" and payers[move.id] > 1}
+
+
 def _expected(truth: Truth, scope: str, subject: str) -> dict[int, list[Movement]]:
     def concerns(address: str) -> bool:
         return scope == "all" or subject == (address if scope == "addresses" else owner_of(address))
@@ -97,6 +104,7 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
     for event, _ in _replies(truth, "feed"):
         readers[event["scope"], event["subject"], event["reader"]].append(event)
     expected = {feed: _expected(truth, *feed) for feed in {reader[:2] for reader in readers}}
+    split_anew = _split_anew(truth)
     for (scope, subject, reader), pages in readers.items():
         items = [item for page in pages for item in page["reply"]["payments"]]
         if any(_place(a["cursor"]) >= _place(b["cursor"]) for a, b in pairwise(items)):
@@ -106,7 +114,10 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
             got[item["snapshot"]].append(_movement(item))
         reached = _place(pages[-1]["reply"]["next"])[0]
         for snapshot in range(_place(pages[0]["cursor"])[0], min(reached, truth.last) + 1):
-            wanted, listed = expected[scope, subject].get(snapshot, []), got[snapshot]
+            wanted, listed = (
+                [move for move in moves if move.kind == "spent" or move.id not in split_anew]
+                for moves in (expected[scope, subject].get(snapshot, []), got[snapshot])
+            )
             extra, missing = Counter(listed) - Counter(wanted), Counter(wanted) - Counter(listed)
             is_in_order = [move.id for move in listed] == [move.id for move in wanted[: len(listed)]]
             if extra or (missing and snapshot < reached) or not is_in_order:
@@ -125,11 +136,12 @@ def history_is_whole(truth: Truth) -> Iterator[str]:
 
 
 def feed_cursors_agree(truth: Truth) -> Iterator[str]:
-    seen: dict[str, Movement] = {}
+    seen, split_anew = dict[str, Movement](), _split_anew(truth)
     for event, page in _replies(truth, "feed"):
         if event["scope"] == "all":
             for item in page["payments"]:
-                if seen.setdefault(item["cursor"], _movement(item)) != _movement(item):
+                move = _movement(item)._replace(kind="", amount=0) if item["id"] in split_anew else _movement(item)
+                if seen.setdefault(item["cursor"], move) != move:
                     yield f"{where(event)}: cursor {item['cursor']} names something else at another member"
 
 
