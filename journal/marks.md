@@ -38,6 +38,18 @@ In the simulator, with 5 members, syncs of up to 1 ms and one transfer at a time
 | Of one member | 0 stalls | 0 |
 | Of all members at once | 34 stalls | 0 |
 
+With real processes (`examples/tower_cost.rs`: 5 members, a debug build, three runs of 3 s in turn), the medians were as follows.
+The 32-core machine had a load of about 70 from other work, so only the order means much:
+
+| | Before marks (90470bd) | Beside | After |
+|---|---|---|---|
+| No watchtowers, one payer | 9.5 to 10.9 ms | 9.7 to 11.8 | 9.1 to 10.8 |
+| Five watchtowers, one payer | 12.5 to 16.6 | 13.7 to 16.2 | 16.5 to 18.8 |
+| Five watchtowers, five payers | 19.5 to 25.9 | 24.3 to 25.6 | 23.6 to 39.0 |
+
+So on one machine, marks beside the sync cost less than these runs can show. A distant watchtower costs a second round trip
+either way. Marks have not been measured on a quiet machine, nor under the main job's load.
+
 We overlap. The stall needs every firm to lose power in the same millisecond, and costs only time.
 
 We looked for a way to have both, by sending the log's durable position with each mark. It fails: a backup taken while the head was
