@@ -252,10 +252,11 @@ impl Intake {
         self.outcomes.place(ran, &mut self.screen);
     }
 
-    /// Gives every answer that has become possible. If it `is_over`, no more rounds will be saved.
+    /// Gives every answer that has become possible. A member `gives_up` some time after a final
+    /// `Settle`, whatever it still lacks.
     pub fn answer(
         &mut self,
-        is_over: bool,
+        gives_up: bool,
         saved_us: u64,
         lanes: &Lanes,
         evidence: Evidence,
@@ -271,6 +272,8 @@ impl Intake {
             );
         };
         let Self { outcomes, verdicts, resends, .. } = self;
+        verdicts.ask_again(gives_up, evidence, out);
+        let is_over = gives_up || evidence.horizon.settled;
         resends
             .answer(outcomes.answer_finished(is_over, evidence, verdicts, on_answered, out), out);
         let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
@@ -296,13 +299,21 @@ impl Intake {
         self.reply(replies, evidence, out);
     }
 
-    pub fn on_verdicts(&mut self, asker: Asker, verdicts: Vec<Answer>, out: &mut Outbox) {
+    pub fn on_verdicts(
+        &mut self,
+        asker: Asker,
+        verdicts: Vec<(Question, Answer)>,
+        out: &mut Outbox,
+    ) {
         self.verdicts.on_answered(&verdicts);
         let answers = match asker {
-            Asker::Clients(tickets) => tickets.into_iter().zip(verdicts).collect(),
-            Asker::Pending { chunk_id, offsets } => {
-                self.outcomes.pending_unless_final(chunk_id, offsets.into_iter().zip(verdicts))
+            Asker::Clients(tickets) => {
+                self.verdicts.keep_undecided(tickets.into_iter().zip(verdicts), out.now_us())
             }
+            Asker::Pending { chunk_id, offsets } => self.outcomes.pending_unless_final(
+                chunk_id,
+                offsets.into_iter().zip(verdicts.into_iter().map(|(_, answer)| answer)),
+            ),
         };
         self.resends.answer(answers, out);
     }

@@ -155,6 +155,8 @@ impl Outcomes {
             if !evidence.horizon.settled {
                 self.retire_pending(&open);
             }
+            // Only a chunk that was offered again can have had an effect outside this round.
+            let is_owed = open.pending == Pending::Told || !open.is_screened;
             let placed = open.placed.filter(is_saved);
             let transfers = open.waiting.iter().zip(open.chunk.transfers());
             for (offset, (&(ticket, _), bytes)) in (0..).zip(transfers) {
@@ -164,7 +166,10 @@ impl Outcomes {
                 });
                 match ran {
                     Some((snapshot, None)) => answers.push((ticket, Answer::Saved { snapshot })),
-                    _ => questions.push((ticket, Question::ran(bytes, ran.and_then(|it| it.1)))),
+                    _ => questions.push((
+                        ticket,
+                        Question::ran(bytes, ran.and_then(|it| it.1)).owed_if(is_owed),
+                    )),
                 }
             }
         }

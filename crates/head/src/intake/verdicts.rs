@@ -1,8 +1,6 @@
 //! Puts questions about submitted transfers to history, a bounded number at a time.
 
-use std::collections::VecDeque;
-
-use headwater_format::Answer;
+use headwater_format::{Answer, Refusal};
 
 use crate::evidence::Evidence;
 use crate::jobs::Task;
@@ -15,26 +13,29 @@ use crate::request::Ticket;
 const MAX_OPEN_QUESTIONS: usize = 16_384;
 /// Each input costs a look-up, so bytes measure a job better than transfers do.
 const BYTES_PER_JOB: usize = 64 * 1024;
+const ASK_AGAIN_US: u64 = 500_000;
 
 #[derive(Default)]
 pub(super) struct Verdicts {
-    /// Of each open question. Answers are taken to come in order, which is true on the whole.
-    weights: VecDeque<u32>,
-    weight: usize,
+    asked: usize,
+    asked_weight: usize,
+    /// Those that are owed an outcome, and wait for history to be filled in.
+    undecided: Vec<(Ticket, Question)>,
+    ask_again_at_us: u64,
 }
 
 impl Verdicts {
     /// They count among the member's open transfers, so a flood of them meets the same limits.
     pub fn transfers(&self) -> usize {
-        self.weights.len()
+        self.asked + self.undecided.len()
     }
 
     pub fn weight(&self) -> usize {
-        self.weight
+        self.asked_weight
     }
 
     pub fn has_room(&self, besides: usize) -> bool {
-        self.transfers() + besides < MAX_OPEN_QUESTIONS && self.weight < MAX_OPEN_WEIGHT / 4
+        self.asked + besides < MAX_OPEN_QUESTIONS && self.asked_weight < MAX_OPEN_WEIGHT / 4
     }
 
     /// Answers these from history, which may show that another copy was saved.
@@ -63,15 +64,46 @@ impl Verdicts {
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        questions.iter_mut().for_each(|it| it.is_left_out = evidence.is_left_out(&it.bytes));
-        for weight in questions.iter().map(|it| weight(it.bytes.len(), 1)) {
-            self.weights.push_back(weight as u32);
-            self.weight += weight;
+        for question in &mut questions {
+            question.is_left_out = evidence.is_left_out(&question.bytes);
+            self.asked += 1;
+            self.asked_weight += weight(question.bytes.len(), 1);
         }
         out.run(Task::Judge { asker, questions, at: evidence.horizon });
     }
 
-    pub fn on_answered(&mut self, verdicts: &[Answer]) {
-        self.weight -= self.weights.drain(..verdicts.len()).map(|it| it as usize).sum::<usize>();
+    /// Once a member `gives_up`, nobody may be left to fill in its history.
+    pub fn ask_again(&mut self, gives_up: bool, evidence: Evidence, out: &mut Outbox) {
+        if !self.undecided.is_empty() && out.reached_or_wake(self.ask_again_at_us) {
+            let again = |(ticket, question): (_, Question)| (ticket, question.owed_if(!gives_up));
+            let questions = self.undecided.drain(..).map(again).collect();
+            self.ask_for_clients(questions, evidence, out);
+        }
+    }
+
+    pub fn on_answered(&mut self, verdicts: &[(Question, Answer)]) {
+        self.asked -= verdicts.len();
+        self.asked_weight -=
+            verdicts.iter().map(|(it, _)| weight(it.bytes.len(), 1)).sum::<usize>();
+    }
+
+    /// The answers to give now.
+    pub fn keep_undecided(
+        &mut self,
+        verdicts: impl Iterator<Item = (Ticket, (Question, Answer))>,
+        now_us: u64,
+    ) -> Vec<(Ticket, Answer)> {
+        let mut answers = Vec::new();
+        for (ticket, (question, answer)) in verdicts {
+            if question.is_owed && answer == Answer::Refused(Refusal::NotHereYet) {
+                if self.undecided.is_empty() {
+                    self.ask_again_at_us = now_us + ASK_AGAIN_US;
+                }
+                self.undecided.push((ticket, question));
+            } else {
+                answers.push((ticket, answer));
+            }
+        }
+        answers
     }
 }

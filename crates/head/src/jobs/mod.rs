@@ -116,7 +116,7 @@ pub(crate) enum Finished {
     Freed,
     Verdicts {
         asker: Asker,
-        verdicts: Vec<Answer>,
+        verdicts: Vec<(Question, Answer)>,
     },
     Lookup {
         read: u64,
@@ -184,7 +184,8 @@ impl Job {
             Task::CheckVotes(claims) => Finished::Votes(invalid_claims(&claims)),
             Task::Free(_checked) => Finished::Freed,
             Task::Judge { asker, questions, at } => {
-                let verdicts = questions.iter().map(|it| it.judge(archive, at)).collect();
+                let answers: Vec<_> = questions.iter().map(|it| it.judge(archive, at)).collect();
+                let verdicts = questions.into_iter().zip(answers).collect();
                 Finished::Verdicts { asker, verdicts }
             }
             Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(archive) },

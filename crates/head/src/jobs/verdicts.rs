@@ -26,6 +26,8 @@ pub(crate) struct Question {
     pub bytes: Bytes,
     /// The head's final state shows that it was never applied.
     pub is_left_out: bool,
+    /// It may have had an effect, or was called `pending`, so it must not be refused.
+    pub is_owed: bool,
     skipped: Option<Invalid>,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
@@ -33,11 +35,21 @@ pub(crate) struct Question {
 
 impl Question {
     pub fn refused(bytes: Bytes, refusal: Refusal) -> Self {
-        Self { bytes, is_left_out: false, skipped: None, refusal: Some(refusal) }
+        Self { bytes, is_left_out: false, is_owed: false, skipped: None, refusal: Some(refusal) }
     }
 
     pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
-        Self { bytes: Bytes::copy_from_slice(bytes), is_left_out: false, skipped, refusal: None }
+        Self {
+            bytes: Bytes::copy_from_slice(bytes),
+            is_left_out: false,
+            is_owed: false,
+            skipped,
+            refusal: None,
+        }
+    }
+
+    pub fn owed_if(self, is_owed: bool) -> Self {
+        Self { is_owed, ..self }
     }
 
     pub(super) fn judge(&self, archive: &Archive, at: Horizon) -> Answer {
