@@ -66,3 +66,12 @@ async fn a_killed_devnet_takes_its_processes_with_it() {
     wait_until_nothing_listens(&ready).await;
     assert_fails(folder.path(), "devnet --folder kept", "is not empty");
 }
+
+#[test]
+fn the_clients_carry_the_products_version() {
+    let python: toml::Table = include_str!("../../clients/python/pyproject.toml").parse().unwrap();
+    let typescript: serde_json::Value =
+        serde_json::from_str(include_str!("../../clients/typescript/package.json")).unwrap();
+    assert_eq!(python["project"]["version"].as_str(), Some(env!("CARGO_PKG_VERSION")));
+    assert_eq!(typescript["version"], env!("CARGO_PKG_VERSION"));
+}
