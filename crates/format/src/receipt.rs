@@ -174,6 +174,9 @@ fn link_holds(
     snapshots: &impl Snapshots,
 ) -> io::Result<Option<(Vec<Link>, Vec<Hold>)>> {
     let Header { head, number, .. } = *certified;
+    if holds.is_empty() {
+        return Ok(None);
+    }
     if certified.is_v1() {
         return Ok(holds.iter().all(|hold| hold.number >= number).then_some((Vec::new(), holds)));
     }

@@ -190,6 +190,12 @@ fn receipts_are_checked_also_after_a_trip_through_json() {
 }
 
 #[test]
+fn a_member_that_has_lost_its_holds_links_to_the_settled_header() {
+    let chain = recent();
+    assert_eq!(chain.receipt(Vec::new()).verify(&manifest(), chain.headers.get(1)), Ok(7));
+}
+
+#[test]
 fn receipts_of_release_0_4_get_the_same_verdicts() {
     let text = include_str!("../../../../vectors/receipts_v1.json");
     let vectors: serde_json::Value = serde_json::from_str(text).unwrap();
