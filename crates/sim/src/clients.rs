@@ -210,6 +210,7 @@ impl World {
             manifest: &head.cast.manifest,
             model: &mut head.model,
             settled: head.books.settled,
+            history_from: node.archive().map_or(1, |archive| archive.history_from()),
             paths: &mut self.paths,
         };
         check(&mut head.history, &mut truth)

@@ -53,6 +53,8 @@ pub struct Truth<'a> {
     pub model: &'a mut Model,
     /// The snapshot that the head ended on, once that is final.
     pub settled: Option<u64>,
+    /// Of the member that answers. In the end it must be 1, unless no honest member has the rest.
+    pub history_from: u64,
     pub paths: &'a mut Paths,
 }
 
@@ -163,8 +165,10 @@ impl History {
             "ticket {ticket} was pending, then {answer:?}"
         );
         let is_genuine = transfer.claims(transfer.id()).all(|claim| claim.is_valid());
-        let is_conclusive =
-            matches!(answer, Answer::Unknown | Answer::Refused(Refusal::Invalid(_)));
+        let is_conclusive = matches!(
+            answer,
+            Answer::Unknown | Answer::Forgotten | Answer::Refused(Refusal::Invalid(_))
+        );
         if is_genuine && is_conclusive {
             truth.check_not_missed(transfer.id(), sent.saved_before, answer)?;
         }
@@ -191,7 +195,7 @@ impl History {
             }
             (Request::Lookup { id }, Reply::Lookup(answer))
             | (Request::Receipt { id }, Reply::Receipt(Err(answer))) => {
-                if *answer == Answer::Unknown {
+                if matches!(answer, Answer::Unknown | Answer::Forgotten) {
                     truth.check_not_missed(*id, asked.saved_before, *answer)?;
                 }
                 truth.check_answer(*id, transfer(*id), *answer)?;
@@ -222,6 +226,7 @@ impl Truth<'_> {
     /// A transfer saved before the member was asked must be found, unless the answer says why not.
     fn check_not_missed(&self, id: TransferId, saved_before: u64, answer: Answer) -> Verdict {
         let missed = self.model.saved_in.get(&id).filter(|snapshot| **snapshot <= saved_before);
+        let missed = missed.filter(|it| answer != Answer::Forgotten || **it >= self.history_from);
         require!(P3, missed.is_none(), "{id:?} got {answer:?}, though saved in {missed:?}");
         Ok(())
     }
@@ -239,7 +244,11 @@ impl Truth<'_> {
                 require!(P4, is_proven, "{id:?} got {answer:?} with no proof");
                 self.model.rejected.insert(id);
             }
-            Answer::Refused(_) | Answer::Pending | Answer::Unknown | Answer::Forgotten => {}
+            Answer::Forgotten => {
+                let from = self.history_from;
+                require!(P3, from > 1, "{id:?} got {answer:?}, though no history is gone");
+            }
+            Answer::Refused(_) | Answer::Pending | Answer::Unknown => {}
         }
         Ok(())
     }

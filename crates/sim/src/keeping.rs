@@ -28,7 +28,12 @@ impl World {
     pub(crate) fn keep_history(&mut self, node: usize) {
         let Some(process) = &mut self.nodes[node].process else { return };
         process.will_keep_history = false;
-        let steps = [process.archive.write_history(), process.archive.tidy_history()];
+        let share = process.archive.take_share();
+        let steps = [
+            process.archive.write_history(),
+            share.map_or(Ok(Backlog::None), |share| share.write().map(|()| Backlog::Some)),
+            process.archive.tidy_history(),
+        ];
         let backlog = steps.into_iter().flatten().max().unwrap_or(Backlog::None);
         match backlog {
             _ if self.crash_if_disk_died(node) => {}

@@ -138,7 +138,7 @@ fn write(options: &Options, path: &Path) {
     let (rounds, batch) = (options.transfers / count, BATCH_TRANSFERS.div_ceil(count));
     let (logged, written, began) = (AtomicBool::new(false), AtomicBool::new(false), Instant::now());
     thread::scope(|scope| {
-        let writing = scope.spawn(|| repeat(&logged, || archive.write_history()));
+        let writing = scope.spawn(|| repeat(&logged, || archive.write_history_on_threads()));
         let tidying = scope.spawn(|| repeat(&written, || archive.tidy_history()));
         let upkeep =
             || archive.upkeep(archive.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
@@ -169,7 +169,9 @@ fn write(options: &Options, path: &Path) {
         let [writing, tidying] =
             [writing, tidying.join().unwrap()].map(|it| it * 1e6 / options.transfers as f64);
         println!("logged {rate:.0}/s; parts were at most {} transfers behind", most_behind * count);
-        println!("a transfer took {writing:.2} us to write, and {tidying:.2} us to merge");
+        println!(
+            "a transfer took {writing:.2} us of the first writer, and {tidying:.2} us to merge"
+        );
     });
     // The log would answer for its own rounds, which are most of a short history.
     log.append(&[Record::Rebase(rounds)]).unwrap();

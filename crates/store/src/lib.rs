@@ -26,8 +26,8 @@ pub use archive::Archive;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
-    Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Thinning, check_rounds,
-    decode_part, encode_part,
+    Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Share, Thinning,
+    check_rounds, decode_part, encode_part,
 };
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};

@@ -44,7 +44,7 @@ pub(crate) fn spawn(archive: &Archive, config: &HistoryConfig) -> io::Result<Thr
         }
         archive.tidy_history()
     })?;
-    repeat(archive, "history", WRITE_PAUSE, Archive::write_history)
+    repeat(archive, "history", WRITE_PAUSE, Archive::write_history_on_threads)
 }
 
 fn repeat(

@@ -16,6 +16,7 @@ mod read;
 mod remote;
 mod repair;
 mod run;
+mod share;
 mod write;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub(crate) use holdings::with;
 pub(crate) use keys::Key;
 pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
+pub use share::Share;
 pub use write::Thinning;
 
 use crate::{Disk, files};
@@ -79,6 +81,7 @@ pub(crate) struct History {
     recent: Mutex<index::Recent>,
     cache: Mutex<read::Cache>,
     writing: Mutex<Option<write::OpenPart>>,
+    shares: share::Shares,
     /// By tier.
     merging: Mutex<BTreeMap<u32, merge::Merge>>,
     filling: Mutex<Option<fill::Filling>>,
@@ -110,6 +113,7 @@ impl History {
             recent: Mutex::default(),
             cache: Mutex::default(),
             writing: Mutex::default(),
+            shares: share::Shares::default(),
             merging: Mutex::default(),
             filling: Mutex::default(),
             scrubbing: Mutex::default(),

@@ -64,6 +64,7 @@ impl Archive {
     /// Makes all of the log's certified rounds durable in history.
     pub fn flush_history(&self) -> io::Result<()> {
         let mut writing = self.history().writing.lock();
+        self.history().shares.wait_for_all();
         while self.write_step(&mut writing)? != Backlog::None {}
         writing.take().map_or(Ok(()), |open| self.finish(open))
     }
@@ -81,6 +82,22 @@ impl Archive {
         PartFile::create(&*self.history().disk, draft)
     }
 
+    /// With its transfers' ids, and its size in the log. None if the log has lost it meanwhile.
+    pub(super) fn read_logged(
+        &self,
+        number: u64,
+    ) -> io::Result<Option<(AppliedRound, Vec<TransferId>, u64)>> {
+        let read = self.round(number).and_then(|round| Ok((round, self.certificate(number)?)));
+        let (round, certificate) = match read {
+            Ok((Some(round), certificate)) => (round, certificate),
+            Err(error) if !is_damage(&error) => return Err(error),
+            _ => return Ok(None),
+        };
+        let ids = round.results.applied_ids().into_iter().map(|id| TransferId(id.0)).collect();
+        let applied = AppliedRound::new(&round, certificate.map(Arc::unwrap_or_clone));
+        Ok(Some((applied, ids, encoded_len(&round) as u64)))
+    }
+
     fn finish(
         &self,
         OpenPart { rounds, first_ms, packer, mut file, .. }: OpenPart,
@@ -95,7 +112,7 @@ impl Archive {
     fn write_step(&self, writing: &mut Option<OpenPart>) -> io::Result<Backlog> {
         let (history, logged, mut open) = (self.history(), self.certified_rounds(), writing.take());
         let begun = open.as_ref().map_or(0..0, |open| open.rounds.clone());
-        let held = with(history.holdings.lock().done(), begun.clone());
+        let held = history.taken(open.as_ref());
         let wanted = (!logged.is_empty()).then(|| held.gaps(&logged).next()).flatten();
         let goes_on =
             wanted.as_ref().map_or(!held.contains(&begun.end), |it| it.start == begun.end);
@@ -104,21 +121,13 @@ impl Archive {
         }
         let (mut backlog, mut step_bytes) = (Backlog::None, 0);
         for number in wanted.unwrap_or_default() {
-            let read = self.round(number).and_then(|round| Ok((round, self.certificate(number)?)));
-            let (round, certificate) = match read {
-                Ok((Some(round), certificate)) => (round, certificate),
-                Err(error) if !is_damage(&error) => return Err(error),
-                // The log has lost it meanwhile.
-                _ => break,
-            };
-            let (log_bytes, time_ms) = (encoded_len(&round) as u64, round.header.highest_time_ms());
+            let Some((applied, ids, log_bytes)) = self.read_logged(number)? else { break };
+            let time_ms = applied.header.highest_time_ms();
             let mut part = match open.take() {
                 Some(part) => part,
                 None => history.begin(self.create_part("draft-part")?, number, time_ms),
             };
-            let ids = round.results.applied_ids().into_iter().map(|id| TransferId(id.0));
-            let applied = AppliedRound::new(&round, certificate.map(Arc::unwrap_or_clone));
-            history.push(&mut part, applied, &ids.collect::<Vec<_>>())?;
+            history.push(&mut part, applied, &ids)?;
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);
             if part.log_bytes >= self.shared.config.largest_segment_bytes()
                 || time_ms.saturating_sub(part.first_ms) >= PART_MS
@@ -140,6 +149,13 @@ impl Archive {
 }
 
 impl History {
+    /// The rounds that are written, or being written.
+    pub(super) fn taken(&self, open: Option<&OpenPart>) -> RangeSet<u64> {
+        // In this order, as a share is given up only once it is done.
+        let begun = self.shares.rounds().into_iter().chain(open.map(|open| open.rounds.clone()));
+        begun.fold(self.holdings.lock().done(), with)
+    }
+
     fn begin(&self, file: PartFile, first: u64, first_ms: u64) -> OpenPart {
         *self.recent.lock() = Recent { rounds: first..first, postings: Vec::new() };
         let (thinning, packer) = Default::default();

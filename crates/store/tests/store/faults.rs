@@ -36,7 +36,11 @@ impl Trial {
         if records.iter().any(|record| matches!(record, Record::Rebase(_))) {
             self.checkpoint = 0;
         }
+        let share = self.archive.take_share();
         while self.script.0.random_bool(0.8) && self.archive.write_history()? != Backlog::None {}
+        if let Some(share) = share.filter(|_| self.script.0.random_bool(0.8)) {
+            share.write()?;
+        }
         if self.script.0.random_bool(0.5) {
             self.archive.tidy_history()?;
         }

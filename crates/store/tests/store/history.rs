@@ -3,8 +3,8 @@
 use headwater_format::*;
 use headwater_mutants::with_mutant;
 use headwater_store::{
-    Archive, Cursor, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party, decode_part,
-    encode_part,
+    Archive, Backlog, Cursor, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party,
+    decode_part, encode_part,
 };
 
 use crate::head::*;
@@ -21,7 +21,13 @@ pub struct Past {
 
 impl Past {
     /// Alice pays Bob in every round, and Carol once. The log keeps only its newest segments.
-    pub fn new(mut head: Head, rounds: u64) -> Self {
+    pub fn new(head: Head, rounds: u64) -> Self {
+        let past = Self::with_pauses(head, rounds, Head::keep_up);
+        assert!(past.head.archive.rounds().start > rounds / 2);
+        past
+    }
+
+    fn with_pauses(mut head: Head, rounds: u64, pause: impl Fn(&Head)) -> Self {
         let (mut coin, mut left, mut paid) =
             (head.deposit(vec![alices(10_000)])[0], 10_000, vec![]);
         for round in 0..rounds {
@@ -32,9 +38,8 @@ impl Past {
             coin = EntryId::of_output(transfer.id(), 1);
             let snapshot = head.save(&[&transfer, &transfer]);
             paid.push((transfer, snapshot));
-            head.keep_up();
+            pause(&head);
         }
-        assert!(head.archive.rounds().start > rounds / 2);
         Self { head, paid }
     }
 
@@ -124,6 +129,25 @@ fn every_answer_outlives_the_log_and_a_restart() {
     assert!(parts > 64 && runs < parts / 4, "{runs} runs for {parts} parts");
     let kept = (1..=past.last()).filter_map(|it| past.head.archive.saved_certificate(it).unwrap());
     assert!(kept.count() < 400, "close rounds share a certificate");
+}
+
+#[test]
+fn a_writer_that_is_far_behind_shares_out_segments() {
+    let mut past = Past::with_pauses(Head::busy(), 200, |_| {});
+    let archive = past.head.archive.clone();
+    let [dropped, written] = [(); 2].map(|()| archive.take_share().unwrap());
+    assert!(archive.take_share().is_none());
+    past.head.keep_up();
+    assert!(archive.rounds().start < 100, "the log was cut past a share");
+    past.assert_whole(&archive);
+    written.write().unwrap();
+    drop(dropped);
+    while archive.write_history_on_threads().unwrap() != Backlog::None {}
+    archive.flush_history().unwrap();
+    past.head.keep_up();
+    assert!(archive.rounds().start > 100);
+    past.head.restart();
+    past.assert_whole(&past.head.archive);
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! One thread copies only about 250,000 transfers a second. When it falls behind, others take whole
+//! segments of the log that lie ahead of it.
+
+use std::{io, ops::Range, thread};
+
+use parking_lot::{Condvar, Mutex};
+
+use super::Backlog;
+use super::block::Packer;
+use super::keys::post;
+use super::write::Thinning;
+use crate::Archive;
+
+/// For each share that may be under way: the drafts of its part and of its run.
+const DRAFTS: [(&str, &str); 2] =
+    [("draft-part-1", "draft-index-1"), ("draft-part-2", "draft-index-2")];
+
+#[derive(Default)]
+pub struct Shares {
+    rounds: Mutex<[Option<Range<u64>>; DRAFTS.len()]>,
+    ended: Condvar,
+}
+
+impl Shares {
+    pub fn rounds(&self) -> Vec<Range<u64>> {
+        self.rounds.lock().iter().flatten().cloned().collect()
+    }
+
+    pub fn wait_for_all(&self) {
+        self.ended.wait_while(&mut self.rounds.lock(), |all| all.iter().any(Option::is_some));
+    }
+}
+
+/// Rounds that [`Archive::write_history`] leaves alone until this is written or dropped.
+pub struct Share {
+    archive: Archive,
+    slot: usize,
+    rounds: Range<u64>,
+}
+
+impl Archive {
+    /// [`Archive::write_history`], which also starts threads if it is far behind. What one of them
+    /// fails to write falls back to this one, which then reports the error.
+    pub fn write_history_on_threads(&self) -> io::Result<Backlog> {
+        while let Some(share) = self.take_share() {
+            thread::Builder::new().name("history-share".into()).spawn(|| share.write())?;
+        }
+        self.write_history()
+    }
+
+    pub fn take_share(&self) -> Option<Share> {
+        let (history, logged) = (self.history(), self.certified_rounds());
+        let writing = history.writing.lock();
+        let taken = history.taken(writing.as_ref());
+        let next = (!logged.is_empty()).then(|| taken.gaps(&logged).next()).flatten()?.start;
+        let is_ahead = |it: &Range<u64>| {
+            next < it.start && !it.is_empty() && it.end < logged.end && !taken.overlaps(it)
+        };
+        let rounds =
+            self.catalog().logged.spans.iter().map(|it| it.rounds.clone()).find(is_ahead)?;
+        let mut shares = history.shares.rounds.lock();
+        let slot = shares.iter().position(Option::is_none)?;
+        shares[slot] = Some(rounds.clone());
+        Some(Share { archive: self.clone(), slot, rounds })
+    }
+}
+
+impl Share {
+    pub fn write(self) -> io::Result<()> {
+        let (archive, (part_draft, run_draft)) = (&self.archive, DRAFTS[self.slot]);
+        let (mut file, history) = (archive.create_part(part_draft)?, archive.history());
+        let (mut thinning, mut packer) = (Thinning::default(), Packer::default());
+        let (secret, mut postings, mut first_ms) = (history.index().secret(), Vec::new(), None);
+        for number in self.rounds.clone() {
+            let Some((mut round, ids, _)) = archive.read_logged(number)? else { return Ok(()) };
+            first_ms.get_or_insert(round.header.highest_time_ms());
+            thinning.apply(&mut round);
+            packer.push(&round)?;
+            post(secret, &round, &ids, &mut postings);
+            file.append(&packer.take())?;
+        }
+        file.append(&packer.finish()?)?;
+        let part = file.finish(&*history.disk, self.rounds.clone(), first_ms.unwrap_or(0))?;
+        archive.publish_part(part, run_draft, postings)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        let shares = &self.archive.history().shares;
+        shares.rounds.lock()[self.slot] = None;
+        shares.ended.notify_all();
+    }
+}
