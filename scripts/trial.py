@@ -105,6 +105,7 @@ def summary(line: str, series: bool) -> str:
     form = (
         "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
         "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
+        "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
         "rss {peak_member_rss_mib:.0f} violations {broken}"
     )
     text = form.format(**report, **report["phases"][-1], broken=len(report["violations"]))

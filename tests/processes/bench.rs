@@ -73,6 +73,12 @@ fn a_stale_close_passes_the_audit_and_its_history_gives_the_same_report() {
     assert!(report["exit_blocks"].as_u64().unwrap() >= 44);
     assert!(history.host.blocks.iter().any(|block| block.operations.contains_key("contest")));
     assert_eq!(audit_file(|_| {}), *report);
+    // The busiest member sends each of its transfers, which take over 200 bytes, to every peer.
+    assert!(report["busiest_upload_bytes_per_transfer"].as_f64().unwrap() > 200.0);
+    assert!(report["member_disk_bytes_per_transfer"].is_number());
+    let one_host_of_two = audit_file(|history| history.run.hosts = 2);
+    assert!(one_host_of_two["member_cpu_us_per_transfer"].is_null());
+    assert!(one_host_of_two["member_cores"].as_f64().unwrap() > 0.0);
 }
 
 #[test]

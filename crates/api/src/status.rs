@@ -10,6 +10,9 @@ pub struct NodeStatus {
     pub member: Status,
     pub version: String,
     pub recent: Recent,
+    /// To peers and to the other nodes of its group, since the process started.
+    #[serde(default)]
+    pub link_bytes_sent: u64,
     /// None if the system would not say.
     pub disk: Option<DiskSpace>,
     #[serde(default)]

@@ -40,6 +40,9 @@ pub struct HostRecord {
     pub failures: Vec<String>,
     /// Of this host's members, while the phases ran.
     pub member_cpu_us: u64,
+    pub member_disk_bytes: u64,
+    /// For each node, its head and what it sent over its links.
+    pub upload_bytes: Vec<(usize, u64)>,
     /// Of the driver itself, over the same time.
     pub driver_cpu_us: u64,
     pub peak_member_rss_mib: f64,

@@ -28,7 +28,11 @@ pub struct Report {
     pub unpaid_pages: Option<u64>,
     pub slowest_block_ms: u64,
     pub peak_member_rss_mib: f64,
-    pub member_cpu_us_per_transfer: f64,
+    pub member_cores: f64,
+    /// These three need both the members' hosts and the clients', and so are None for only some.
+    pub member_cpu_us_per_transfer: Option<f64>,
+    pub member_disk_bytes_per_transfer: Option<f64>,
+    pub busiest_upload_bytes_per_transfer: Option<f64>,
     pub history_bytes_per_transfer: Option<f64>,
     pub driver_cores: f64,
     pub recoveries: Vec<RecoveryReport>,
@@ -130,6 +134,13 @@ impl Report {
         let checks: f64 = heads.iter().map(|h| h.members as f64 * h.saved_in_traffic as f64).sum();
         let worst = |of: fn(&HeadSummary) -> Option<u64>| heads.iter().filter_map(of).max();
         let per = |total: u64, count: f64| if count > 0.0 { total as f64 / count } else { 0.0 };
+        let has_all = hosts.len() == run.hosts;
+        let per_check = |total: u64| (has_all && checks > 0.0).then(|| total as f64 / checks);
+        let upload = |&(head, bytes): &(usize, u64)| {
+            let saved = heads.iter().find(|it| it.head == head)?.saved_in_traffic;
+            (has_all && saved > 0).then(|| bytes as f64 / saved as f64)
+        };
+        let busiest_upload = record.upload_bytes.iter().filter_map(upload).reduce(f64::max);
         Ok(Self {
             name: workload.name.clone(),
             scale: run.scale,
@@ -143,7 +154,10 @@ impl Report {
             unpaid_pages: heads.iter().filter_map(|h| h.unpaid_pages).reduce(u64::saturating_add),
             slowest_block_ms: record.slowest_block_ms,
             peak_member_rss_mib: record.peak_member_rss_mib,
-            member_cpu_us_per_transfer: per(record.member_cpu_us, checks),
+            member_cores: per(record.member_cpu_us, workload.traffic_end_us() as f64),
+            member_cpu_us_per_transfer: per_check(record.member_cpu_us),
+            member_disk_bytes_per_transfer: per_check(record.member_disk_bytes),
+            busiest_upload_bytes_per_transfer: busiest_upload,
             history_bytes_per_transfer: heads
                 .iter()
                 .filter_map(|h| h.history_bytes_per_transfer)
@@ -197,9 +211,15 @@ impl Report {
         self.unpaid_pages.map_or(Ok(()), |pages| writeln!(f, "pages left unpaid   {pages}"))?;
         writeln!(f, "slowest block       {} ms late", self.slowest_block_ms)?;
         writeln!(f, "member memory       {:.0} MiB at most", self.peak_member_rss_mib)?;
-        writeln!(f, "member CPU          {:.1} us a transfer", self.member_cpu_us_per_transfer)?;
-        if let Some(bytes) = self.history_bytes_per_transfer {
-            writeln!(f, "history             {bytes:.0} bytes a transfer")?;
+        writeln!(f, "members' CPU        {:.2} cores", self.member_cores)?;
+        for (what, figure, unit) in [
+            ("member CPU", self.member_cpu_us_per_transfer, "us"),
+            ("member disk writes", self.member_disk_bytes_per_transfer, "bytes"),
+            ("busiest upload", self.busiest_upload_bytes_per_transfer, "bytes"),
+            ("history", self.history_bytes_per_transfer, "bytes"),
+        ] {
+            figure
+                .map_or(Ok(()), |figure| writeln!(f, "{what:20}{figure:.1} {unit} a transfer"))?;
         }
         writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)
     }

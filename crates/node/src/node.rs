@@ -141,7 +141,15 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let (stop_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, archive) = (outlets.saved.subscribe(), stored.archive);
-    let backend = Backend { calls, saved, archive, manifest, ledger, data_dir: config.data };
+    let backend = Backend {
+        calls,
+        saved,
+        archive,
+        manifest,
+        ledger,
+        data_dir: config.data,
+        link_bytes_sent: &crate::link::SENT_BYTES,
+    };
     tokio::spawn(crate::payout::write_once_settled(backend.clone(), member));
     let (stop_api, api_stopped) = oneshot::channel::<()>();
     let api =

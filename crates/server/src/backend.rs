@@ -1,5 +1,6 @@
 //! All that the server needs from its node.
 
+use std::sync::atomic::AtomicU64;
 use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
@@ -36,4 +37,5 @@ pub struct Backend {
     pub ledger: LedgerClient,
     /// For reporting free disk space.
     pub data_dir: PathBuf,
+    pub link_bytes_sent: &'static AtomicU64,
 }

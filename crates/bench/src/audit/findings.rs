@@ -124,6 +124,8 @@ impl Findings {
         sum.notes.extend(more.notes);
         sum.failures.extend(more.failures);
         sum.member_cpu_us += more.member_cpu_us;
+        sum.member_disk_bytes += more.member_disk_bytes;
+        sum.upload_bytes.extend(more.upload_bytes);
         sum.driver_cpu_us += more.driver_cpu_us;
         sum.peak_member_rss_mib = sum.peak_member_rss_mib.max(more.peak_member_rss_mib);
         sum.slowest_block_ms = sum.slowest_block_ms.max(more.slowest_block_ms);

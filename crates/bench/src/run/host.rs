@@ -74,7 +74,9 @@ impl Host<'_> {
         let (follower, meter) = (Arc::clone(stage), Arc::clone(stage));
         background.spawn(async move { ledger::follow_tip(&follower, clock).await });
         let metering = tokio::spawn(measure(meter, clock));
+        let uploads = tokio::spawn(measure_uploads(Arc::clone(stage), clock));
         let histories = self.traffic(heads, clock).await?;
+        uploads.await?;
         metering.await??;
         background.shutdown().await;
         self.finish(histories).await
@@ -276,12 +278,26 @@ async fn measure(stage: Arc<Stage>, clock: Clock) -> Result<()> {
         let (meter, mut record) = (stage.meter.lock(), stage.record.lock());
         record.usage.push(usage);
         record.peak_member_rss_mib = meter.peak_rss_mib;
-        let cpu_us = (meter.total_cpu_us(), usage::cpu_us(std::process::id()).unwrap_or(0));
-        let start_us = *at_start.get_or_insert(cpu_us);
+        let driver_us = usage::cpu_us(std::process::id()).unwrap_or(0);
+        let totals = [meter.total_cpu_us(), meter.total_written_bytes(), driver_us];
+        let start = *at_start.get_or_insert(totals);
         if at_us <= traffic_us {
-            (record.member_cpu_us, record.driver_cpu_us) =
-                (cpu_us.0 - start_us.0, cpu_us.1 - start_us.1);
+            [record.member_cpu_us, record.member_disk_bytes, record.driver_cpu_us] =
+                std::array::from_fn(|at| totals[at] - start[at]);
         }
     }
     Ok(())
+}
+
+/// Asking each of many members would itself be a load, so that is left out.
+async fn measure_uploads(stage: Arc<Stage>, clock: Clock) {
+    if stage.devnet.plan().all_machines().count() > MEMBERS_METERED_PER_S {
+        return;
+    }
+    let before = usage::uploads(&stage.devnet).await;
+    clock.sleep_until(stage.workload.traffic_end_us()).await;
+    let after = usage::uploads(&stage.devnet).await.into_iter();
+    let sent = after
+        .filter_map(|(id, bytes)| Some((id.member.head, bytes.checked_sub(*before.get(&id)?)?)));
+    stage.record.lock().upload_bytes.extend(sent);
 }

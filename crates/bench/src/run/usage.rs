@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use headwater_devnet::{Devnet, MachineId};
+use tokio::time::timeout;
 
 use crate::history::Usage;
 
 const KIB_PER_MIB: f64 = 1024.0;
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Meter {
     /// Of every process that a member has had, by member and process id.
     cpu_us: BTreeMap<(MachineId, u32), u64>,
+    written_bytes: BTreeMap<(MachineId, u32), u64>,
     pub peak_rss_mib: f64,
 }
 
@@ -22,6 +27,7 @@ impl Meter {
     pub fn read(&mut self, devnet: &Devnet, id: MachineId) -> Option<f64> {
         let pid = devnet.machine(id).pid()?;
         self.cpu_us.insert((id, pid), cpu_us(pid)?);
+        self.written_bytes.extend(written_bytes(pid).map(|bytes| ((id, pid), bytes)));
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let mib = |field: &str| {
             let kib = status.split_once(field)?.1.split_whitespace().next()?;
@@ -44,6 +50,26 @@ impl Meter {
     pub fn total_cpu_us(&self) -> u64 {
         self.cpu_us.values().sum()
     }
+
+    pub fn total_written_bytes(&self) -> u64 {
+        self.written_bytes.values().sum()
+    }
+}
+
+/// What each node that answers in time has sent over its links since it started.
+pub async fn uploads(devnet: &Devnet) -> BTreeMap<MachineId, u64> {
+    let ask = async |id: MachineId| {
+        let status = timeout(STATUS_PATIENCE, devnet.machine_client(id).ok()?.status()).await;
+        Some((id, status.ok()?.ok()?.link_bytes_sent))
+    };
+    let ids: Vec<_> = devnet.machines().map(|(id, _)| id).collect();
+    join_all(ids.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// The bytes that the process has had the system send to its disk.
+fn written_bytes(pid: u32) -> Option<u64> {
+    let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
 }
 
 /// User and system time, of all the process's threads.

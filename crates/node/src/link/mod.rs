@@ -14,5 +14,5 @@ pub use frame::frame;
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use peers::Peers;
-pub use pump::{Outbox, Remote, describe, run as pump};
+pub use pump::{Outbox, Remote, SENT_BYTES, describe, run as pump};
 pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};

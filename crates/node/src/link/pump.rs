@@ -2,7 +2,7 @@
 
 use std::io::IoSlice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -30,6 +30,9 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 /// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
 const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
+
+/// What this process has written to its links, before encryption.
+pub static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Who is at the other end.
 #[derive(Clone)]
@@ -195,6 +198,7 @@ async fn write(
         while !rest.is_empty() {
             let written = writer.write_vectored(rest).await?;
             ensure!(written > 0, "it closed the connection");
+            SENT_BYTES.fetch_add(written as u64, Relaxed);
             IoSlice::advance_slices(&mut rest, written);
         }
         writer.flush().await?;

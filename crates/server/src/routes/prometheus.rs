@@ -10,6 +10,7 @@ use headwater_api::{
 };
 use headwater_files::fingerprint;
 use headwater_http::Expiries;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::{encoding::text::encode, registry::Registry};
@@ -34,12 +35,17 @@ pub fn routes() -> Routes {
 }
 
 async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
-    let NodeStatus { member, disk, history, .. } = node_status(&app).await?;
+    let NodeStatus { member, link_bytes_sent, disk, history, .. } = node_status(&app).await?;
     let head = [("head".into(), fingerprint(app.head).into())];
     let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
     gauges.of_member(&member);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
     member.group.iter().for_each(|group| gauges.of_group(group));
+    gauges.0.register(
+        "link_sent_bytes",
+        "To peers and its group",
+        ConstCounter::new(link_bytes_sent),
+    );
     gauges.of_history(&history);
     if let Some(disk) = disk {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);

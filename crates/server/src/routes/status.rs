@@ -1,5 +1,6 @@
 //! What a member can say with no help from its peers.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::{sync::Arc, time::UNIX_EPOCH};
 
 use axum::{Extension, Json, extract::State, routing::get};
@@ -37,7 +38,9 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
     let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let history = app.backend.archive.history_status(now_ms).unwrap_or_default();
-    Ok(NodeStatus { member, version, recent: app.metrics.recent(), disk, history })
+    let (recent, link_bytes_sent) =
+        (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
+    Ok(NodeStatus { member, version, recent, link_bytes_sent, disk, history })
 }
 
 async fn manifest(State(app): Shared) -> Json<Arc<Manifest>> {
