@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{Condition, Status};
-use headwater_devnet::{MemberId, Plan, Process, Signal, wait_for};
+use headwater_devnet::{MemberId, Plan, Process, Signal, Spec, wait_for};
 use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
 use headwater_format::{Address, Body, Certificate, Entry, Hash, Output, SecretKey, ViewQuery};
 use headwater_guard::fuel_plan;
@@ -52,7 +52,10 @@ impl Watchtower {
             background(&arguments.split(' ').collect::<Vec<_>>(), &folder.path().join("log"));
         let started: Value = serde_json::from_str(&wait_for_log(&process, "token_file").await)?;
         let token = read_secret(text(&started["token_file"]).as_ref())?;
-        plan.member_mut(HONEST).tower = Some((text(&started["url"]).into(), token));
+        for machine in 0..plan.machines(HONEST).count() {
+            let tower = (text(&started["url"]).into(), token.clone());
+            plan.machine_mut(HONEST.machine(machine)).tower = Some(tower);
+        }
         Ok(Self { process, folder, _reserved: reserved })
     }
 }
@@ -64,7 +67,10 @@ struct Stage {
 
 impl Stage {
     fn plan() -> Result<Plan> {
-        let mut spec = spec(3);
+        Self::plan_with(spec(3))
+    }
+
+    fn plan_with(mut spec: Spec) -> Result<Plan> {
         spec.terms.window_blocks = WINDOW_BLOCKS;
         Plan::new(spec)
     }
@@ -224,6 +230,31 @@ async fn a_watchtower_beats_a_stale_close_after_its_own_crash() -> Result<()> {
     tower.process.stop().await?;
     let kit = ExitKit::read(&tower.folder.path().join("data/exit-kit.json"))?;
     assert!(kit.certificate.number() >= saved);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_groups_watchtower_is_fed_by_each_leader_and_answers_a_stale_close() -> Result<()> {
+    let mut plan = Stage::plan_with(Spec { groups: [HONEST].into(), ..spec(3) })?;
+    let tower = Watchtower::start(&mut plan).await?;
+    let stage = Stage::start(plan).await?;
+    let honest = stage.devnet.client(HONEST)?;
+    wait_for(None, || async { Ok(honest.hand_over().await?) }).await?;
+    // No vote waits for it.
+    tower.process.kill();
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    tower.process.start()?;
+    let has_it = || async {
+        let kit = ExitKit::read(&tower.folder.path().join("data/exit-kit.json"))?;
+        ensure!(kit.certificate.number() >= saved, "its kit is behind");
+        Ok(())
+    };
+    wait_for(Some(&tower.process), has_it).await?;
+
+    stage.kill_nodes();
+    stage.devnet.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await?;
+    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
     Ok(())
 }
 
