@@ -32,6 +32,7 @@ impl World {
         self.heal_all()?;
         for head in 0..self.heads.len() {
             self.require_progress(head)?;
+            self.require_level_groups(head)?;
             self.require_whole_history(head)?;
             if !self.heads[head].may_close && self.dice.percent(40) {
                 self.require_rest(head)?;

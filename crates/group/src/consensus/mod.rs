@@ -83,8 +83,8 @@ pub struct Consensus {
     timers: Timers,
     wake_at_us: u64,
     leading: Option<Leading>,
-    /// The term whose leader has sent this node an image, and every entry since.
-    joined: Option<u64>,
+    /// The term and seat of the leader that has sent this node an image, and every entry since.
+    joined: Option<(u64, Seat)>,
     /// Each write under way, and the library's number for it unless an image has outdated that.
     writes: VecDeque<(u64, Option<u64>)>,
     last_write: u64,
@@ -124,7 +124,7 @@ impl Consensus {
 
     /// Whether it gets each of its leader's entries.
     pub fn is_joined(&self) -> bool {
-        self.joined == Some(self.term())
+        self.joined.is_some_and(|(term, _)| term == self.term())
     }
 
     pub fn wake_at_us(&self) -> u64 {
@@ -151,6 +151,8 @@ impl Consensus {
             self.raft.raft.leader_id = INVALID_ID;
             self.timers.on_leader_gone(now_us);
         }
+        // A stream ends with its link, at both ends.
+        self.joined.take_if(|(_, leader)| *leader == seat);
         self.forget_follower(seat);
     }
 
@@ -213,7 +215,7 @@ impl Consensus {
         assert_eq!(position.term, self.term(), "an image ends in its leader's term");
         self.raft = new_raft(self.term(), self.raft.raft.vote, position);
         self.writes.iter_mut().for_each(|(_, ready)| *ready = None);
-        (self.joined, self.must_write, self.floor) = (Some(position.term), true, None);
+        (self.joined, self.must_write, self.floor) = (Some((position.term, from)), true, None);
         self.step(from, RaftMessage::bare(Kind::Append, position.term, position), now_us);
     }
 

@@ -2,7 +2,7 @@
 
 use headwater_format::{Hash, Signature};
 use headwater_group::Notice;
-use headwater_head::LinkId;
+use headwater_head::{LinkId, Status};
 
 use crate::Verdict;
 use crate::node::Node;
@@ -10,6 +10,8 @@ use crate::world::World;
 
 /// How long a group may hold a transfer for want of a leader, and a little more.
 const LEADERLESS_US: u64 = 6_000_000;
+/// A disk that was slow counts as such for half of this.
+const LEVELLING_US: u64 = 60_000_000;
 
 impl World {
     /// Whether the member that `node` belongs to neither lies nor has lost data.
@@ -64,6 +66,24 @@ impl World {
         if let (&Notice::Leads { term }, Some(group)) = (notice, self.group_mut(node)) {
             let is_first = group.led_since_us.insert(term, now_us).is_none();
             require!(P1, is_first || group.has_lost_data, "term {term} has had two leaders");
+        }
+        Ok(())
+    }
+
+    /// Once all is healed, each node of a group keeps up, though the head saves without one.
+    pub fn require_level_groups(&mut self, head: usize) -> Verdict {
+        let (saved, limit_us) = (self.heads[head].model.saved, self.now_us() + LEVELLING_US);
+        let nodes: Vec<_> = self.heads[head].groups.values().flat_map(|it| it.nodes).collect();
+        for node in nodes {
+            while !self.heads[head].may_close {
+                let status = self.status(node)?;
+                let has_slack = |it: &Status| it.group.as_ref().is_some_and(|it| it.has_slack);
+                if status.as_ref().is_some_and(|it| it.saved >= saved && has_slack(it)) {
+                    break;
+                }
+                require!(Progress, self.now_us() < limit_us, "node {node} lags: {status:?}");
+                self.run_blocks(1)?;
+            }
         }
         Ok(())
     }

@@ -262,3 +262,20 @@ fn a_group_that_was_rebuilt_from_nothing_stands_above_the_term_that_peers_rememb
         world.heal_and_finish()
     });
 }
+
+#[test]
+fn a_follower_whose_link_was_lost_joins_the_same_leader_again() -> Verdict {
+    for cut_blocks in [1, 20, 50] {
+        let (mut world, leader, [follower, other]) = grouped(setup())?;
+        cut_off(&mut world, follower, &[leader, other])?;
+        world.run_blocks(cut_blocks)?;
+        world.heal_all()?;
+        world.run_blocks(2)?;
+        assert_eq!(world.leader_of(GROUP), Some(leader));
+        wait_us(&mut world, leader)?;
+        world.require_level_groups(0)?;
+        world.inject(Fault::Pause { node: other })?;
+        assert!(wait_us(&mut world, leader)? < 20 * MS);
+    }
+    Ok(())
+}
