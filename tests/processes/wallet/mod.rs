@@ -97,6 +97,9 @@ async fn payments_outlast_a_wiped_member_and_fail_only_once_the_head_has_settled
     firm.status_when(|it| it["condition"] == "closing" || it["condition"] == "settled").await;
     let late = firm.pay("late", 1).await;
     assert_eq!((text(&late["status"]), text(&late["code"])), ("failed", "head_settled"));
+    firm.crash().await;
+    let has_status = |it: &Value| it["status"].is_string();
+    assert_eq!(firm.until(Method::GET, "/v1/payments/late", &Value::Null, has_status).await, late);
 }
 
 #[tokio::test]

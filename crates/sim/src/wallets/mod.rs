@@ -254,7 +254,15 @@ impl World {
             let (action, created_at_ms) =
                 (Action::Pay(invoice.orders[0].clone()), invoice.created_at_ms);
             match self.request(payer, Request { id: id.clone(), action, created_at_ms })? {
-                Some(Ok(report)) if report.state.is_final() => {}
+                Some(Ok(report)) if report.state.is_final() => {
+                    let look = Request { id: id.clone(), action: Action::Look, created_at_ms };
+                    let seen = self.request(payer, look)?;
+                    require!(
+                        W2,
+                        seen == Some(Ok(report)),
+                        "{id} has ended, and a look gives {seen:?}"
+                    );
+                }
                 Some(Err(Refusal::HistoryGone { .. } | Refusal::Conflict(_))) => {}
                 other => unended = Some(format!("{id} stays {other:?}")),
             }

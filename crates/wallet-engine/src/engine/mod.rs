@@ -162,7 +162,7 @@ impl<R: Rows> Engine<R> {
     /// Call it after each batch, and some twenty times a second.
     pub fn poll(&mut self, now_ms: u64) -> io::Result<Effects> {
         self.now_ms = now_ms;
-        self.advance();
+        self.advance()?;
         if matches!(self.phase, Phase::Paying) {
             self.sign_all();
         }

@@ -72,13 +72,18 @@ impl<R: Rows> Engine<R> {
         self.accounts.iter().all(|account| account.feed.has_read(read))
     }
 
+    /// The last snapshot that has been read whole, for every account.
+    pub(super) fn read_through(&self) -> u64 {
+        self.accounts.iter().map(|account| account.feed.through).min().unwrap_or(0)
+    }
+
     /// Ended ids from `first` on, as far as no other can still come before them.
     pub fn list(
         &self,
         first: Place,
         limit: usize,
     ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
-        let last = self.accounts.iter().map(|account| account.feed.through).min().unwrap_or(0);
+        let last = if matches!(self.phase, Phase::Ended) { u64::MAX } else { self.read_through() };
         let found = self.cache.list(first, last, limit)?.into_iter();
         Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
     }

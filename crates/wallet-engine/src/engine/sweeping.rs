@@ -1,6 +1,7 @@
 //! How a wallet becomes the only one that can pay, and what ends that.
 
 use std::collections::HashSet;
+use std::io;
 
 use headwater_format::limits::MAX_INPUTS;
 use headwater_mutants::mutant;
@@ -149,7 +150,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Moves on to the next phase, if this one is done.
-    pub(super) fn advance(&mut self) {
+    pub(super) fn advance(&mut self) -> io::Result<()> {
         if matches!(self.phase, Phase::Paying) && self.has_stranded_money() {
             self.start_again();
         }
@@ -182,8 +183,9 @@ impl<R: Rows> Engine<R> {
             self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
             self.attempts.has_caught_up = true;
             self.effects.notices.push(Notice::CaughtUp);
-            self.take_up_tasks();
+            self.take_up_tasks()?;
         }
+        Ok(())
     }
 
     /// Whether an account has paid out its last own entry, and has new money that only a sweep can take in.

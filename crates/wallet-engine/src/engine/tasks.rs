@@ -19,7 +19,7 @@ impl<R: Rows> Engine<R> {
             self.memory.follow(&record);
             Ok(self.report_record(record))
         } else {
-            self.take(key, &request)
+            self.take(key, &request)?
         };
         Ok(request.action.checked(reply))
     }
@@ -35,36 +35,51 @@ impl<R: Rows> Engine<R> {
     }
 
     /// For an id that is neither pending nor known to have ended.
-    fn take(&mut self, key: IdHash, request: &Request) -> Reply {
+    fn take(&mut self, key: IdHash, request: &Request) -> io::Result<Reply> {
         let (order, verdict) = match &request.action {
             Action::Pay(order) => (Some(order.clone()), None),
             Action::Cancel => (None, Some(Unpaid::Cancelled)),
             Action::Look => (None, None),
         };
         let (id, created_at_ms) = (request.id.clone(), request.created_at_ms);
-        let task = Task { key, id, order, created_at_ms, verdict };
-        let (is_look, doubt) = (request.action == Action::Look, self.doubt(&task));
-        match self.standing() {
-            Standing::StandingBy { .. } => return Err(Refusal::StandingBy),
-            Standing::CatchingUp if is_look || doubt.is_some() => return Err(Refusal::CatchingUp),
-            Standing::CatchingUp | Standing::Current => doubt.map_or(Ok(()), Err)?,
+        let (task, is_look) =
+            (Task { key, id, order, created_at_ms, verdict }, request.action == Action::Look);
+        if let Some(refusal) = self.refuse(&task, is_look) {
+            return Ok(Err(refusal));
         }
-        match self.phase {
-            _ if is_look => return Err(Refusal::NotFound),
-            Phase::Ended => return Ok(settled(task.order)),
-            Phase::Paying if self.role != Role::Command && !self.has_own_entry() => {
-                self.want_all_read();
-                return Err(Refusal::NoMoney);
-            }
-            _ if self.open.len() >= MAX_PENDING => return Err(Refusal::Busy),
-            _ => {}
+        if matches!(self.phase, Phase::Ended) {
+            let record = self.settled(task);
+            let record = if is_look { record } else { self.cache.add(key, record)?.0 };
+            return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
         self.keep(task);
         if matches!(self.phase, Phase::Paying) {
             self.enqueue(key);
         }
-        Ok(self.report_open(key))
+        Ok(Ok(self.report_open(key)))
+    }
+
+    fn refuse(&mut self, task: &Task, is_look: bool) -> Option<Refusal> {
+        let doubt = self.doubt(task);
+        match self.standing() {
+            Standing::StandingBy { .. } => Some(Refusal::StandingBy),
+            Standing::CatchingUp if is_look || doubt.is_some() => Some(Refusal::CatchingUp),
+            _ if doubt.is_some() || matches!(self.phase, Phase::Ended) => doubt,
+            _ if is_look => Some(Refusal::NotFound),
+            Standing::Current if self.role != Role::Command && !self.has_own_entry() => {
+                self.want_all_read();
+                Some(Refusal::NoMoney)
+            }
+            _ => (self.open.len() >= MAX_PENDING).then_some(Refusal::Busy),
+        }
+    }
+
+    /// History has ended without the id, which shows as much as a mark would. It is listed last.
+    fn settled(&self, task: Task) -> Record {
+        let record =
+            Record::new(Ending::Rejected(Rejection::Settled), Some(self.read_through() + 1));
+        Record { id: Some(task.id), order: task.order, ..record }
     }
 
     pub(super) fn has_own_entry(&self) -> bool {
@@ -124,19 +139,19 @@ impl<R: Rows> Engine<R> {
     }
 
     /// The wallet has caught up, so no id that is still pending is in the history that is left.
-    pub(super) fn take_up_tasks(&mut self) {
+    pub(super) fn take_up_tasks(&mut self) -> io::Result<()> {
         for key in self.open_in_order() {
             let task = &self.open[&key].task;
             if let Some(doubt) = self.doubt(task) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.decide(key, Err(doubt));
             } else if matches!(self.phase, Phase::Ended) {
-                self.counts.failed += 1;
-                self.decide(key, Ok(settled(task.order.clone())));
+                self.end(key, self.settled(task.clone()), true)?;
             } else {
                 self.enqueue(key);
             }
         }
+        Ok(())
     }
 
     pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {
@@ -196,10 +211,4 @@ impl<R: Rows> Engine<R> {
         };
         Report { order: task.order.clone(), state }
     }
-}
-
-/// History has ended without the id, which shows as much as a mark would.
-fn settled(order: Option<Order>) -> Report {
-    let ending = Ending::Rejected(Rejection::Settled);
-    Report { order, state: State::Ended { ending, snapshot: None, payout: None } }
 }
