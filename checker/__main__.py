@@ -67,6 +67,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--crowd-per-s", type=int, default=0, help="further transfers a second, all checked too")
     running.add_argument("--dust-entries", type=int, default=DUST_ENTRIES, help="idle entries, for larger checkpoints")
     running.add_argument("--groups", type=int, default=0, help="how many members are groups of three")
+    running.add_argument("--object-store", action="store_true", help="members move their history to a folder")
     running.add_argument("--tower", action="store_true", help="member 0 has a watchtower, whatever the seed")
     running.add_argument("--wallets", choices=["one", "partners", "rivals"], default="one", help="on the same accounts")
     running.add_argument("--lose-journals", action="store_true", help="damage, restore and delete wallets' journals")
@@ -83,8 +84,12 @@ def parse() -> argparse.Namespace:
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
     if arguments.command == "run" and arguments.upgrade_from and not arguments.upgrade_from.is_file():
         parser.error(f"{arguments.upgrade_from} is missing: build the release to upgrade from")
-    if arguments.command == "run" and arguments.upgrade_from and (arguments.groups or arguments.wallets != "one"):
-        parser.error("the last release has no groups and one wallet: leave out --groups and --wallets")
+    if (
+        arguments.command == "run"
+        and arguments.upgrade_from
+        and (arguments.groups or arguments.object_store or arguments.wallets != "one")
+    ):
+        parser.error("with the last release, leave out --groups, --object-store and --wallets")
     if arguments.command == "run" and arguments.ending == GROUP_ENDING and not arguments.groups:
         parser.error(f"the ending {GROUP_ENDING} needs --groups")
     return arguments
@@ -101,6 +106,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         history_mib=arguments.history_mib or plan.history_mib,
         crowd_per_s=arguments.crowd_per_s,
         dust_entries=arguments.dust_entries,
+        object_store=arguments.object_store,
         wallets=arguments.wallets,
         loses_journals=arguments.lose_journals,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),

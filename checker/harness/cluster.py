@@ -41,6 +41,7 @@ class Plan:
     crowd_per_s: int = 0
     dust_entries: int = DUST_ENTRIES
     groups: int = 0
+    object_store: bool = False
     wallets: str = "one"
     loses_journals: bool = False
     old_binary: str | None = None
@@ -61,7 +62,7 @@ class Node(Service):
         self.peer_port, self.group_port = Port(), Port()
         self.token_file = folder / "admin.token"
         self.keys: dict[str, Key] = {}
-        self.group = [self]
+        self.group, self.name = [self], GROUP_NAMES[0]
 
     @property
     def is_lone(self) -> bool:
@@ -70,10 +71,6 @@ class Node(Service):
     @property
     def mates(self) -> list["Node"]:
         return [node for node in self.group if node is not self]
-
-    @property
-    def name(self) -> str:
-        return GROUP_NAMES[self.group.index(self)]
 
 
 class Cluster:
@@ -92,7 +89,7 @@ class Cluster:
                 node = Node(
                     len(self.machines) + 1, member.index, folder / f"member-{member.index}{name}", http, recorder
                 )
-                node.group = member.group
+                node.group, node.name = member.group, name
                 node.group.append(node)
                 self.machines.append(node)
         reach = plan.members if plan.members <= PROXIED_MEMBERS else PROXIED_MEMBERS_OF_LARGE_HEAD
@@ -246,6 +243,9 @@ class Cluster:
         lines += ["[api]", f'listen = "{node.port.listen}"']
         lines += ["tokens = [", *(f'{{ file = "{home}/{s}.token", scope = "{s}" }},' for s in ("admin", "pay")), "]"]
         lines += self.node_settings()
+        if self.plan.object_store:
+            (self.folder / "store").mkdir(exist_ok=True)
+            lines += ["[history]", 'folder = "../store"']
         if self.plan.tower and identity.index == 0:
             lines += ["[tower]", f'url = "{self.tower.url}"', f'token_file = "{self.tower.folder}/token"']
         (node.folder / "node.toml").write_text("\n".join(lines) + "\n")

@@ -21,7 +21,7 @@ MILD = (*BRIEF, "full_disk", "tower_kill")
 OF_ENDPOINTS = ("ledger_stuck", "ledger_behind", "ledger_wrong")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_history", "rot_while_running")
 TWINS = ("twin", "twin_from_copy", "twin_while_paused")
-OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders")
+OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders", "replace_node")
 ALONE = (
     *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
     *("tower_old_disk", *TWINS, *OF_GROUPS),
@@ -263,6 +263,19 @@ class Faults:
 
     async def hand_over(self, node: Node) -> None:
         await node.request("POST", "/v1/group/hand-over")
+
+    async def replace_node(self, node: Node) -> None:
+        """It is retired, and a node with a new name and no data takes its place."""
+        await node.stop()
+        await self.rng.choice(node.mates).insist("/v1/group/retire", {"node": node.name})
+        for each in node.group:
+            shutil.rmtree(each.folder / "backup", ignore_errors=True)
+        self._wipe(node)
+        node.name += "x"
+        for each in node.group:
+            self.cluster.configure(each, node.group[0])
+            each.signal(signal.SIGHUP)
+        await node.start()
 
     async def kill_group(self, node: Node, loses_data: bool = False) -> None:
         await asyncio.gather(*(each.stop() for each in node.group))
