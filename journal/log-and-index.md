@@ -82,3 +82,5 @@ was tried on the fake disk.
 - **An index built past a damaged round outlived the knowledge of that damage.** After a restart it would have
   passed for proof that a saved transfer was never saved. An index now records which rounds it has in full.
 - **Sizing each segment from the last one's file** doubled the files at every restart. It now follows what was written.
+
+History has since moved out of the log, into [parts](history-parts.md) with [their own index](history-index.md).

@@ -36,9 +36,7 @@ impl FillStep {
             Self::Take { manifest, part } => archive.fill_history(&manifest, &part).map(Some),
             Self::Pause { end, for_good } => archive.pause_filling(end, for_good).map(|()| None),
         };
-        let wanted = archive.wanted_history();
-        let awaits_store =
-            wanted.as_ref().is_some_and(|it| archive.awaits_object_store(it.end - 1));
+        let (wanted, awaits_store) = (archive.wanted_history(), archive.awaits_object_store());
         FillProgress { filled, wanted, awaits_store, history_from: archive.history_from() }
     }
 }

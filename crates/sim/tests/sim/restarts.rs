@@ -295,6 +295,8 @@ fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -
     // With its spare segments and the checkpoints.
     let (bytes, rounds) = (world.setup.store.history_bytes * 3 / 4, peaks[0].1);
     assert!(peaks.iter().all(|peak| peak.0 <= bytes && peak.1 <= 2 * rounds), "{peaks:?}");
+    // A lap's peak depends on where parts end.
+    assert!(peaks[4].0 <= peaks[0].0.max(peaks[1].0) * 3 / 2, "{peaks:?}");
     world.exit(0)
 }
 

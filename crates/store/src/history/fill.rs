@@ -73,9 +73,11 @@ impl Archive {
         self.wanted(&self.history().filling.lock())
     }
 
-    /// Whether peers should not yet be asked for that round.
-    pub fn awaits_object_store(&self, round: u64) -> bool {
-        self.history().remote.lock().is_asked_first(round)
+    /// Whether peers should not be asked yet. This goes by the hole, as the store does, and not by
+    /// what is wanted of it: or each would wait for the other.
+    pub fn awaits_object_store(&self) -> bool {
+        let hole = self.newest_hole();
+        hole.is_some_and(|hole| self.history().remote.lock().is_asked_first(hole.end - 1))
     }
 
     fn wanted(&self, filling: &Option<Filling>) -> Option<Range<u64>> {

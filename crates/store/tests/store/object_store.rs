@@ -101,6 +101,21 @@ fn a_new_disk_takes_whole_parts_from_its_store() {
 }
 
 #[test]
+fn peers_go_on_past_the_stores_newest_round_until_they_have_given_a_part() {
+    let past = Past::new(Head::busy(), 200);
+    let new = past.newcomer();
+    new.archive.use_object_store(|| {});
+    assert!(new.archive.awaits_object_store());
+    let hole = new.archive.newest_hole().unwrap();
+    new.archive.object_store_cannot_give(hole.end - 1..hole.end, true);
+    let offer = past.head.archive.offer_history(hole.end - 2..hole.end).unwrap();
+    let Offer::Part(part) = offer else { panic!("{offer:?}") };
+    assert_eq!(new.archive.fill_history(&MANIFEST, &part).unwrap(), Filled::Some);
+    assert_eq!(new.archive.newest_hole(), Some(hole), "the store sees no change");
+    assert!(!new.archive.awaits_object_store());
+}
+
+#[test]
 fn history_expires_only_when_both_clocks_agree() {
     let mut past = Past::new(Head::busy(), 600);
     let (now_ms, keep_ms) = (past.head.state.header().time_ms, 300);
