@@ -18,17 +18,17 @@ groups:
           summary: Work has waited for {{ $value | humanizeDuration }}.
 
       - alert: HeadwaterWaitingForMember
-        expr: headwater_waiting_for == 1 and ignoring (member) headwater_stall_seconds > 15
+        expr: (headwater_waiting_for * ignoring (name) group_left (name) headwater_member_name) == 1 and ignoring (member, name) headwater_stall_seconds > 15
         labels: { severity: ticket }
         annotations:
-          summary: The head waits for member {{ $labels.member }}.
+          summary: The head waits for {{ $labels.name }}.
 
       - alert: HeadwaterPeerUnreachable
-        expr: headwater_unreachable == 1 unless ignoring (member, condition) headwater_condition{condition=~"closing|settled"} == 1
+        expr: (headwater_unreachable * ignoring (name) group_left (name) headwater_member_name) == 1 unless ignoring (member, name, condition) headwater_condition{condition=~"closing|settled"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: There is no link to member {{ $labels.member }}.
+          summary: There is no link to {{ $labels.name }}.
 
       - alert: HeadwaterNoSlack
         expr: headwater_group_slack == 0 unless ignoring (condition) headwater_condition{condition="settled"} == 1

@@ -872,6 +872,7 @@ components:
         group: { oneOf: [{ $ref: "#/components/schemas/GroupStatus" }, { type: "null" }] }
         version: { type: string }
         recent: { $ref: "#/components/schemas/Recent" }
+        names: { type: array, items: { type: [string, "null"] } }
         link_bytes_sent: { $ref: "#/components/schemas/Count" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         history: { $ref: "#/components/schemas/HistoryStatus" }

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, pretty_json, read_json, read_key, replace, write_new};
 use headwater_format::{MemberCard, MemberKeys, PublicKey, SecretKey, Signature, VERSION};
-use headwater_node::{GROUP_SIZE, check_peer_address};
+use headwater_node::{GROUP_SIZE, check_name, check_peer_address};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_with::{OneOrMany, Same, serde_as};
@@ -30,6 +30,9 @@ enum Step {
         /// The public key of the funds key, as `headwater keygen` printed it.
         #[arg(long, value_name = "PUBLIC_KEY")]
         funds: PublicKey,
+        /// The firm's name, for the other firms' status and alerts. Not signed.
+        #[arg(long)]
+        name: Option<String>,
         /// Where peers will reach this member. A group gives three, with commas between.
         /// Not signed, so it can change.
         #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
@@ -49,6 +52,8 @@ enum Step {
 #[serde(deny_unknown_fields)]
 struct CardFile {
     version: u8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     #[serde_as(as = "OneOrMany<Same>")]
     address: Vec<String>,
     keys: MemberKeys,
@@ -62,6 +67,11 @@ impl CardFile {
         let (card, name): (Self, _) = (read_json(path)?, path.display());
         ensure!(card.version == VERSION, "{name} is from another version of headwater");
         check_addresses(&card.address).with_context(|| format!("{name}: `address`"))?;
+        card.name
+            .as_deref()
+            .map(check_name)
+            .transpose()
+            .with_context(|| format!("{name}: `name`"))?;
         Ok(card)
     }
 
@@ -79,16 +89,23 @@ impl CardFile {
     }
 }
 
-/// A finished card, and its member's addresses.
-pub fn read_card(path: &Path) -> Result<(MemberCard, Vec<String>)> {
+pub struct FinishedCard {
+    pub card: MemberCard,
+    pub name: Option<String>,
+    pub addresses: Vec<String>,
+}
+
+pub fn read_card(path: &Path) -> Result<FinishedCard> {
     let file = CardFile::read(path)?;
-    Ok((file.proven(path)?, file.address))
+    Ok(FinishedCard { card: file.proven(path)?, name: file.name, addresses: file.address })
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (file, card, next) = match args.step {
-        Step::New { file, head_key, fuel_key, funds, address } => {
+        Step::New { file, head_key, fuel_key, funds, name, address } => {
+            name.as_deref().map(check_name).transpose().context("--name")?;
             let card = draft(&read_key(&head_key)?, &read_key(&fuel_key)?, funds, address)?;
+            let card = CardFile { name, ..card };
             write_new(&file, pretty_json(&card), Readers::Anyone)?;
             (file, card, "Take it to the funds key, and run `headwater card sign` there.")
         }
@@ -125,7 +142,15 @@ fn draft(
         "the head, fuel and funds keys must all differ: make each with `headwater keygen`"
     );
     let (head_proof, fuel_proof) = (keys.prove(head), keys.prove(fuel));
-    Ok(CardFile { version: VERSION, address, keys, head_proof, fuel_proof, funds_proof: None })
+    Ok(CardFile {
+        version: VERSION,
+        name: None,
+        address,
+        keys,
+        head_proof,
+        fuel_proof,
+        funds_proof: None,
+    })
 }
 
 fn check_addresses(addresses: &[String]) -> Result<()> {

@@ -11,7 +11,7 @@ use headwater_ledger_net::LedgerClient;
 use headwater_node::{GROUP_SIZE, check_peer_address, member_of};
 use serde_json::json;
 
-use super::card::read_card;
+use super::card::{FinishedCard, read_card};
 use crate::output::Output;
 
 const TEMPLATE: &str = include_str!("node.template.toml");
@@ -57,12 +57,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let fuel_key = read_key(&folder.join("fuel.key"))?;
     let member = member_of(&manifest, &read_key(&folder.join("head.key"))?, &fuel_key)?;
     LedgerClient::new(&args.ledger, args.ledger_ca_file.as_deref()).context("--ledger")?;
-    let mut addresses = BTreeMap::new();
+    let (mut addresses, mut names) = (BTreeMap::new(), BTreeMap::new());
     for path in &args.cards {
-        let (card, address) = read_card(path)?;
+        let FinishedCard { card, name, addresses: address } = read_card(path)?;
         let listed = manifest.members.iter().position(|listed| listed.keys == card.keys);
         let peer = listed.with_context(|| format!("{} is not in the manifest", path.display()))?;
         addresses.insert(peer, address);
+        names.extend(name.map(|name| (peer, format!("{peer} = {}\n", quoted(&name)))));
     }
     if let Some(missing) = (0..manifest.members.len()).find(|peer| !addresses.contains_key(peer)) {
         anyhow::bail!("member {missing}'s card is missing: give every card, your own too");
@@ -84,7 +85,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             .replace("$DATA", &format!("data{}", node.suffix))
             .replace("$LISTEN", &node.listen.to_string())
             .replace("$API", &node.api.to_string())
-            .replace("$GROUP", &node.group_table);
+            .replace("$GROUP", &node.group_table)
+            // Last, as a name may look like any of the others.
+            .replace("$NAMES", &names.values().cloned().collect::<String>());
         write_new(&file, text, Readers::Anyone)?;
         files.push(file.display().to_string());
     }

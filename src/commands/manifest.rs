@@ -69,7 +69,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let manifest = match args.step {
         Step::Show { file } => read_manifest(&file)?,
         Step::New { cards, ledger, ledger_ca_file, out: file, terms } => {
-            let members = cards.iter().map(|path| Ok(read_card(path)?.0)).collect::<Result<_>>()?;
+            let members =
+                cards.iter().map(|path| Ok(read_card(path)?.card)).collect::<Result<_>>()?;
             let ledger = ledger_id(&ledger, ledger_ca_file).context("--ledger")?;
             let terms = Terms {
                 window_blocks: terms.window_blocks,

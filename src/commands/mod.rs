@@ -19,6 +19,7 @@ mod keygen;
 mod ledger;
 mod manifest;
 mod node;
+mod overview;
 mod pay;
 mod payout;
 mod receipt;
@@ -58,6 +59,7 @@ commands! {
     Group => group,
     Address => address,
     Status => status,
+    Overview => overview,
     Balance => balance,
     Pay => pay,
     Deposit => deposit,

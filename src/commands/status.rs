@@ -2,7 +2,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use headwater_client::api::{
-    Condition, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus,
+    Condition, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus,
     PeerReport, Recent, Status,
 };
 use headwater_files::fingerprint;
@@ -30,21 +30,24 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn rows(NodeStatus { member: status, recent, disk, history, .. }: &NodeStatus) -> Vec<Row> {
-    let (member, members) = (status.member, status.members);
+fn rows(node: &NodeStatus) -> Vec<Row> {
+    let NodeStatus { member: status, recent, disk, history, .. } = node;
+    let (member, members) = (node.name_of(status.member), status.members);
     let mut rows = vec![
-        ("head", format!("{} (member {member} of {members})", fingerprint(status.head))),
+        ("head", format!("{} ({member}, one of {members})", fingerprint(status.head))),
         ("condition", condition(status)),
     ];
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
     // Under load some member is always a moment behind.
     if status.condition != Condition::Saving {
-        rows.extend(list(&status.waiting_for).map(|members| ("waiting for", members)));
-        rows.extend(status.owed.iter().map(|debt| ("", debt.to_string())));
-        rows.extend(status.peer_reports.iter().map(|report| ("peer says", peer_report(report))));
+        rows.extend(list(&status.waiting_for, node).map(|members| ("waiting for", members)));
+        rows.extend(status.owed.iter().map(|debt| ("", owes(debt, node))));
+        rows.extend(
+            status.peer_reports.iter().map(|report| ("peer says", peer_report(report, node))),
+        );
     }
     rows.extend(status.group.iter().flat_map(group_rows));
-    rows.extend(list(&status.unreachable).map(|members| ("no link to", members)));
+    rows.extend(list(&status.unreachable, node).map(|members| ("no link to", members)));
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
     }
@@ -106,12 +109,16 @@ fn group_rows(group: &GroupStatus) -> Vec<Row> {
     [("group", slack.to_owned())].into_iter().chain(group.nodes.iter().map(node)).collect()
 }
 
-fn peer_report(PeerReport { member, standing }: &PeerReport) -> String {
+fn owes(debt: &Debt, node: &NodeStatus) -> String {
+    format!("{} owes {}", node.name_of(debt.member), debt.what.in_words())
+}
+
+fn peer_report(PeerReport { member, standing }: &PeerReport, node: &NodeStatus) -> String {
     let cannot_vote = (!standing.can_vote).then(|| "it cannot sign or hold now".to_owned());
     let closes = standing.closes_in_blocks.map(|blocks| format!("it closes in {blocks} blocks"));
-    let debts = standing.owed.iter().map(ToString::to_string);
+    let debts = standing.owed.iter().map(|debt| owes(debt, node));
     let said: Vec<_> = cannot_vote.into_iter().chain(debts).chain(closes).collect();
-    format!("member {member}: {}", said.join("; "))
+    format!("{}: {}", node.name_of(*member), said.join("; "))
 }
 
 fn extent(first: u64, history: &HistoryStatus) -> String {
@@ -174,8 +181,8 @@ fn ledger_rows(status: &Status, ledger: &LedgerStatus) -> Vec<Row> {
     rows
 }
 
-fn list(members: &[usize]) -> Option<String> {
-    let names: Vec<_> = members.iter().map(|member| format!("member {member}")).collect();
+fn list(members: &[usize], node: &NodeStatus) -> Option<String> {
+    let names: Vec<_> = members.iter().map(|&member| node.name_of(member)).collect();
     (!names.is_empty()).then(|| names.join(", "))
 }
 

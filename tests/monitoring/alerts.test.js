@@ -26,7 +26,7 @@ async function scrape(pattern) {
     const labelled = await (await fetch(`${me.url}/metrics`, { headers })).text();
     assert.doesNotMatch(labelled, /^headwater_\w+( |\{(?!head="))/m, "each series names its head");
     const text = labelled.replaceAll(/head="[^"]*",?/g, "").replaceAll("{}", "");
-    const samples = text.match(/^headwater_.*/gm).map((line) => line.split(" "));
+    const samples = text.match(/^headwater_.*/gm).map((line) => line.split(/ (?=\S+$)/));
     if (pattern.test(text)) return Object.fromEntries(samples);
   }
   assert.fail(`/metrics never matched ${pattern}`);

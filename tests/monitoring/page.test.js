@@ -163,6 +163,8 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   await sees(page, "#ledger", "Too old");
   await sees(page, "#disk", "Low");
   await looksWhole(page, "halted");
+  status.names[3] = markup;
+  await sees(page, "#headline", `Halted: waiting for ${markup} and member 7`);
   status.ledger.needs_fuel = false;
   await sees(page, "#fuel", "once it is final");
   Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });

@@ -21,7 +21,12 @@ fn start_card(root: &Path, firm: usize, address: &str) -> PathBuf {
     run(&folder, "keygen fuel.key");
     let funds = run(&folder, "keygen offline/funds.key");
     let funds = text(&funds["public_key"]);
-    run(&folder, &format!("card new card.json --funds {funds} --address {address}"));
+    run(
+        &folder,
+        &format!(
+            "card new card.json --name Müller&Söhne-{firm} --funds {funds} --address {address}"
+        ),
+    );
     folder
 }
 
@@ -75,7 +80,9 @@ async fn a_lone_node_and_a_group_open_a_head() {
     for (machine, (node, token)) in machines.zip(&nodes) {
         let client = Client::new(&machine.api_url(), token, None).unwrap();
         let is_saving = || async {
-            let status = client.status().await?.member;
+            let status = client.status().await?;
+            assert_eq!(status.name_of(1), "Müller&Söhne-1");
+            let status = status.member;
             let is_whole = status.group.as_ref().is_none_or(|group| group.has_slack);
             let is_right = status.member == machine.id.member && is_whole;
             ensure!(status.condition == Condition::Saving && is_right, "{status:?}");
@@ -125,6 +132,7 @@ fn a_mistake_in_the_configuration_names_its_field() {
         ("\"manifest.json\"", "\"missing.json\"", "`manifest`: cannot read"),
         ("\n1 = ", "\n2 = ", "`peers.2`: members are numbered from 0 to 1"),
         ("\n1 = \"", "\n1 = \"http://", "`peers.1`"),
+        ("Söhne-1", "Söhne\\u001b[2J", "`names.1`: a name has"),
         ("ledger = \"http://", "ledger = \"ftp://", "`ledger`"),
         ("scope = \"pay\"", "scope = \"all\"", "`api.tokens[1].scope`"),
         ("\"pay.token\"", "\"missing.token\"", "missing.token"),

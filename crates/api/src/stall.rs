@@ -1,7 +1,5 @@
 //! Who owes what in a stall, as a member sees it and as its peers tell it.
 
-use std::fmt;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -31,19 +29,18 @@ pub struct Debt {
     pub what: Owed,
 }
 
-impl fmt::Display for Debt {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let what = match self.what {
-            Owed::Greeting => "a link",
-            Owed::Seal => "a seal",
-            Owed::Signature => "a signature",
-            Owed::Hold => "a hold",
-            Owed::FinalHeight => "its word on a final block",
-            Owed::TailSeal => "the seal for its transfers",
-            Owed::DepositProposal => "its approval of a deposit",
-            Owed::CheckpointProposal => "its checkpoint",
-        };
-        write!(f, "member {} owes {what}", self.member)
+impl Owed {
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::Greeting => "a link",
+            Self::Seal => "a seal",
+            Self::Signature => "a signature",
+            Self::Hold => "a hold",
+            Self::FinalHeight => "its word on a final block",
+            Self::TailSeal => "the seal for its transfers",
+            Self::DepositProposal => "its approval of a deposit",
+            Self::CheckpointProposal => "its checkpoint",
+        }
     }
 }
 

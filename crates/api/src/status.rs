@@ -8,6 +8,9 @@ use crate::Status;
 pub struct NodeStatus {
     #[serde(flatten)]
     pub member: Status,
+    /// By member: the firms' names, as this node's operator has them.
+    #[serde(default)]
+    pub names: Vec<Option<String>>,
     pub version: String,
     pub recent: Recent,
     /// To peers and to the other nodes of its group, since the process started.
@@ -17,6 +20,12 @@ pub struct NodeStatus {
     pub disk: Option<DiskSpace>,
     #[serde(default)]
     pub history: HistoryStatus,
+}
+
+impl NodeStatus {
+    pub fn name_of(&self, member: usize) -> String {
+        self.names.get(member).cloned().flatten().unwrap_or_else(|| format!("member {member}"))
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

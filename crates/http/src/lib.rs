@@ -22,7 +22,7 @@ pub use dial::client_builder;
 pub use expiry::{Dependency, Expiries, Expiry};
 pub use listener::Listener;
 pub use pool::{Pool, Share};
-pub use server::Server;
+pub use server::{Server, raise_open_file_limit};
 pub use supervisor::on_hangup;
 pub use tls::TlsFiles;
 pub use token::{Token, TokenId, bearer};

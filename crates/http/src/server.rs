@@ -14,6 +14,11 @@ const USUAL_OPEN_FILES: u64 = 1024;
 /// Callers with no token get a quarter as many connections as the tokens, and at least this many.
 const LEAST_STRANGERS: usize = 32;
 
+/// Returns how many files this process may then have open.
+pub fn raise_open_file_limit() -> u64 {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_OPEN_FILES)
+}
+
 /// Listening, but not yet answering. Binding first shows a bad configuration before other work.
 pub struct Server {
     listener: Listener,
@@ -31,8 +36,7 @@ impl Server {
     pub async fn bind(config: &ServerConfig) -> anyhow::Result<Self> {
         let access = Access::load(&config.tokens)?;
         let listener = Listener::bind(config.listen, config.tls.as_ref()).await?;
-        let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(USUAL_OPEN_FILES);
-        Ok(Self { listener, access, limits: config.limits.within(open_files) })
+        Ok(Self { listener, access, limits: config.limits.within(raise_open_file_limit()) })
     }
 
     /// At each SIGHUP, reads `api.tokens` from this TOML file again, and the files that it names.

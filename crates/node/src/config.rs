@@ -15,6 +15,7 @@ use crate::GroupConfig;
 use crate::history::HistoryConfig;
 use crate::link::{Addresses, MAX_ADDRESSES};
 
+const MAX_NAME_CHARS: usize = 64;
 const MAX_CORES: usize = 256;
 const MAX_DEFAULT_CORES: usize = 8;
 const HISTORY_MIB: std::ops::RangeInclusive<u64> = 16..=1 << 30;
@@ -41,6 +42,9 @@ pub struct Config {
     /// A `host:port`, or a list of them, by member number.
     #[serde_as(as = "BTreeMap<Same, OneOrMany<Same>>")]
     pub peers: BTreeMap<String, Vec<String>>,
+    /// The firms' names, by member number.
+    #[serde(default)]
+    pub names: BTreeMap<String, String>,
     pub api: ServerConfig,
     pub group: Option<GroupConfig>,
     pub tower: Option<TowerConfig>,
@@ -75,6 +79,7 @@ pub struct Setup {
     pub head_key: SecretKey,
     pub fuel_key: SecretKey,
     pub addresses: Addresses,
+    pub names: Vec<Option<String>>,
 }
 
 impl Setup {
@@ -103,7 +108,12 @@ impl Setup {
             Ok((peer.with_context(|| format!("`peers.{number}`"))?, addresses.clone()))
         });
         let addresses = addresses.collect::<Result<_>>()?;
-        Ok(Self { config, manifest, member, head_key, fuel_key, addresses })
+        let mut names = vec![None; manifest.members.len()];
+        for (number, name) in &config.names {
+            let named = check_name(name).and_then(|()| check_number(number, names.len()));
+            names[named.with_context(|| format!("`names.{number}`"))?] = Some(name.clone());
+        }
+        Ok(Self { config, manifest, member, head_key, fuel_key, addresses, names })
     }
 }
 
@@ -137,9 +147,24 @@ pub fn member_of(manifest: &Manifest, head_key: &SecretKey, fuel_key: &SecretKey
     Ok(member)
 }
 
+/// Names come from other firms' cards, and go into terminals, pages and metrics' labels.
+pub fn check_name(name: &str) -> Result<()> {
+    // Escaping changes only what is unprintable, and quotes.
+    let is_plain = name.replace('\'', "").escape_debug().eq(name.chars().filter(|&c| c != '\''));
+    ensure!(
+        (1..=MAX_NAME_CHARS).contains(&name.chars().count()) && is_plain,
+        "a name has 1 to {MAX_NAME_CHARS} printable characters, and no double quote or backslash"
+    );
+    Ok(())
+}
+
+fn check_number(number: &str, members: usize) -> Result<usize> {
+    let member = number.parse().ok().filter(|&member| member < members);
+    member.with_context(|| format!("members are numbered from 0 to {}", members - 1))
+}
+
 fn check_peer(number: &str, addresses: &[String], members: usize) -> Result<usize> {
-    let peer = number.parse().ok().filter(|&peer| peer < members);
-    let peer = peer.with_context(|| format!("members are numbered from 0 to {}", members - 1))?;
+    let peer = check_number(number, members)?;
     ensure!(addresses.len() <= MAX_ADDRESSES, "list at most {MAX_ADDRESSES} addresses");
     addresses.iter().try_for_each(|address| check_peer_address(address).map(drop))?;
     Ok(peer)

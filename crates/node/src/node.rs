@@ -59,7 +59,7 @@ fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
 }
 
 async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
-    let Setup { config, manifest, member, head_key, fuel_key, addresses } = setup;
+    let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
     let (new_addresses, addresses) = watch::channel(addresses);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
@@ -143,6 +143,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let (saved, archive) = (outlets.saved.subscribe(), stored.archive);
     let backend = Backend {
         calls,
+        names,
         saved,
         archive,
         manifest,

@@ -33,6 +33,8 @@ pub struct Backend {
     pub saved: watch::Receiver<u64>,
     pub archive: Archive,
     pub manifest: Arc<Manifest>,
+    /// By member.
+    pub names: Vec<Option<String>>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
     /// For reporting free disk space.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 pub use backend::{Backend, Call};
 use headwater_http::{Limits, Scope, Server, access, extract, problem};
+pub use routes::page::overview_page;
 
 use crate::app::App;
 

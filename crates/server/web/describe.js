@@ -9,8 +9,11 @@ const GIB = 2 ** 30;
 const whole = (value) => BigInt(value).toLocaleString("en");
 const rough = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
-const named = (members) =>
-  `member${members.length === 1 ? "" : "s"} ${new Intl.ListFormat("en").format(members.map(String))}`;
+const listed = (items) => new Intl.ListFormat("en").format(items);
+const named = (members, { names }) =>
+  members.some((member) => names[member])
+    ? listed(members.map((member) => names[member] ?? `member ${member}`))
+    : `member${members.length === 1 ? "" : "s"} ${listed(members.map(String))}`;
 
 export function duration(ms) {
   if (ms < 10_000) return `${(ms / 1000).toFixed(1)} s`;
@@ -22,7 +25,7 @@ export function duration(ms) {
 export function describe(status) {
   const fingerprint = status.head.slice(0, 40).match(/.{5}/g).join("-");
   return {
-    identity: `Member ${status.member} · head ${fingerprint}`,
+    identity: `${sentence(named([status.member], status))} · head ${fingerprint}`,
     verdict: verdict(status),
     members: Array.from({ length: status.members }, (_, index) => member(status, index)),
     nodes: status.group?.nodes.map((one) => node(status.group, one)) ?? [],
@@ -48,16 +51,16 @@ const OWED = {
   checkpoint_proposal: "its checkpoint",
 };
 
-const owes = ({ member, what }) => `${named([member])} owes ${OWED[what] ?? what}`;
+const owes = ({ member, what }, status) => `${named([member], status)} owes ${OWED[what] ?? what}`;
 const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 
-function peerReport({ member, can_vote, owed, closes_in_blocks }) {
+function peerReport({ member, can_vote, owed, closes_in_blocks }, status) {
   const said = [
     !can_vote && "it cannot sign or hold now",
-    ...owed.map(owes),
+    ...owed.map((debt) => owes(debt, status)),
     closes_in_blocks !== null && `it closes the head in ${counted(closes_in_blocks, "block")}`,
   ];
-  return `${sentence(named([member]))} says: ${said.filter(Boolean).join("; ")}.`;
+  return `${sentence(named([member], status))} says: ${said.filter(Boolean).join("; ")}.`;
 }
 
 const lacksSlack = ({ group, condition }) => group && !group.has_slack && condition !== "settled";
@@ -65,11 +68,11 @@ const lacksSlack = ({ group, condition }) => group && !group.has_slack && condit
 function verdict(status) {
   const [tone, state, meaning] = condition(status);
   const late = awaited(status);
-  const headline = late.length > 0 ? `${state}: waiting for ${named(late)}` : state;
+  const headline = late.length > 0 ? `${state}: waiting for ${named(late, status)}` : state;
   const sentences = [
     meaning,
-    ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt))}.`),
-    ...status.peer_reports.map(peerReport),
+    ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt, status))}.`),
+    ...status.peer_reports.map((report) => peerReport(report, status)),
     lacksSlack(status) && "The group has no slack: losing another node can stop the head.",
     status.obstacle && `This member is held up: ${status.obstacle}.`,
     status.history.missing_snapshots > 0 &&
@@ -83,14 +86,14 @@ function verdict(status) {
   return { tone: shown, headline, explanation: sentences.filter(Boolean).join(" ") };
 }
 
-function condition({ condition, unreachable, halted, stall_ms }) {
+function condition({ condition, unreachable, names, halted, stall_ms }) {
   switch (condition) {
     case "saving":
       return ["good", "Saving", "Every member is linked, and nothing is overdue."];
     case "stalled":
       if (stall_ms >= 1000) return ["bad", "Stalled", `Work has waited for ${duration(stall_ms)}.`];
       if (unreachable.length > 0) {
-        const meaning = `No link to ${named(unreachable)}. Nothing new is saved without everyone.`;
+        const meaning = `No link to ${named(unreachable, { names })}. Nothing new is saved without everyone.`;
         return ["warn", "A member is out of reach", meaning];
       }
       return ["warn", "Held up", "New transfers will wait."];
@@ -118,7 +121,7 @@ function member(status, index) {
     isAwaited && "awaited",
     isCut && "no link",
   ];
-  const text = [`Member ${index}`, ...notes.filter(Boolean)].join(" · ");
+  const text = [sentence(named([index], status)), ...notes.filter(Boolean)].join(" · ");
   if (status.condition === "settled") return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };

@@ -1,26 +1,15 @@
 // Writes to the page. All that comes from the node goes in as text.
 
 import { describe } from "./describe.js";
+import { find, showHeadline, write } from "./session.js";
 
 const RATE_SAMPLES = 60;
 const RATE_HEIGHT = 20;
 const rates = [];
 
-export const find = (selector) => document.querySelector(selector);
-
-/** Leaves equal text alone, so that it stays selected and is not read out again. */
-function write(selector, text) {
-  if (find(selector).textContent !== text) find(selector).textContent = text;
-}
-
-export function showSignIn(error) {
-  find("main").hidden = find("#cards").hidden = true;
-  find("#sign-in").hidden = false;
-  document.title = "Headwater";
+export function clear() {
+  find("#cards").hidden = true;
   write("#identity", "");
-  write("#details", "");
-  write("#sign-in-error", error);
-  find("#token").focus();
 }
 
 export function showStatus(status) {
@@ -36,22 +25,15 @@ export function showStatus(status) {
   }
   plotRate(status.recent.saved_per_s);
   find("#cards").hidden = false;
-  find("main").classList.remove("stale");
 }
 
 /** Old figures stay, greyed. Links and countdowns go, since old ones would mislead. */
 export function showSilence(explanation) {
   showVerdict({ tone: "bad", headline: "Node unreachable", explanation }, [], [], null);
-  find("main").classList.add("stale");
 }
 
-function showVerdict({ tone, headline, explanation }, members, nodes, countdown) {
-  find("#sign-in").hidden = true;
-  find("main").hidden = false;
-  document.title = `${headline} · Headwater`;
-  find("#verdict").dataset.tone = tone;
-  write("#headline", headline);
-  write("#explanation", explanation);
+function showVerdict(verdict, members, nodes, countdown) {
+  showHeadline(verdict);
   find("#members").replaceChildren(...members.map(chip));
   find("#nodes").replaceChildren(...nodes.map(chip));
   find("#nodes").hidden = nodes.length === 0;

@@ -4,7 +4,7 @@ mod balances;
 mod control;
 mod funding;
 mod health;
-mod page;
+pub mod page;
 mod payments;
 mod prometheus;
 mod rounds;

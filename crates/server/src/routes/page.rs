@@ -1,9 +1,9 @@
-//! The status page. Its files hold no data and need no token; the script asks `/v1/status`.
+//! A member's status page, and the overview of many. Their files hold no data and need no token.
 
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::routing::get;
+use axum::{Router, routing::get};
 
 use crate::app::Routes;
 
@@ -12,8 +12,9 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 6] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
+const FILES: [(&str, &str, &str); 7] = [
+    ("/web/session.js", SCRIPT, include_str!("../../web/session.js")),
+    ("/web/overview.js", SCRIPT, include_str!("../../web/overview.js")),
     ("/web/page.css", "text/css; charset=utf-8", include_str!("../../web/page.css")),
     ("/web/icon.svg", "image/svg+xml", include_str!("../../web/icon.svg")),
     ("/web/main.js", SCRIPT, include_str!("../../web/main.js")),
@@ -22,7 +23,17 @@ const FILES: [(&str, &str, &str); 6] = [
 ];
 
 pub fn routes() -> Routes {
-    FILES.into_iter().fold(Routes::new(), |routes, (path, content_type, text)| {
+    with_index(include_str!("../../web/index.html"))
+}
+
+/// Its script asks `/v1/heads`, which the caller must serve.
+pub fn overview_page() -> Router {
+    with_index(include_str!("../../web/overview.html"))
+}
+
+fn with_index<S: Clone + Send + Sync + 'static>(index: &'static str) -> Router<S> {
+    let files = FILES.into_iter().chain([("/", "text/html; charset=utf-8", index)]);
+    files.fold(Router::new(), |routes, (path, content_type, text)| {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, POLICY),

@@ -35,10 +35,13 @@ pub fn routes() -> Routes {
 }
 
 async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
-    let NodeStatus { member, link_bytes_sent, disk, history, .. } = node_status(&app).await?;
+    let status = node_status(&app).await?;
+    let names: Vec<_> = (0..status.member.members).map(|it| status.name_of(it)).collect();
+    let NodeStatus { member, link_bytes_sent, disk, history, .. } = status;
     let head = [("head".into(), fingerprint(app.head).into())];
     let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
     gauges.of_member(&member);
+    gauges.of_names(names);
     member.ledger.iter().for_each(|ledger| gauges.of_ledger(ledger));
     member.group.iter().for_each(|group| gauges.of_group(group));
     gauges.0.register(
@@ -89,6 +92,14 @@ impl Gauges {
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
         let in_transit = status.withdrawals_in_transit;
         self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
+    }
+
+    fn of_names(&mut self, names: Vec<String>) {
+        let family = Family::<_, Gauge>::default();
+        for (member, name) in names.into_iter().enumerate() {
+            family.get_or_create(&[("member", member.to_string()), ("name", name)]).set(1);
+        }
+        self.0.register("member_name", "Always 1, to be joined by member", family);
     }
 
     fn of_group(&mut self, group: &GroupStatus) {

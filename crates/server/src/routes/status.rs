@@ -40,7 +40,15 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     let history = app.backend.archive.history_status(now_ms).unwrap_or_default();
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
-    Ok(NodeStatus { member, version, recent, link_bytes_sent, disk, history })
+    Ok(NodeStatus {
+        member,
+        names: app.backend.names.clone(),
+        version,
+        recent,
+        link_bytes_sent,
+        disk,
+        history,
+    })
 }
 
 async fn manifest(State(app): Shared) -> Json<Arc<Manifest>> {

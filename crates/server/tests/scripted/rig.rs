@@ -56,6 +56,7 @@ impl Rig {
         let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
         let backend = Backend {
             calls: send,
+            names: Vec::new(),
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
             archive: archive.clone(),

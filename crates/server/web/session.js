@@ -1,0 +1,112 @@
+// What both pages share: holds the token, and asks for news once a second.
+
+import { duration } from "./describe.js";
+
+const POLL_MS = 1000;
+const TIMEOUT_MS = 4000;
+const TOKEN_KEY = "headwater-token";
+
+/** Each change of token starts a new watch, and ends the one before. */
+let currentWatch = 0;
+let answeredAt = null;
+let page = null;
+
+export const find = (selector) => document.querySelector(selector);
+
+/** Leaves equal text alone, so that it stays selected and is not read out again. */
+export function write(selector, text) {
+  if (find(selector).textContent !== text) find(selector).textContent = text;
+}
+
+export function showHeadline({ tone, headline, explanation }) {
+  find("#sign-in").hidden = true;
+  find("main").hidden = false;
+  document.title = `${headline} · Headwater`;
+  find("#verdict").dataset.tone = tone;
+  write("#headline", headline);
+  write("#explanation", explanation);
+}
+
+function showSignIn(error) {
+  page.clear();
+  find("main").hidden = true;
+  find("#sign-in").hidden = false;
+  document.title = "Headwater";
+  write("#details", "");
+  write("#sign-in-error", error);
+  find("#token").focus();
+}
+
+/** Browsers can forbid storage. The token then lasts until a reload. */
+function withStorage(use) {
+  try {
+    return use(sessionStorage);
+  } catch {
+    return null;
+  }
+}
+
+function signOut(error = "") {
+  currentWatch++;
+  answeredAt = null;
+  withStorage((storage) => storage.removeItem(TOKEN_KEY));
+  showSignIn(error);
+}
+
+async function poll(token) {
+  if (!/^[!-~]+$/.test(token)) return signOut("A token is one word: the contents of its file.");
+  withStorage((storage) => storage.setItem(TOKEN_KEY, token));
+  const thisWatch = ++currentWatch;
+  while (thisWatch === currentWatch) {
+    const { status, isDenied, trouble } = await ask(token);
+    if (thisWatch !== currentWatch) return;
+    if (isDenied) return signOut("This node does not know that token.");
+    if (status) {
+      answeredAt = Date.now();
+      page.show(status);
+    } else {
+      const age = answeredAt && `The figures below are ${duration(Date.now() - answeredAt)} old. `;
+      page.showSilence(`${trouble} ${age ?? ""}Still trying.`);
+    }
+    find("main").classList.toggle("stale", !status);
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  }
+}
+
+async function ask(token) {
+  try {
+    const response = await fetch(page.path, {
+      headers: { authorization: `Bearer ${token}` },
+      cache: "no-store",
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    if (response.status === 401) return { isDenied: true };
+    const body = await response.json();
+    if (response.ok) return { status: body };
+    return { trouble: `It gives no status: ${body.error.message}.` };
+  } catch {
+    return { trouble: "This page gets no answer from it, so the head's state is not known." };
+  }
+}
+
+function start() {
+  const linked = /^#token=(.+)$/.exec(location.hash)?.[1];
+  // Keeps the token out of the address bar, and so out of screenshots and copied links.
+  if (linked) history.replaceState(null, "", location.pathname);
+  const token = linked ?? withStorage((storage) => storage.getItem(TOKEN_KEY));
+  if (token) poll(token);
+  else signOut();
+}
+
+/** Starts a page, which gives its `path`, and how to `show`, `showSilence` and `clear`. */
+export function watch(which) {
+  page = which;
+  find("#sign-in").addEventListener("submit", (event) => {
+    event.preventDefault();
+    poll(find("#token").value.trim());
+    event.target.reset();
+  });
+  find("#sign-out").addEventListener("click", () => signOut());
+  addEventListener("hashchange", start);
+  start();
+}

@@ -1,0 +1,73 @@
+//! The operator's list of heads.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use headwater_client::Client;
+use headwater_files::read_toml;
+use headwater_http::{ServerConfig, Token};
+use headwater_node::check_name;
+use serde::Deserialize;
+
+use super::row::Row;
+
+const MAX_HEADS: usize = 5_000;
+const PATIENCE: Duration = Duration::from_secs(4);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    heads: Vec<Listed>,
+    api: Option<ServerConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listed {
+    name: String,
+    url: String,
+    token_file: PathBuf,
+    ca_file: Option<PathBuf>,
+}
+
+pub struct HeadList {
+    pub heads: Vec<Head>,
+    pub api: Option<ServerConfig>,
+}
+
+pub struct Head {
+    name: String,
+    client: Client,
+}
+
+impl HeadList {
+    pub fn read(path: &Path) -> Result<Self> {
+        let File { heads, mut api } = read_toml(path)?;
+        ensure!(heads.len() <= MAX_HEADS, "list at most {MAX_HEADS} heads");
+        headwater_http::raise_open_file_limit();
+        let folder = path.parent().unwrap_or(Path::new(""));
+        api.iter_mut().for_each(|api| api.resolve_paths(folder));
+        let head = |(at, listed): (usize, Listed)| {
+            Head::new(listed, folder).with_context(|| format!("{}: `heads[{at}]`", path.display()))
+        };
+        Ok(Self { heads: heads.into_iter().enumerate().map(head).collect::<Result<_>>()?, api })
+    }
+}
+
+impl Head {
+    fn new(Listed { name, url, token_file, ca_file }: Listed, folder: &Path) -> Result<Self> {
+        check_name(&name)?;
+        let (token, ca_file) =
+            (Token::read(&folder.join(token_file))?, ca_file.map(|it| folder.join(it)));
+        Ok(Self { name, client: Client::new(&url, token.secret(), ca_file.as_deref())? })
+    }
+
+    pub async fn ask(&self) -> Row {
+        match tokio::time::timeout(PATIENCE, self.client.status()).await {
+            Ok(Ok(status)) => Row::new(&self.name, &status),
+            Ok(Err(error)) => Row::silent(&self.name, &error.to_string()),
+            Err(_) => Row::silent(&self.name, "no answer in time"),
+        }
+    }
+}
