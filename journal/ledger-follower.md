@@ -50,9 +50,14 @@ It is renewed only by a tip that is new to the follower, from an endpoint that s
 two stuck endpoints on different forks would otherwise take turns, and a restart or a second URL would make any old tip look new.
 It counts from when the query was sent, by whichever clock has run further.
 
-The price is up to one block time with no holds after each start, where 0.4 had none. Keeping the lease on disk would
-avoid that, but needs a write for each block, and a clock that can be trusted across a reboot. A group hides the gap,
-as its followers keep their own leases.
+The price was up to one block time with no holds after each start, where 0.4 had none. We first accepted that, as
+keeping the lease seemed to need a clock that can be trusted across a reboot. Tests with 200 ms blocks hid the cost.
+With 20 s blocks, a kill of all members stalled the head for 7 to 8 s where it had taken 1, and an empty disk for 10 to 17 s.
+
+So the lease is now written to a file at each block, with the kernel's boot id, and is taken up only within the same
+boot. There both clocks still mean what they did, and the restarted process knows no more than one that never stopped.
+Trusting the wall clock across a reboot was turned down: a machine with no clock chip starts at the time that it
+stopped. A reboot or an empty disk still costs up to a block. A group hides that, as its other nodes keep their own leases.
 
 A ledger that makes no block for 5 block times now stalls every head, though it answers. That is intended: it cannot be
 told from a stuck endpoint.

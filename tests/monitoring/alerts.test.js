@@ -73,6 +73,8 @@ test("the rules use only metrics that a member gives", () => {
   const used = readFileSync(RULES, "utf8").match(/headwater_\w+/g);
   // A devnet has no TLS. tests/processes/upkeep.rs reads that one.
   given.add(EXPIRY);
+  // It is absent until history has been seen to grow.
+  given.add("headwater_disk_full_in_days");
   const missing = used.filter((name) => !given.has(name));
   assert.deepEqual(missing, []);
 });

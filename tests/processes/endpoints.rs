@@ -130,6 +130,8 @@ async fn a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it() -> Re
     let stuck = OtherLedger::copy_of(&net).await?;
     net.member(member(1)).kill();
     relay.switch_to(&stuck.url);
+    // As after a reboot. By the stuck endpoint's block time, the old lease would last for hours.
+    std::fs::remove_file(net.folder(member(1)).join("data/lease"))?;
     net.member(member(1)).start()?;
     net.ledger_admin()?.set_block_ms(200).await?;
 
@@ -145,6 +147,18 @@ async fn a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it() -> Re
     }
     relay.switch_to(&net.plan().ledger_url());
     net.save(member(0), &transfer).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restarted_member_saves_before_the_next_block() -> Result<()> {
+    let net = Net::funded(spec(2)).await;
+    net.ledger_admin()?.set_block_ms(3_600_000).await?;
+    net.send(0, 1, 5).await;
+    net.member(member(1)).kill();
+    net.member(member(1)).start()?;
+    net.send(0, 1, 5).await;
+    assert_eq!(net.balance(member(1)).await?, DEPOSIT + 10);
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{BlockRef, HeadView};
 use headwater_mutants::mutant;
 
@@ -22,6 +23,16 @@ pub struct Sighting {
     /// The query's, which is what `view.final_erased` speaks of.
     pub known_final: Option<BlockRef>,
     pub view: HeadView,
+    /// The last renewal of the process that ran before this one, if both clocks have run since.
+    pub inherited: Option<Renewal>,
+}
+
+/// An endpoint was seen to move to a new tip.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Renewal {
+    /// When the query left.
+    pub sent: Now,
+    pub final_height: u64,
 }
 
 /// Why there is no lease.
@@ -48,8 +59,7 @@ pub struct Follower {
     tips: VecDeque<BlockRef>,
     /// What each endpoint showed last.
     endpoint_tips: BTreeMap<usize, BlockRef>,
-    /// When the query left that last saw an endpoint move to a new tip.
-    moved: Option<Now>,
+    renewal: Option<Renewal>,
     first_sent: Option<Now>,
     is_finality_broken: bool,
 }
@@ -72,7 +82,7 @@ impl Follower {
             newest: None,
             tips: VecDeque::new(),
             endpoint_tips: BTreeMap::new(),
-            moved: None,
+            renewal: None,
             first_sent: None,
             is_finality_broken: false,
         }
@@ -96,10 +106,14 @@ impl Follower {
             return Err(Unusable::Behind);
         }
 
+        let final_height = view.last_final.height;
+        let inherited = sighting.inherited.filter(|it| it.final_height <= final_height);
+        self.renewal = self.renewal.or(inherited.filter(|it| lasts(it.sent, sent, view.block_ms)));
         // An endpoint's first tip may be of any age, even if it is higher than all others.
         let has_moved = before.map_or(mutant("lease-from-first-view"), |tip| tip != view.tip);
         if (is_new && has_moved) || mutant("lease-without-new-block") {
-            self.moved = Some(self.moved.filter(|it| it.mono_us > sent.mono_us).unwrap_or(sent));
+            let later = self.renewal.filter(|it| it.sent.mono_us > sent.mono_us);
+            self.renewal = later.or(Some(Renewal { sent, final_height }));
         }
         if is_new {
             if self.tips.len() == REMEMBERED_TIPS {
@@ -109,7 +123,7 @@ impl Follower {
         }
         self.first_sent.get_or_insert(sent);
         self.is_finality_broken |= erases_final;
-        self.least.final_height = view.last_final.height;
+        self.least.final_height = final_height;
         let &HeadView { tip, last_final, block_ms, .. } = view;
         self.newest = Some(Newest { endpoint, sent, tip, last_final, block_ms });
         Ok(())
@@ -135,18 +149,26 @@ impl Follower {
     /// Holds while the view in use is under [`LEASE_BLOCKS`] block times old.
     pub fn lease(&self, now: Now) -> Result<(), Lapse> {
         let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
-        let is_recent = |then| age_ms(then, now) < newest.block_ms.saturating_mul(LEASE_BLOCKS);
-        match self.moved {
-            Some(moved) if is_recent(moved) => Ok(()),
+        let is_recent = |then| lasts(then, now, newest.block_ms);
+        match self.renewal {
+            Some(renewal) if is_recent(renewal.sent) => Ok(()),
             _ if is_recent(newest.sent) => Err(Lapse::NoNewBlock),
             _ => Err(Lapse::NoAnswer),
         }
     }
 
+    pub fn renewal(&self) -> Option<Renewal> {
+        self.renewal
+    }
+
     /// The time since the tip was last seen to move, or else was first seen.
     pub fn lag_ms(&self, now: Now) -> u64 {
-        self.moved.or(self.first_sent).map_or(0, |then| age_ms(then, now))
+        self.renewal.map(|it| it.sent).or(self.first_sent).map_or(0, |then| age_ms(then, now))
     }
+}
+
+fn lasts(then: Now, now: Now, block_ms: u64) -> bool {
+    age_ms(then, now) < block_ms.saturating_mul(LEASE_BLOCKS)
 }
 
 /// The boot clock stands still while a virtual machine is paused, and the wall clock can be set

@@ -8,10 +8,12 @@ mod stamp;
 #[cfg(test)]
 mod tests;
 
-pub use follower::{Follower, LEASE_BLOCKS, Lapse, Sighting};
+pub use follower::{Follower, LEASE_BLOCKS, Lapse, Renewal, Sighting};
 pub use stamp::{Stamp, Unusable};
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub struct Now {
     /// From a clock that never goes back, and runs through suspends.
     pub mono_us: u64,

@@ -36,7 +36,7 @@ fn follower() -> Follower {
 fn ask(follower: &Follower, endpoint: usize, ledger: &Ledger, time: u64) -> Sighting {
     let (fuel, known_final) = (testkit::key("fuel", 0).public(), follower.known_final());
     let query = ViewQuery { head: HeadId([0; 32]), fuel, events_after: 0, known_final };
-    Sighting { endpoint, sent: at(time), known_final, view: ledger.view(&query) }
+    Sighting { endpoint, sent: at(time), known_final, view: ledger.view(&query), inherited: None }
 }
 
 fn see(it: &mut Follower, endpoint: usize, ledger: &Ledger, time: u64) -> Result<(), Unusable> {
@@ -61,6 +61,20 @@ fn a_start_gives_no_lease_until_the_tip_moves() {
     }
     see(&mut follower, 0, &chain(31), 3).unwrap();
     assert_eq!(follower.lease(at(3)), Ok(()));
+}
+
+#[test]
+fn a_restart_keeps_the_rest_of_the_lease_unless_the_endpoint_is_behind_it() {
+    let inherited = following(30).renewal();
+    let restarted = |blocks, time| {
+        let mut follower = follower();
+        follower.take(&Sighting { inherited, ..ask(&follower, 0, &chain(blocks), time) }).unwrap();
+        follower
+    };
+    assert_eq!(restarted(30, 3).lease(at(5)), Ok(()));
+    assert_eq!(restarted(31, 3).lease(at(6)), Err(Lapse::NoNewBlock));
+    assert_eq!(restarted(31, 6).lease(at(6)), Err(Lapse::NoNewBlock));
+    assert_eq!(restarted(29, 3).lease(at(3)), Err(Lapse::NoNewBlock));
 }
 
 #[test]

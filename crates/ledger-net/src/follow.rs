@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::LedgerClient;
+use crate::{LeaseFile, LedgerClient};
 
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
@@ -67,7 +67,13 @@ async fn poll(
                 // A stuck endpoint may answer at once, for ever.
                 sleep_until(began + LONGEST_RETRY.min(Duration::from_millis(view.block_ms))).await;
             }
-            break Sighting { endpoint, sent, known_final: query.known_final, view };
+            break Sighting {
+                endpoint,
+                sent,
+                known_final: query.known_final,
+                view,
+                inherited: None,
+            };
         };
         seen = Some(Seen::from(&sighting.view));
         queries.mark_unchanged();
@@ -105,6 +111,7 @@ pub struct Views {
     client: LedgerClient,
     query: ViewQuery,
     follower: Follower,
+    lease_file: Option<LeaseFile>,
     /// Started by the first call that waits.
     polls: Option<Polls>,
     queries: watch::Sender<Option<ViewQuery>>,
@@ -121,9 +128,14 @@ impl Views {
             client: client.expecting(least),
             query: ViewQuery { head, fuel, events_after: u64::MAX, known_final: None },
             follower: Follower::new(least),
+            lease_file: None,
             polls: None,
             queries: watch::Sender::new(None),
         }
+    }
+
+    pub fn with_lease_file(self, file: LeaseFile) -> Self {
+        Self { lease_file: Some(file), ..self }
     }
 
     /// Its answers are from the same ledger, and no older than the last view.
@@ -148,7 +160,10 @@ impl Views {
             polls
         });
         loop {
-            let sighting = polls.next().await.expect("the queries' sender is alive");
+            let mut sighting = polls.next().await.expect("the queries' sender is alive");
+            if let Some(file) = &mut self.lease_file {
+                file.pass(&mut sighting);
+            }
             let was_broken = self.follower.is_finality_broken();
             let taken = self.follower.take(&sighting);
             if self.follower.is_finality_broken() && !was_broken {

@@ -6,6 +6,7 @@ mod client;
 mod endpoints;
 mod follow;
 mod journal;
+mod lease_file;
 mod miner;
 mod offers;
 mod routes;
@@ -23,6 +24,7 @@ pub use headwater_ledger::{
     HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
     TransferStatus, Violation,
 };
+pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::start_offering;
 pub use server::{DEFAULT_OFFERS_PER_S, LedgerServer, ServerOptions};

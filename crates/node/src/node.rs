@@ -10,7 +10,7 @@ use headwater_files::fingerprint;
 use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::Server;
-use headwater_ledger_net::{LedgerClient, Polls, Stamp, start_offering};
+use headwater_ledger_net::{LeaseFile, LedgerClient, Polls, Stamp, start_offering};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -134,7 +134,8 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         to_tower: watch::Sender::default(),
     };
     let queries = outlets.queries.subscribe();
-    tokio::spawn(ledger::follow(Polls::start(&ledger, &queries), inputs.clone()));
+    let lease_file = LeaseFile::open(&config.data, least);
+    tokio::spawn(ledger::follow(Polls::start(&ledger, &queries), lease_file, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }

@@ -67,7 +67,8 @@ impl World {
         if this.lies {
             self.heads[this.head].plot.blinker(&mut view);
         }
-        let sighting = Sighting { endpoint: 0, sent, known_final: query.known_final, view };
+        let sighting =
+            Sighting { endpoint: 0, sent, known_final: query.known_final, view, inherited: None };
         let delay_us = self.dice.up_to(self.setup.block_us() / 5);
         self.schedule(node, delay_us, Task::Event(Event::Ledger(Box::new(sighting))));
     }

@@ -11,7 +11,7 @@ use headwater_files::KIT_FILE;
 use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::{Listener, TlsFiles, Token};
-use headwater_ledger_net::{Follower, LedgerClient, Views};
+use headwater_ledger_net::{Follower, LeaseFile, LedgerClient, Stamp, Views};
 use tokio::sync::watch;
 
 use crate::follow::keep_guard;
@@ -48,10 +48,11 @@ impl Tower {
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, listen, tls, token } = config;
         let vault = Vault::open(&data, &manifest)?;
+        let lease_file = LeaseFile::open(&data, Stamp::known_from(&manifest, None));
         Ok(Self {
             listener: Listener::bind(listen, tls.as_ref()).await?,
             token,
-            views: Views::new(&ledger, &manifest, fuel_key.public()),
+            views: Views::new(&ledger, &manifest, fuel_key.public()).with_lease_file(lease_file),
             guard: Guard::new(manifest.clone(), fuel_key, None),
             kit_path: data.join(KIT_FILE),
             keeper: Arc::new(Keeper::new(manifest, vault)),

@@ -1,0 +1,68 @@
+//! Lets a restarted process use what is left of its lease, so that it need not wait for a block.
+//!
+//! A lease passes on only within one boot, where the boot clock still measures its age. So the
+//! file needs no sync, and without it the process only waits.
+
+use std::path::{Path, PathBuf};
+
+use headwater_follower::{Follower, Renewal, Sighting, Stamp};
+
+const FILE: &str = "lease";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+pub struct LeaseFile {
+    path: PathBuf,
+    boot: Option<String>,
+    inherited: Option<Renewal>,
+    /// Sees what the process's own follower sees, and so has the same lease.
+    follower: Follower,
+}
+
+impl LeaseFile {
+    pub fn open(folder: &Path, least: Stamp) -> Self {
+        let (path, boot) = (folder.join(FILE), std::fs::read_to_string(BOOT_ID).ok());
+        let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
+        Self { path, boot, inherited, follower: Follower::new(least) }
+    }
+
+    /// Adds the lease of the process before this one, and keeps any that `sighting` gives.
+    pub fn pass(&mut self, sighting: &mut Sighting) {
+        sighting.inherited = self.inherited;
+        let before = self.follower.renewal();
+        let _ = self.follower.take(sighting);
+        let renewal = self.follower.renewal().filter(|it| Some(*it) != before);
+        if let (Some(boot), Some(renewal)) = (self.boot.clone(), renewal) {
+            let path = self.path.clone();
+            tokio::task::spawn_blocking(move || {
+                std::fs::write(path, borsh::to_vec(&(boot, renewal))?)
+            });
+        }
+    }
+}
+
+fn read(path: &Path) -> Option<(String, Renewal)> {
+    borsh::from_slice(&std::fs::read(path).ok()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_follower::Now;
+    use headwater_ledger::testkit::LEDGER_ID;
+
+    use super::*;
+
+    #[test]
+    fn only_a_whole_file_of_this_boot_gives_a_lease() {
+        let folder = tempfile::tempdir().unwrap();
+        let inherited_from = |bytes: &[u8]| {
+            std::fs::write(folder.path().join(FILE), bytes).unwrap();
+            LeaseFile::open(folder.path(), Stamp { ledger: LEDGER_ID, final_height: 0 }).inherited
+        };
+        let renewal = Renewal { sent: Now { mono_us: 1, wall_ms: 2 }, final_height: 3 };
+        let of = |boot: String| borsh::to_vec(&(boot, renewal)).unwrap();
+        let whole = of(std::fs::read_to_string(BOOT_ID).unwrap());
+        assert_eq!(inherited_from(&whole), Some(renewal));
+        assert_eq!(inherited_from(&whole[..whole.len() - 1]), None);
+        assert_eq!(inherited_from(&of("another boot".into())), None);
+    }
+}
