@@ -205,3 +205,61 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Answer, EntryId, Output, SecretKey};
+
+    use super::*;
+
+    /// Has caught up with a head in which it has one entry.
+    fn paying(folder: &std::path::Path, signer: Signer, keeper: Keeper) -> Core {
+        let contents = Contents::of_cache(folder, HeadId([1; 32])).unwrap();
+        let mut core = Core::new(Role::Service, vec![signer], contents, keeper).unwrap();
+        let mut events =
+            vec![Event::Status(HeadStatus { is_settled: false, valid_from: 0, valid_until: 9 })];
+        while core.wallet.standing() != Standing::Current {
+            events.drain(..).for_each(|event| core.wallet.handle(0, event).unwrap());
+            let Effects { questions, transfers, .. } = core.wallet.poll(0).unwrap();
+            let saved = transfers.iter().map(|(tag, _)| (*tag, Answer::Saved { snapshot: 2 }));
+            events.push(Event::Answers(saved.collect()));
+            events.extend(questions.into_iter().map(|question| match question {
+                Question::Entries { account, sweep } => {
+                    let coins = vec![Coin { id: EntryId([2; 32]), amount: 100 }];
+                    Event::Entries { account, sweep, snapshot: 1, coins }
+                }
+                _ => Event::Feed {
+                    account: 0,
+                    page: Page { items: vec![], next: "2".into(), through: 1, is_last: true },
+                },
+            }));
+        }
+        core
+    }
+
+    #[test]
+    fn nothing_is_sent_or_answered_unless_its_order_is_written() {
+        for is_written in [true, false] {
+            let (folder, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
+            let address = Address::owner_only(key.public());
+            let keeper = Box::new(move |_: &mut Wallet, effects: &Effects| {
+                assert_eq!(effects.tasks.len(), 1);
+                is_written.then_some(()).context("the disk is full")
+            });
+            let core = paying(folder.path(), Signer { key, address }, keeper);
+
+            let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(1), oneshot::channel());
+            let action = Action::Pay(Order { from: address, output: Output::new(5, address) });
+            let request = Request { id: "a".into(), action, created_at_ms: None };
+            assert!(messages.try_send(Message::Requests(vec![request], caller)).is_ok());
+            drop(messages);
+            let ((transfers, mut sent), (questions, _asked)) =
+                (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            let has_run = core.work(inbox, Outlets { transfers, questions }).is_ok();
+            assert_eq!(
+                [has_run, sent.try_recv().is_ok(), reply.try_recv().is_ok()],
+                [is_written; 3]
+            );
+        }
+    }
+}

@@ -7,7 +7,6 @@
 mod command;
 mod config;
 mod core;
-mod desk;
 mod incoming;
 mod journal;
 mod link;
@@ -17,6 +16,7 @@ mod remote;
 mod report;
 mod routes;
 mod service;
+mod state;
 mod time;
 mod webhook;
 

@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::desk::Desk;
+use crate::state::ServiceState;
 use crate::{RemoteWallet, Time};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -37,12 +37,12 @@ struct Account {
 }
 
 /// Ends when the core does.
-pub async fn stand_by(desk: &Desk, partner: &RemoteWallet) -> Option<()> {
+pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<()> {
     let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
     let mut complaint = String::new();
     loop {
-        let standing = desk.core.inspect(|wallet| wallet.standing()).await?;
-        let has_member = desk.core.members.link.borrow().member.is_some();
+        let standing = service.core.inspect(|wallet| wallet.standing()).await?;
+        let has_member = service.core.members.link.borrow().member.is_some();
         if !matches!(standing, Standing::StandingBy { .. }) || !has_member {
             due = Instant::now() + jittered(patience);
         } else {
@@ -54,9 +54,9 @@ pub async fn stand_by(desk: &Desk, partner: &RemoteWallet) -> Option<()> {
                     let cursors = accounts
                         .into_iter()
                         .filter_map(|(name, it)| Some((name, it.webhook_cursor?)));
-                    cursors.for_each(|(name, cursor)| desk.delivered.set(&name, cursor));
+                    cursors.for_each(|(name, cursor)| service.delivered.set(&name, cursor));
                     let why =
-                        hand_over(desk, partner).await.err().map(|error| format!("{error:#}"));
+                        hand_over(service, partner).await.err().map(|error| format!("{error:#}"));
                     if let Some(why) = why.filter(|why| *why != complaint) {
                         warn!(why, "the partner does not take a pending order");
                         complaint = why;
@@ -69,7 +69,7 @@ pub async fn stand_by(desk: &Desk, partner: &RemoteWallet) -> Option<()> {
                         |it| format!("it is {}", it.role),
                     );
                     warn!(why, "taking over, as the partner is not paying");
-                    desk.core.tell(Event::TakeOver).await;
+                    service.core.tell(Event::TakeOver).await;
                     // Two that reach the head but not each other would take turns for ever.
                     patience = LONGEST_PATIENCE.min(patience * 2);
                 }
@@ -81,15 +81,15 @@ pub async fn stand_by(desk: &Desk, partner: &RemoteWallet) -> Option<()> {
 }
 
 /// Sends on what this wallet took before it was replaced. Each stays here until history shows its end.
-async fn hand_over(desk: &Desk, partner: &RemoteWallet) -> Result<()> {
+async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()> {
     let pending =
-        desk.core.inspect(|wallet| wallet.list_pending(MAX_LIMIT)).await.context("stopping")?;
+        service.core.inspect(|wallet| wallet.list_pending(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
     for (Task { id, order, created_at_ms, verdict, .. }, _) in pending {
         let created_at = created_at_ms.map(Time);
         let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
             Some(order) => {
-                let (account, output) = (desk.name_of(order.from), order.output);
+                let (account, output) = (service.name_of(order.from), order.output);
                 let path = if output.to_main_ledger { "/v1/withdrawals" } else { "/v1/payments" };
                 partner.request(Method::POST, path).json(&json!({
                     "id": id,

@@ -10,9 +10,9 @@ use headwater_wallet_engine::{Effects, Role};
 use tracing::{error, warn};
 
 use crate::core::{Core, Wallet};
-use crate::desk::Desk;
 use crate::partner::stand_by;
 use crate::routes::router;
+use crate::state::ServiceState;
 use crate::webhook::Delivered;
 use crate::{Journal, Setup};
 
@@ -56,13 +56,13 @@ impl Service {
         let Self { setup, server, core, damage, delivered } = self;
         let accounts = setup.addresses();
         let serving = async |core| {
-            let desk = Arc::new(Desk { core, accounts, damage, delivered });
-            let router = router(server.access(), desk.clone());
+            let service = Arc::new(ServiceState { core, accounts, damage, delivered });
+            let router = router(server.access(), service.clone());
             let background = async {
                 let standing_by =
-                    OptionFuture::from(setup.partner.as_ref().map(|it| stand_by(&desk, it)));
+                    OptionFuture::from(setup.partner.as_ref().map(|it| stand_by(&service, it)));
                 let posting =
-                    OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&desk)));
+                    OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&service)));
                 tokio::join!(standing_by, posting, pending::<()>())
             };
             tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }

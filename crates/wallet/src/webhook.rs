@@ -24,9 +24,9 @@ use tokio::time::sleep;
 use tracing::error;
 
 use crate::Time;
-use crate::desk::Desk;
 use crate::incoming::{self, Incoming};
 use crate::questions::api_error;
+use crate::state::ServiceState;
 
 const CURSORS_FILE: &str = "webhook.json";
 const LEAST_SECRET_BYTES: usize = 24;
@@ -65,25 +65,25 @@ impl Webhook {
     }
 
     /// Ends when the core does.
-    pub async fn deliver_all(&self, desk: &Desk) {
+    pub async fn deliver_all(&self, service: &ServiceState) {
         let accounts = join_all(
-            desk.accounts.iter().map(|(name, address)| self.deliver(desk, name, *address)),
+            service.accounts.iter().map(|(name, address)| self.deliver(service, name, *address)),
         );
-        tokio::select! { _ = accounts => {}, () = desk.delivered.keep_saving() => {} }
+        tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
     }
 
-    async fn deliver(&self, desk: &Desk, name: &str, address: Address) -> Option<()> {
+    async fn deliver(&self, service: &ServiceState, name: &str, address: Address) -> Option<()> {
         let (mut reading, mut posting) =
             (Retry::new("the feed", INTERVAL), Retry::new("the webhook", LONGEST_PAUSE));
         let (delivered, is_paying) =
-            (&desk.delivered, || desk.core.inspect(|it| it.standing() == Standing::Current));
+            (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
         loop {
             if !is_paying().await? {
                 sleep(INTERVAL).await;
                 continue;
             }
             let page = incoming::read(
-                &desk.core.members,
+                &service.core.members,
                 (name, address),
                 delivered.get(name),
                 MAX_LIMIT,

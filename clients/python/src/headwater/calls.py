@@ -1,8 +1,9 @@
 """One request and its reply, to a member or to a wallet service."""
 
+import os
 import random
-from collections.abc import Iterator, Mapping
-from typing import TypeVar
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Self, TypeVar
 from urllib.parse import quote
 
 from pydantic import ValidationError
@@ -13,6 +14,29 @@ from .nodes import Nodes
 from .replies import ErrorBody
 
 _Reply = TypeVar("_Reply", bound=Model)
+
+
+class Connected:
+    """Holds connections until it is closed, or its `with` block ends."""
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        self._nodes = Nodes(url, token, ca_file, timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._nodes.close()
 
 
 def call(

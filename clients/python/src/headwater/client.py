@@ -1,15 +1,12 @@
 """One member's HTTP API."""
 
-import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Self
 
 from .address import Address
-from .calls import call, pauses_s, segment
+from .calls import Connected, call, pauses_s, segment
 from .errors import HeadwaterError
-from .nodes import Nodes
 from .proofs import Manifest
 from .receipt import Receipt
 from .replies import (
@@ -62,30 +59,11 @@ class Undecided(_Delivery):
     last: Answer | HeadwaterError
 
 
-class Client:
+class Client(Connected):
     """Safe to share between threads. `timeout_s` is on top of any wait that a call asks for.
 
     `url` may be several, in a list or with commas between them: nodes that all know the token.
     """
-
-    def __init__(
-        self,
-        url: str | Sequence[str],
-        token: str,
-        *,
-        ca_file: str | os.PathLike[str] | None = None,
-        timeout_s: float = 30,
-    ) -> None:
-        self._nodes = Nodes(url, token, ca_file, timeout_s)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        self._nodes.close()
 
     def status(self) -> Status:
         return call(self._nodes, Status, "/v1/status")

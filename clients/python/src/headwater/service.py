@@ -2,17 +2,15 @@
 
 import base64
 import hmac
-import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Literal, Self
+from typing import Literal
 
 from pydantic import AwareDatetime, ConfigDict, Field
 
-from .calls import call, pauses_s, segment
+from .calls import Connected, call, pauses_s, segment
 from .errors import HeadwaterError, require
 from .model import AddressField, Amount, Hex32, Model, SparseModel
-from .nodes import Nodes
 from .replies import Problem
 
 _PAGE_ITEMS = 1000
@@ -106,30 +104,11 @@ class _WebhookBody(Model):
     data: Incoming
 
 
-class WalletService:
+class WalletService(Connected):
     """Safe to share between threads. `url` may be two: a wallet and its partner.
 
     No error means that a payment failed, and every call is safe to repeat.
     """
-
-    def __init__(
-        self,
-        url: str | Sequence[str],
-        token: str,
-        *,
-        ca_file: str | os.PathLike[str] | None = None,
-        timeout_s: float = 30,
-    ) -> None:
-        self._nodes = Nodes(url, token, ca_file, timeout_s)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        self._nodes.close()
 
     def pay(self, order: Order, timeout_s: float = 60) -> Report:
         """Sends the order until its report is final, or time is up."""

@@ -17,7 +17,7 @@ use reading::Feed;
 use sweeping::Phase;
 
 /// How often the cache is told how far it has got. A crash costs this much reading.
-const SAVE_INTERVAL_MS: u64 = 5000;
+const SAVE_INTERVAL_MS: u64 = 1000;
 const PAYOUTS_INTERVAL_MS: u64 = 500;
 
 struct Account {

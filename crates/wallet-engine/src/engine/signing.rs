@@ -179,8 +179,8 @@ impl<R: Rows> Engine<R> {
         clock.time_ms = clock.time_ms.max(time_ms);
         let later = self.early.split_off(&(clock.time_ms.saturating_add(1), 0, IdHash([0; 16])));
         let due = std::mem::replace(&mut self.early, later);
-        let pause_ms = if due.is_empty() { 2 * clock.pause_ms } else { 0 };
-        clock.pause_ms = pause_ms.clamp(FIRST_NUDGE_PAUSE_MS, LONGEST_NUDGE_PAUSE_MS);
+        let longer_ms = (2 * clock.pause_ms).clamp(FIRST_NUDGE_PAUSE_MS, LONGEST_NUDGE_PAUSE_MS);
+        clock.pause_ms = if due.is_empty() { longer_ms } else { 0 };
         clock.needs_nudge = !self.early.is_empty();
         clock.question.rest_until(if clock.needs_nudge { self.now_ms + clock.pause_ms } else { 0 });
         due.into_iter().for_each(|(.., key)| self.enqueue(key));
@@ -257,7 +257,7 @@ impl<R: Rows> Engine<R> {
         let pays =
             self.learn(Spend { from, transfer: saved.id, snapshot, inputs, outputs }, true)?;
         self.accounts[flight.account].feed.expect(saved.id, pays);
-        if self.clock.pause_ms == FIRST_NUDGE_PAUSE_MS {
+        if self.clock.pause_ms <= FIRST_NUDGE_PAUSE_MS {
             // The head's time has moved, and there is no sign yet that it lags.
             self.clock.question.due_ms = 0;
         }

@@ -13,10 +13,10 @@ use serde_with::{DeserializeFromStr, skip_serializing_none};
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared};
-use crate::desk::Desk;
 use crate::incoming::{self, IncomingPage};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
+use crate::state::ServiceState;
 
 /// How long a list waits for the feeds to be read to their ends.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
@@ -60,19 +60,19 @@ pub fn incoming_routes() -> Routes {
     Routes::new().route("/v1/incoming", get(list_incoming))
 }
 
-async fn list(State(desk): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
-    let (limit, head) = (extract::limit(query.limit)?, desk.core.members.head);
+async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
+    let (limit, head) = (extract::limit(query.limit)?, service.core.members.head);
     if query.pending {
-        let found = desk.inspect(move |wallet| wallet.list_pending(limit)).await?;
+        let found = service.inspect(move |wallet| wallet.list_pending(limit)).await?;
         let payments: Vec<_> = found
             .into_iter()
             .map(|(task, it)| PaymentJson::new(Some(task.id), &it, head))
             .collect();
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
-    let is_read = read_feeds(&desk).await?;
+    let is_read = read_feeds(&service).await?;
     let first = query.from.map_or(place(0, 0), |cursor| cursor.0);
-    let found = desk.inspect(move |wallet| wallet.list(first, limit)).await?;
+    let found = service.inspect(move |wallet| wallet.list(first, limit)).await?;
     let found = found.map_err(|why| {
         Problem::new(ErrorCode::DiskFailure, format!("cannot read the journal: {why}"))
     })?;
@@ -89,11 +89,11 @@ async fn list(State(desk): Shared, Query(query): Query<ListQuery>) -> Result<Jso
 }
 
 /// Whether all that was saved before the call is now read.
-async fn read_feeds(desk: &Desk) -> Result<bool> {
+async fn read_feeds(service: &ServiceState) -> Result<bool> {
     let (read, deadline) =
-        (desk.inspect(|it| it.want_all_read()).await?, Instant::now() + READ_PATIENCE);
+        (service.inspect(|it| it.want_all_read()).await?, Instant::now() + READ_PATIENCE);
     loop {
-        let is_read = desk.inspect(move |wallet| wallet.has_read_all(read)).await?;
+        let is_read = service.inspect(move |wallet| wallet.has_read_all(read)).await?;
         if is_read || Instant::now() >= deadline {
             return Ok(is_read);
         }
@@ -102,13 +102,14 @@ async fn read_feeds(desk: &Desk) -> Result<bool> {
 }
 
 async fn list_incoming(
-    State(desk): Shared,
+    State(service): Shared,
     Extension(grant): Caller,
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
-    let (name, address) = desk.account(&grant, query.account.as_deref())?;
+    let (name, address) = service.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
-    let page = incoming::read(&desk.core.members, (name, address), query.from, limit, wait).await;
+    let page =
+        incoming::read(&service.core.members, (name, address), query.from, limit, wait).await;
     page.map(Json).map_err(|error| match api_error(&error) {
         Some(error) if matches!(error.code, ErrorCode::BadRequest | ErrorCode::Pruned) => {
             error.clone().into()

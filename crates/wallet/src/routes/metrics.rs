@@ -18,8 +18,8 @@ pub fn routes() -> Routes {
     Routes::new().route("/metrics", get(metrics))
 }
 
-async fn metrics(State(desk): Shared) -> Result<impl IntoResponse> {
-    let status = desk.status().await?;
+async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
+    let status = service.status().await?;
     let head = [("head".into(), status.head.to_string().into())];
     let mut registry = Registry::with_prefix_and_labels("headwater_wallet", head.into_iter());
     for (name, help, is_true) in [
@@ -57,9 +57,13 @@ async fn metrics(State(desk): Shared) -> Result<impl IntoResponse> {
         (
             "webhook_posts",
             "Incoming payments that the webhook took",
-            desk.delivered.posted.load(Relaxed),
+            service.delivered.posted.load(Relaxed),
         ),
-        ("webhook_failures", "Posts that it did not take", desk.delivered.failures.load(Relaxed)),
+        (
+            "webhook_failures",
+            "Posts that it did not take",
+            service.delivered.failures.load(Relaxed),
+        ),
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }

@@ -15,13 +15,13 @@ use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
 
 use crate::core::Wallet;
-use crate::desk::Desk;
+use crate::state::ServiceState;
 
-type Shared = State<Arc<Desk>>;
+type Shared = State<Arc<ServiceState>>;
 type Caller = Extension<Arc<Grant>>;
-type Routes = Router<Arc<Desk>>;
+type Routes = Router<Arc<ServiceState>>;
 
-pub fn router(access: &Access, desk: Arc<Desk>) -> Router {
+pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
@@ -29,10 +29,10 @@ pub fn router(access: &Access, desk: Arc<Desk>) -> Router {
             access.guard_by_account(Scope::Read, orders::reads().merge(lists::incoming_routes())),
         )
         .merge(access.guard_by_account(Scope::Pay, orders::routes()));
-    problem::with_fallbacks(all).with_state(desk)
+    problem::with_fallbacks(all).with_state(service)
 }
 
-impl Desk {
+impl ServiceState {
     /// If the token may use only one, it needs no name.
     fn account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
         let all = self.accounts.iter().map(|(name, address)| (name.as_str(), *address));

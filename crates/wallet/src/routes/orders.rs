@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Caller, Desk, Routes, Shared, bad, stopping};
+use super::{Caller, Routes, ServiceState, Shared, bad, stopping};
 use crate::core::Ticket;
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
@@ -72,15 +72,15 @@ enum BatchItem {
 pub fn routes() -> Routes {
     let order = |to_main_ledger| {
         post(
-            async move |State(desk): Shared,
+            async move |State(service): Shared,
                         Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
                         body: Body| {
-                let request = desk.order(&grant, body.json()?, to_main_ledger)?;
+                let request = service.order(&grant, body.json()?, to_main_ledger)?;
                 if grant.allow_transfers(1) == 0 {
                     return Err(Problem::rate_limited("transfers_per_s"));
                 }
-                desk.answer(&grant, request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
+                service.answer(&grant, request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
             },
         )
     };
@@ -92,22 +92,23 @@ pub fn routes() -> Routes {
 }
 
 async fn cancel(
-    State(desk): Shared,
+    State(service): Shared,
     Extension(grant): Caller,
     Path(id): Path<PaymentId>,
     Query(query): Query<IdQuery>,
 ) -> Result<Json<PaymentJson>> {
     if grant.accounts().is_some() {
         // All accounts share their ids, so it may end only one that is known to be its own.
-        let _own = desk.answer(&grant, query.request(id.clone(), Action::Look), 0).await?;
+        let _own = service.answer(&grant, query.request(id.clone(), Action::Look), 0).await?;
     }
-    desk.answer(&grant, query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
+    service
+        .answer(&grant, query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
         .await
 }
 
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.
 async fn batch(
-    State(desk): Shared,
+    State(service): Shared,
     Extension(grant): Caller,
     Query(query): Query<WaitQuery>,
     request: axum::extract::Request,
@@ -123,11 +124,11 @@ async fn batch(
         if !ids.insert(body.id.0.clone()) {
             return Err(at(ErrorCode::BadRequest, "an earlier payment has the same `id`"));
         }
-        let request = desk.order(&grant, body, false);
+        let request = service.order(&grant, body, false);
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     let allowed = grant.allow_transfers(requests.len());
-    let replies = desk.settle(&requests[..allowed], Instant::now() + wait).await?;
+    let replies = service.settle(&requests[..allowed], Instant::now() + wait).await?;
     // As an error, so that a caller with the partner's URL turns to that.
     if replies.contains(&Err(Refusal::StandingBy)) {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
@@ -135,7 +136,7 @@ async fn batch(
     let mut replies = replies.into_iter();
     let item = |request: Request| {
         let reply = replies.next().ok_or_else(|| Problem::rate_limited("transfers_per_s"));
-        match reply.and_then(|reply| desk.show(&grant, &request, reply)) {
+        match reply.and_then(|reply| service.show(&grant, &request, reply)) {
             Ok(report) => BatchItem::Report(report.into()),
             Err(Problem(error)) => BatchItem::Refused { id: request.id, error },
         }
@@ -144,11 +145,11 @@ async fn batch(
 }
 
 pub fn reads() -> Routes {
-    let look = async |State(desk): Shared,
+    let look = async |State(service): Shared,
                       Extension(grant): Caller,
                       Path(id),
                       Query(query): Query<IdQuery>| {
-        desk.answer(&grant, query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
+        service.answer(&grant, query.request(id, Action::Look), query.wait_ms.unwrap_or(0)).await
     };
     Routes::new().route("/v1/payments/{id}", get(look))
 }
@@ -159,7 +160,7 @@ impl IdQuery {
     }
 }
 
-impl Desk {
+impl ServiceState {
     fn order(&self, grant: &Grant, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
         let (_, from) = self.account(grant, body.account.as_deref())?;
         // An account key is hot. It should not be able to spend what has left the head.

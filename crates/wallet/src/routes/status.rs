@@ -10,7 +10,7 @@ use headwater_wallet_engine::{AccountSummary, Counts, Refusal, Standing, Summary
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 
-use super::{Desk, Routes, Shared};
+use super::{Routes, ServiceState, Shared};
 use crate::{Time, explain_refusal};
 
 #[derive(Serialize)]
@@ -44,19 +44,19 @@ pub struct Account {
 }
 
 pub fn open_routes() -> Routes {
-    let health = async |State(desk): Shared| desk.inspect(|_| "ok\n").await;
+    let health = async |State(service): Shared| service.inspect(|_| "ok\n").await;
     Routes::new().route("/healthz", get(health)).route("/readyz", get(ready))
 }
 
 pub fn routes() -> Routes {
     Routes::new()
-        .route("/v1/status", get(async |State(desk): Shared| desk.status().await.map(Json)))
+        .route("/v1/status", get(async |State(service): Shared| service.status().await.map(Json)))
 }
 
-async fn ready(State(desk): Shared) -> Result<&'static str> {
-    let refusal = match desk.inspect(|wallet| wallet.standing()).await? {
+async fn ready(State(service): Shared) -> Result<&'static str> {
+    let refusal = match service.inspect(|wallet| wallet.standing()).await? {
         Standing::StandingBy { .. } => Refusal::StandingBy,
-        _ if desk.core.members.link.borrow().condition != Some(Condition::Saving) => {
+        _ if service.core.members.link.borrow().condition != Some(Condition::Saving) => {
             let message = "no member is saving: payments are kept, and wait";
             return Err(Problem::new(ErrorCode::NotReady, message));
         }
@@ -66,7 +66,7 @@ async fn ready(State(desk): Shared) -> Result<&'static str> {
     Err(explain_refusal("", &refusal).into())
 }
 
-impl Desk {
+impl ServiceState {
     pub(super) async fn status(&self) -> Result<Status> {
         let Summary { standing, pending, counts, gone_until_ms, accounts } =
             self.inspect(|wallet| wallet.summary()).await?;

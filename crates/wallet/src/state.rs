@@ -7,7 +7,7 @@ use headwater_format::Address;
 use crate::core::Handle;
 use crate::webhook::Delivered;
 
-pub struct Desk {
+pub struct ServiceState {
     pub core: Handle,
     /// In the engine's order.
     pub accounts: BTreeMap<String, Address>,
@@ -16,7 +16,7 @@ pub struct Desk {
     pub delivered: Delivered,
 }
 
-impl Desk {
+impl ServiceState {
     pub fn name_of(&self, address: Address) -> Option<&String> {
         self.accounts.iter().find(|(_, it)| **it == address).map(|(name, _)| name)
     }
