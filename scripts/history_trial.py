@@ -33,6 +33,7 @@ def workload(store: bool) -> str:
     text, *_, steady = WORKLOAD.read_text().split("[expect]")[0].split("[[phases]]")
     shapes = next(line for line in steady.splitlines() if line.startswith("shapes"))
     text = text.replace("duration_s = 135", f"duration_s = {sum(SPANS.values()) + 1}")
+    text = text.replace("block_s = 20", "block_s = 1")
     for for_s in SPANS.values():
         text += f"[[phases]]\nfor_s = {for_s}\nrate = [20000, 20000]\n{shapes}\n"
         text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
