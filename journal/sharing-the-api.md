@@ -1,0 +1,66 @@
+# Sharing the API among tokens
+
+Tokens had rates, but everything else was one pool: connections, WebSockets, the two threads that read history, and the
+member's time for checks. A caller with no token could hold every connection. A client with no money could take ten cores with badly
+signed transfers. With 64 readers of history on one token, another token's feed took 1.9 s in place of 2 ms.
+
+## Slots and memory
+
+A fixed quota for each token is too small for a lone gateway, or too large to protect anyone. So one `Pool` serves connections, WebSockets
+and buffers: anyone may take what is free, and when nothing is, the holder with the most loses its oldest connection.
+A connection is a stranger's until it shows a token, so strangers displace only each other, and only after 250 ms.
+
+Dead WebSockets are found by TCP keepalive and not by pings. A documented client that reads only its answers need not send pongs, and
+pings would have dropped it. This was reasoned, and has no test. Half-sent WebSocket frames are bounded only by the number of streams.
+
+Each token gets two of eight threads for history. Under the same 64 readers the feed's p50 / p99 is then 2.7 / 7.9 ms, against 2.4 / 4.2 with none.
+
+## Checks
+
+A fixed rate cannot work. An honest token needs 500,000 checks a second, and a failure costs many times a success: its batch is
+checked again singly, and then history is asked about each input. So checks are paid for in advance, and only a new save pays back.
+An old save does not, since any reader can copy one from history. The cost is read from the bytes. The count of witnesses is
+taken as the largest that fits, because a signature can be made to end like a smaller count.
+
+Out of credit, a WebSocket is not read. Refusing was rejected by reasoning: the sender would loop at the speed of the wire.
+
+Two members on one machine, each with an honest token at 5,000/s. A third token at the first member keeps 16,000 junk transfers
+unanswered. Each cell is the honest p99 in ms at that member: calm, in the flood's first 5 s, and in the next 5 s. Medians of three runs.
+
+| Junk | No budget | Credit starts full (`6b1728f`) | Credit is earned |
+|---|---|---|---|
+| Bad signature, 128 inputs | 9.6, 27, 25 | 9.0, 18, 8.5 | 36, 39, 41 |
+| Bad signature, 1 input | 12, 37, 36 | 9.4, 136, 11 | 41, 44, 34 |
+| 120 bad signatures | 11, 3,470, 7,688 | 9.2, 380, 9.6 | 42, 40, 35 |
+| Good signature, 128 unknown inputs | 9.1, 219, 30 | 10, 62, 8.6 | 31, 43, 38 |
+| Cores that the lasting flood adds | 4 to 10 | 0 to 0.7 | 0 to 0.2 |
+
+The first two columns are from an otherwise idle 32-core EPYC. The last is from a later commit on a machine with a load of 33 to 66, so
+compare only within its cells. It cannot settle a difference of 25%, and has yet to be repeated on an idle machine.
+
+The wrong guess was that a token should start with full credit, so that it can resend after a fail-over. That ended the lasting harm, but
+the whole credit went in one burst, and one run's p99 was 1.8 s. The member checks in order, so the first answers that would have marked
+the token as a forger came only after the burst was in. Three changes were made together, and not measured apart:
+
+- A token starts with one frame's worth, and earns the rest. It reaches the most in 8 round trips. Resends have a reserve of their own.
+- Earned credit fades, so a burst is bounded by about 5 s of the token's own honest traffic.
+- A dear transfer always has its signatures checked first, on its token's own threads.
+
+What is left is the free credit. One run of the three still showed 158 ms in the first 5 s of small forgeries, and unknown inputs add about a third.
+
+An honest token is not held back. With a member that answers at once, one stream takes 0.29 µs a transfer in frames of 1,000
+(`stream_throughput`, test profile, the loaded machine).
+
+## Overload
+
+The member's limit on waiting transfers refused whoever came next, so a greedy token got a modest one refused. Now a token with
+under half the mean of unanswered transfers passes. With the mean itself as the line, two greedy tokens would take turns at being under
+it, and raise the queue without end. That was reasoned, not measured.
+
+## Standard error and slow links
+
+`tracing-appender` also drops lines, but covers only the log. Progress, errors and the panic message must pass the same queue, or a process
+that is about to die hangs on its last words instead. So the queue is ours.
+
+The first test of a reset on a slow link passed with the fix taken out. A member with no work of its own waits 12 s or more for a sign of life,
+and only one that is stalled gives up after 4 s. The test now gives both members work, and stalls for good without the fix.
