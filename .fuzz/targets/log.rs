@@ -23,7 +23,14 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for round in 1..=8 {
         let hashes = chunks.iter().map(Chunk::hash).collect();
         let proposals = Default::default();
-        let seal = Seal { round, salt: Some(Default::default()), chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+        let seal = Seal {
+            round,
+            salt: Some(Default::default()),
+            chunks: hashes,
+            clock_ms: 0,
+            final_height: 0,
+            proposals,
+        };
         let part = Part { seal, signature: Default::default(), chunks: chunks.clone() };
         let round = Arc::new(state.execute(vec![part; 2], Vec::new(), &[&checked[0]; 2]));
         let certificate = Arc::new(HEAD.sign(round.header.clone(), Vec::new()));
