@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs the main job while history is written, read hard and filled in, and prints each span's p99.
 
-    scripts/history_trial.py target/release/headwater [--store]
+    scripts/history_trial.py target/release/headwater [--calm | --store]
 
-With --store, every member uploads to a folder. Nothing is read or lost then.
+With either option, nothing is read or lost. With --store, every member uploads to a folder.
 """
 
 import http.client
@@ -20,7 +20,10 @@ from typing import Any
 
 WORKLOAD = Path(__file__).parent.parent / "workloads/busy-head.toml"
 LEAD_S = 2
-SPANS = {"start": 12, "written": 30, "read": 15, "lost": 6, "filled": 3, "after": 6}
+STORE = "--store" in sys.argv
+CALM = STORE or "--calm" in sys.argv
+DISTURBED = {"read": 12, "lost": 6, "filled": 6, "after": 6}
+SPANS = {"start": 8, "written": 20} | ({} if CALM else DISTURBED)
 READERS = 4
 LOSER = 15
 
@@ -29,7 +32,7 @@ def begins_s(span: str) -> int:
     return sum(list(SPANS.values())[: list(SPANS).index(span)])
 
 
-def workload(store: bool) -> str:
+def workload() -> str:
     text, *_, steady = WORKLOAD.read_text().split("[expect]")[0].split("[[phases]]")
     shapes = next(line for line in steady.splitlines() if line.startswith("shapes"))
     text = text.replace("duration_s = 135", f"duration_s = {sum(SPANS.values()) + 1}")
@@ -39,9 +42,10 @@ def workload(store: bool) -> str:
         text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
     # The restart makes members read their new configuration.
     restart = f'at_s = 1\nkind = "kill"\nmembers = {list(range(16))}\n'
-    loss = f'at_s = {begins_s("lost")}\nkind = "empty_disk"\nmembers = [{LOSER}]\n'
-    text += f"[[faults]]\n{restart if store else loss}"
-    text += "for_s = 0.1\nvalue = 0\nheads = [0, 0, 1]\nrecover_ms = 0\n"
+    loss = f'at_s = {0 if CALM else begins_s("lost")}\nkind = "empty_disk"\nmembers = [{LOSER}]\n'
+    if STORE or not CALM:
+        text += f"[[faults]]\n{restart if STORE else loss}"
+        text += "for_s = 0.1\nvalue = 0\nheads = [0, 0, 1]\nrecover_ms = 0\n"
     text += '[expect]\nfinal = "open"\nsaved_until_s = 0\n'
     return text + "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
 
@@ -89,10 +93,9 @@ def disturb(configs: list[Path]) -> None:
 
 
 def main() -> None:
-    store = "--store" in sys.argv
     with tempfile.TemporaryDirectory() as folder:
         path, result = Path(folder, "trial.toml"), ""
-        path.write_text(workload(store))
+        path.write_text(workload())
         command = [sys.argv[1], "bench", str(path), "--dir", f"{folder}/run", "--json"]
         pipe, merged = subprocess.PIPE, subprocess.STDOUT
         with subprocess.Popen(command, stdout=pipe, stderr=merged, text=True) as run:
@@ -102,16 +105,17 @@ def main() -> None:
                     continue
                 found = Path(folder).rglob("node.toml")
                 configs = sorted(found, key=lambda it: (len(str(it)), it))
-                for config in configs if store else []:
+                for config in configs if STORE else []:
                     (config.parent / "store").mkdir()
                     config.write_text(config.read_text() + '\n[history]\nfolder = "store"\n')
-                if not store:
+                if not CALM:
                     disturb(configs)
         if '"phases"' not in result:
             sys.exit(result)
         print(len(list(Path(folder).glob("**/store/**/*.part"))), "parts uploaded")
     report = json.loads(result)
     print(*(f"{name} {it['p99_ms']:.1f}" for name, it in zip(SPANS, report["phases"], strict=True)))
+    print("each second:", *(f"{it['p99_ms']:.0f}" for it in report["seconds"]))
     print(report.get("history_bytes_per_transfer"), "bytes a transfer", report["violations"][:2])
 
 
