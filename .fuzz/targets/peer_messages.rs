@@ -1,40 +1,58 @@
-//! No run of messages from a peer makes a member panic, or save anything.
+//! No run of messages from a peer or a watchtower makes a member panic, hang, or save anything.
 #![no_main]
 
 use std::sync::Arc;
 
-use headwater_format::{Header, decode, encode};
+use borsh::BorshDeserialize;
+use headwater_format::{Header, encode};
 use headwater_fuzz::HEAD;
-use headwater_head::{Config, Effect, Event, Incarnation, Member, Message, Now, Tuning};
+use headwater_head::{Config, Effect, Event, Incarnation, Member, Message, Now, Request, Tuning};
+use headwater_marks::Reply;
 use headwater_store::{FakeDisk, StoreConfig};
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Ok(messages) = decode::<Vec<Message>>(bytes) else { return };
-    assert_eq!(encode(&messages), bytes);
+/// An odd byte starts a watchtower's reply, and an even one a peer's message.
+fn next_event(bytes: &mut &[u8], link: u64) -> Option<Event> {
+    if bytes.split_off_first()? % 2 == 1 {
+        return Some(Event::Tower(Box::new(Reply::deserialize(bytes).ok()?)));
+    }
+    let before = *bytes;
+    let message = Message::deserialize(bytes).ok()?;
+    assert_eq!(encode(&message), before[..before.len() - bytes.len()]);
+    Some(Event::Message { link, message })
+}
 
-    let manifest = HEAD.manifest.clone();
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Some((has_tower, mut bytes)) = bytes.split_first() else { return };
+    let (manifest, head) = (HEAD.manifest.clone(), HEAD.manifest.head_id());
     let first = Arc::new(HEAD.sign(Header::first(&manifest), Vec::new()));
     let store = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 14 };
     let (mut log, archive, summary) =
-        headwater_store::open(Arc::new(FakeDisk::new(0)), manifest.head_id(), store).unwrap();
-    let incarnation = Incarnation { started_ms: 1, nonce: 1, term: None };
+        headwater_store::open(Arc::new(FakeDisk::new(0)), head, store).unwrap();
+    let incarnation = |member: usize| Incarnation::new(head, 1, 1, &HEAD.members[member].head);
     let config = Config {
         manifest,
         head_key: HEAD.members[0].head.clone(),
         fuel_key: HEAD.members[0].fuel.clone(),
-        incarnation,
-        has_tower: false,
+        incarnation: incarnation(0),
+        has_tower: has_tower % 2 == 1,
         tuning: Tuning::default(),
     };
     let mut now = Now { mono_us: 1, wall_ms: 1 };
     let mut member = Member::new(config, summary, now);
-    member.handle(now, Event::LinkUp { link: 1, peer: 1, incarnation });
 
-    let mut records = 0;
-    for message in [Message::Certificates(vec![first]), Message::Synced].into_iter().chain(messages)
-    {
-        now.mono_us += 1000;
-        let mut events = vec![Event::Message { link: 1, message }];
+    let (mut records, mut link, mut is_linked) = (0, 0, false);
+    loop {
+        let mut events = Vec::new();
+        if std::mem::replace(&mut is_linked, true) {
+            let Some(event) = next_event(&mut bytes, link) else { return };
+            events.extend([event, Event::Request { ticket: 0, request: Request::Status }]);
+        } else {
+            link += 1;
+            events.push(Event::LinkUp { link, peer: 1, incarnation: incarnation(1) });
+            let greeting = [Message::Certificates(vec![first.clone()]), Message::Synced];
+            events.extend(greeting.map(|message| Event::Message { link, message }));
+        }
+        now.mono_us += 100_000;
         while !events.is_empty() {
             events.drain(..).for_each(|event| member.handle(now, event));
             for effect in member.poll(now) {
@@ -45,6 +63,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                         records += 1;
                         events.push(Event::Durable { records });
                     }
+                    Effect::Disconnect { .. } => is_linked = false,
                     Effect::Saved(number) => assert_eq!(number, 0),
                     _ => {}
                 }

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 pub use headwater_follower::Now;
 use headwater_format::{HeadId, Manifest, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::term::Term;
+use crate::incarnation::Incarnation;
 
 pub struct Config {
     pub manifest: Manifest,
@@ -17,16 +16,6 @@ pub struct Config {
     pub incarnation: Incarnation,
     pub has_tower: bool,
     pub tuning: Tuning,
-}
-
-/// Tells one run of a member's process from another. The later start wins.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Incarnation {
-    pub started_ms: u64,
-    /// Random. It also keys the member's hash tables.
-    pub nonce: u64,
-    /// A group's leader has one. Between two that do, the higher wins.
-    pub term: Option<Term>,
 }
 
 /// Settings that affect speed and memory, never safety.
@@ -98,7 +87,10 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub const PROCESS: Incarnation = Incarnation { started_ms: 0, nonce: 0, term: None };
+    /// A run of that member's process.
+    pub fn process(head: &TestHead, member: usize, started_ms: u64) -> Incarnation {
+        Incarnation::new(head.manifest.head_id(), started_ms, 0, &head.members[member].head)
+    }
 
     /// The first member's configuration, and the keys of both.
     pub fn two_members() -> (Config, TestHead) {
@@ -107,7 +99,7 @@ pub(crate) mod tests {
             manifest: head.manifest.clone(),
             head_key: head.members[0].head.clone(),
             fuel_key: testkit::key("fuel", 0),
-            incarnation: PROCESS,
+            incarnation: process(&head, 0, 0),
             has_tower: false,
             tuning: Tuning::default(),
         };

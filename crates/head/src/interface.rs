@@ -8,7 +8,8 @@ use headwater_format::{Answer, Transfer, ViewQuery};
 use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
 
-use crate::config::{Incarnation, LinkId};
+use crate::config::LinkId;
+use crate::incarnation::Incarnation;
 use crate::jobs::{Done, Job};
 use crate::message::Message;
 use crate::notice::Notice;

@@ -7,8 +7,8 @@
 //! Each part keeps its state private, and may use only the parts of the groups above its own.
 
 mod config;
+mod incarnation;
 mod request;
-mod term;
 
 mod message;
 
@@ -41,12 +41,13 @@ mod report;
 
 mod member;
 
-pub use config::{Config, Incarnation, LinkId, Now, Tuning};
+pub use config::{Config, LinkId, Now, Tuning};
 pub use headwater_api::{
     Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed, Standing,
     Status,
 };
 pub use headwater_marks::Contact;
+pub use incarnation::Incarnation;
 pub use interface::*;
 pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};
@@ -54,4 +55,3 @@ pub use member::Member;
 pub use message::*;
 pub use notice::*;
 pub use request::*;
-pub use term::Term;

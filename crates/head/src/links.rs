@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use headwater_mutants::mutant;
 
-use crate::config::{Identity, Incarnation, LinkId};
+use crate::config::{Identity, LinkId};
+use crate::incarnation::Incarnation;
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -65,13 +66,13 @@ impl Links {
         if peer == self.identity.me || peer >= self.peers.len() {
             return Err("it is not a peer");
         }
-        if incarnation.term.is_some_and(|term| term.number == 0) {
+        if incarnation.term == Some(0) {
             return Err("it only tried the path");
         }
         if let Some((newest, known)) = self.peers[peer].newest {
             let is_same_process = known == incarnation;
             let terms = known.term.zip(incarnation.term).filter(|_| !mutant("link-to-any-term"));
-            let is_later_term = terms.map(|(known, new)| new.number > known.number);
+            let is_later_term = terms.map(|(known, new)| new > known);
             if is_later_term == Some(false) && !is_same_process {
                 out.push(Effect::Send { links: vec![id], message: Message::Superseded(known) });
                 return Err("its group has had a later leader");

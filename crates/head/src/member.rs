@@ -13,9 +13,10 @@ use headwater_guard::{Guard, Knowledge};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
-use crate::config::{Config, Identity, Incarnation, LinkId, Now};
+use crate::config::{Config, Identity, LinkId, Now};
 use crate::evidence::Evidence;
 use crate::executor::{DiskTurns, Executor, StoreUpkeep};
+use crate::incarnation::Incarnation;
 use crate::intake::Intake;
 use crate::interface::{Effect, Event};
 use crate::jobs::Finished;
@@ -155,8 +156,10 @@ impl Member {
             Event::Done(done) if self.out.is_outdated(&done) => {}
             Event::Done(done) => self.on_finished(done.0),
             Event::Tower(reply) => {
-                self.reads.on_tower(reply.asked_us, reply.memory.highest());
-                self.votes.on_tower(*reply, &self.life, &self.links, &mut self.out);
+                let (asked_us, highest) = (reply.asked_us, reply.memory.highest());
+                if self.votes.on_tower(*reply, &self.life, &self.links, &mut self.out) {
+                    self.reads.on_tower(asked_us, highest);
+                }
             }
             Event::TowerLost => self.votes.on_tower_lost(),
         }
@@ -236,10 +239,12 @@ impl Member {
                 lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
                 self.reads.on_pong(peer, sent_us);
             }
-            Message::Superseded(Incarnation { term: Some(term), .. })
-                if !term.is_signed_by(self.identity.head, self.identity.key.public())
-                    || life.on_remembered(term.number) => {}
-            // A liar can send this too, but it could stop the head anyway, and the guard runs on.
+            Message::Superseded(by)
+                if !by.is_signed_by(self.identity.head, self.identity.key.public()) =>
+            {
+                return Err("it named a process that this member's key never started");
+            }
+            Message::Superseded(by) if by.term.is_some_and(|term| life.on_remembered(term)) => {}
             Message::Superseded(by) if by > self.identity.incarnation => {
                 self.halt(Halt::Superseded { peer });
                 self.disconnect_all("this process is fenced off");

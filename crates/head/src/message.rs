@@ -10,7 +10,7 @@ use headwater_format::{
 };
 use headwater_store::Offer;
 
-use crate::config::Incarnation;
+use crate::incarnation::Incarnation;
 
 /// Room for a fetched round in which every member's part is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;

@@ -48,8 +48,8 @@ pub enum Notice {
     ProtocolBroken { peer: usize, offence: Offence },
     #[error("member {peer} sent {what} that no certificate backs")]
     FalseReply { peer: usize, what: ReplyKind },
-    #[error("the watchtower gave a false certificate")]
-    FalseTowerCertificate,
+    #[error("the watchtower gave a false certificate, or marks that no member could have made")]
+    FalseTowerReply,
     #[error(
         "rounds {from} to {through} could not be rebuilt as they were signed before, so nothing \
          more is saved until a header at or above {through} is final on the main ledger"

@@ -30,7 +30,7 @@ pub struct Doubt {
     pub through: u64,
 }
 
-/// Invariant: all marks are above the certificate, and at most [`MAX_MARKS`] past it.
+/// Invariant: all marks are above the certificate. No mark or doubt is over [`MAX_MARKS`] past it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
     certificate: Option<Arc<Certificate>>,
@@ -95,6 +95,14 @@ impl Memory {
 
     pub fn doubt(&self) -> Option<Doubt> {
         self.doubt
+    }
+
+    /// Whether it keeps the invariant. A member runs rounds up to its marks and its doubt, so it must
+    /// not take just any number from a watchtower.
+    pub fn is_possible(&self) -> bool {
+        let last = self.number().unwrap_or(0).saturating_add(MAX_MARKS);
+        self.marks.keys().all(|&number| self.has_room_for(number))
+            && self.doubt.is_none_or(|doubt| (doubt.from..=last).contains(&doubt.through))
     }
 
     /// Takes a certificate that has been verified, if it is higher. Returns whether it was.

@@ -92,7 +92,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let ledger = ledger.expecting(least);
 
     let now = clock::now();
-    let incarnation = Incarnation { started_ms: now.wall_ms, nonce: rand::random(), term: None };
+    let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
     let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
     let core_config = headwater_head::Config {
         manifest: (*manifest).clone(),

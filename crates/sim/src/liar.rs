@@ -281,11 +281,8 @@ impl World {
                 })]
             }
             (Lie::FalseTwin, Message::Seal { .. }) => {
-                vec![Message::Superseded(Incarnation {
-                    started_ms: u64::MAX,
-                    nonce: 0,
-                    term: None,
-                })]
+                let twin = Incarnation::new(self.heads[head].id, u64::MAX, 0, &self.head_key(node));
+                vec![Message::Superseded(twin)]
             }
             (Lie::Babble, message) if self.dice.percent(25) => {
                 let mut bytes = encode(&message);

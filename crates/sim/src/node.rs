@@ -214,9 +214,8 @@ impl World {
             .reach_if(!summary.pending.is_empty(), "pending transfers offered again at a start");
 
         let now = this.clock(self.agenda.now_us());
-        let incarnation =
-            Incarnation { started_ms: now.wall_ms, nonce: self.dice.any(), term: None };
         let firm = &head.cast.firms[this.member];
+        let incarnation = Incarnation::new(head.id, now.wall_ms, self.dice.any(), &firm.head);
         let config = Config {
             manifest: head.cast.manifest.clone(),
             head_key: firm.head.clone(),

@@ -11,7 +11,8 @@ use headwater_state::recall_checks;
 use headwater_store::Summary;
 
 use super::Member;
-use crate::config::{Config, Incarnation, LinkId, Now};
+use crate::config::{Config, LinkId, Now};
+use crate::incarnation::Incarnation;
 use crate::intake::Intake;
 use crate::lanes::Lanes;
 use crate::links::Links;
@@ -20,7 +21,6 @@ use crate::notice::CloseReason;
 use crate::phase::Role;
 use crate::reads::Reads;
 use crate::sync::Verified;
-use crate::term::Term;
 
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
@@ -45,10 +45,11 @@ impl Member {
     }
 
     /// Drops its links, and the calls that it has not answered. A decision to close stands only if
-    /// its group has it.
+    /// its group has it, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_close_committed: bool) {
         self.change_role(now, Role::Follower);
-        if self.life.is_closing() && !self.life.is_settled() && !is_close_committed {
+        let is_closed = self.ledger.view().is_some_and(|view| view.shows_close());
+        if self.life.is_closing() && !is_closed && !is_close_committed {
             self.life.take_back_close(self.executor.is_loaded());
             self.duties.take_back_close();
         }
@@ -188,7 +189,6 @@ impl Member {
     }
 
     fn incarnation_in(&self, term: u64) -> Incarnation {
-        let term = Some(Term::new(self.identity.head, term, &self.identity.key));
-        Incarnation { term, ..self.identity.incarnation }
+        self.identity.incarnation.in_term(term, self.identity.head, &self.identity.key)
     }
 }

@@ -1,12 +1,15 @@
 //! One member, with the test as its peers: what the simulator does not see.
 
-use headwater_format::{Chunk, Domain, Hash, Seal};
-use headwater_ledger::testkit::TestHead;
+use headwater_format::{
+    Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Seal, decode, encode,
+};
+use headwater_ledger::Ledger;
+use headwater_ledger::testkit::{self, TestHead};
 use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;
 use crate::JobKind;
-use crate::config::tests::{PROCESS, two_members};
+use crate::config::tests::{process, two_members};
 use crate::jobs::load::LogEnd;
 
 const LINK: LinkId = 1;
@@ -14,6 +17,10 @@ const SECOND_US: u64 = 1_000_000;
 
 fn at(mono_us: u64) -> Now {
     Now { mono_us, wall_ms: 0 }
+}
+
+fn peer_process() -> Incarnation {
+    process(&two_members().1, 1, 0)
 }
 
 /// Member 0 on an empty disk, which member 1 has shown a far later certificate.
@@ -28,7 +35,7 @@ fn far_behind() -> (Member, TestHead) {
             member.handle(at(0), Event::Done(load.run(&archive)));
         }
     }
-    member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: PROCESS });
+    member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: peer_process() });
     head.header.number = 1_000_000;
     let message = Message::Certificates(vec![head.certify().into()]);
     member.handle(at(0), Event::Message { link: LINK, message });
@@ -67,14 +74,18 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
 #[test]
 fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     let (mut member, _) = far_behind();
-    let (mut link, mut asked_us) = (LINK, 0);
+    let (mut link, mut asked_us, mut records) = (LINK, 0, 0);
     for now_us in (0..600 * SECOND_US).step_by(100_000) {
         for effect in member.poll(at(now_us)) {
             match effect {
                 Effect::Send { message: Message::Fetch(_), .. } => asked_us = now_us,
+                Effect::Append(_) => {
+                    records += 1;
+                    member.handle(at(now_us), Event::Durable { records });
+                }
                 Effect::Disconnect { .. } => {
                     (link, asked_us) = (link + 1, now_us);
-                    let event = Event::LinkUp { link, peer: 1, incarnation: PROCESS };
+                    let event = Event::LinkUp { link, peer: 1, incarnation: peer_process() };
                     member.handle(at(now_us), event);
                 }
                 _ => {}
@@ -125,7 +136,7 @@ fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
 fn a_link_is_kept_for_as_long_as_bytes_arrive_on_it() {
     let is_dropped_within_a_minute = |is_receiving: bool| {
         let mut member = Member::new(two_members().0, Summary::default(), at(0));
-        member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: PROCESS });
+        member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: peer_process() });
         (0..60 * SECOND_US).step_by(250_000).any(|now_us| {
             if is_receiving {
                 member.handle(at(now_us), Event::Receiving { link: LINK });
@@ -149,4 +160,46 @@ fn a_member_left_with_a_checkpoint_of_its_newest_round_logs_that_certificate_aga
     votes.log_missing_certificate(&best.header, &life, &links, &mut out);
     out.on_durable(1);
     assert_eq!(votes.certificates().newest_durable(u64::MAX, &out), Some(certified));
+}
+
+#[test]
+fn only_a_process_that_its_own_key_started_fences_a_member_off() {
+    let head = two_members().1;
+    let is_fenced_by = |by| {
+        let mut member = far_behind().0;
+        member.handle(at(0), Event::Message { link: LINK, message: Message::Superseded(by) });
+        member.is_fenced()
+    };
+    let mut postdated = process(&head, 0, 0);
+    postdated.started_ms = 1;
+    assert!(!is_fenced_by(process(&head, 1, 1)) && !is_fenced_by(postdated));
+    assert!(is_fenced_by(process(&head, 0, 1)));
+}
+
+#[test]
+fn a_watchtower_cannot_make_a_member_seal_rounds_without_end() {
+    let config = Config { has_tower: true, ..two_members().0 };
+    let mut member = Member::new(config, Summary::default(), at(0));
+    let (certificate, marks) = (None::<Certificate>, Vec::<(u64, Hash)>::new());
+    let memory = decode(&encode(&(certificate, marks, Some((1u64, u64::MAX))))).unwrap();
+    let reply = headwater_marks::Reply { memory, obstacle: None, asked_us: None };
+    member.handle(at(0), Event::Tower(Box::new(reply)));
+    assert!(!member.votes.needs_round(1_000));
+}
+
+#[test]
+fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
+    let (config, head) = two_members();
+    let mut member = Member::follower(config, Summary::default(), at(0));
+    member.lead(at(0), 1, &Summary::default());
+    let ledger = Ledger::new(testkit::LEDGER_ID, Default::default()).unwrap();
+    let mut view = ledger.view(&member.ledger.query(&member.identity));
+    let certificate = head.sign(Header::first(&head.manifest), Vec::new());
+    let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
+    view.head = Some(HeadOnLedger { certificate, phase, balance: 0, absorbed: 0 });
+    let sighting = Sighting { endpoint: 0, sent: at(0), known_final: None, inherited: None, view };
+    member.handle(at(0), Event::Ledger(Box::new(sighting)));
+    member.follow(at(0), false);
+    // Or it would settle without having closed, which it asserts against.
+    assert!(member.life.is_closing());
 }

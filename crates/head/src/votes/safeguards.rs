@@ -15,22 +15,27 @@ use crate::outbox::Outbox;
 use crate::phase::Lifecycle;
 
 impl Votes {
+    /// Returns false if the reply cannot be true, and so is ignored.
     pub fn on_tower(
         &mut self,
         reply: TowerReply,
         life: &Lifecycle,
         links: &Links,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         let certificate = reply.memory.certificate().cloned();
-        if !certificate.clone().is_none_or(|certificate| self.learn(certificate, life, links, out))
+        if !reply.memory.is_possible()
+            || !certificate.clone().is_none_or(|it| self.learn(it, life, links, out))
         {
-            return out.notify(Notice::FalseTowerCertificate);
+            out.notify(Notice::FalseTowerReply);
+            self.tower.on_lost();
+            return false;
         }
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
         self.tower.on_reply(reply, self.certificates.own(life));
+        true
     }
 
     pub fn ask_tower(&mut self, asked_us: Option<u64>, out: &mut Outbox) {

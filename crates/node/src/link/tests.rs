@@ -25,7 +25,7 @@ pub fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
         terms: Terms::default(),
         members: (0..3).map(card).collect(),
     };
-    let incarnation = Incarnation { started_ms: 1, nonce: member as u64, term: None };
+    let incarnation = Incarnation::new(manifest.head_id(), 1, member as u64, &key(holder));
     Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
 }
 

@@ -53,7 +53,7 @@ impl World {
     /// A leader has greeted a peer, so no later one can have begun before that link was made.
     pub(crate) fn check_greeting(&self, node: usize, link: LinkId) -> Verdict {
         let Some(group) = self.group_of(node).filter(|it| !it.has_lost_data) else { return Ok(()) };
-        let term = self.nodes[node].incarnation().and_then(|it| it.term).map(|term| term.number);
+        let term = self.nodes[node].incarnation().and_then(|it| it.term);
         let next = term.and_then(|term| group.led_since_us.range(term + 1..).next());
         if let Some(((later, since_us), made_us)) = next.zip(self.network.made_us(link)) {
             require!(P1, made_us <= *since_us, "node {node} greeted a peer in term {later}");
