@@ -93,8 +93,12 @@ impl World {
         };
         if let Some(certificate) = certificate {
             let head = self.head_named(certificate.header.head);
+            let may_fork = self.may_fork(head);
             let head = &mut self.heads[head];
-            head.model.certify(certificate, false)?;
+            // A rival that the ledger did not take says nothing of the chain that it pays.
+            if !may_fork || certificate.number() > head.books.highest {
+                head.model.certify(certificate, may_fork)?;
+            }
             head.books.highest = head.books.highest.max(certificate.number());
             if let Operation::Sync { approved, absorb, .. } = operation {
                 head.books.absorbed.extend(absorb.iter().map(|at| approved[usize::from(*at)]));

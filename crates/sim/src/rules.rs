@@ -1,6 +1,6 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
-use headwater_format::Signature;
+use headwater_format::{Signature, Transfer};
 use headwater_head::{LinkId, Message, Ticket};
 use headwater_store::Record;
 
@@ -15,8 +15,7 @@ const LONGEST_SILENCE_US: u64 = 3_000_000;
 impl World {
     /// A record has been handed to the log.
     pub(crate) fn on_append(&mut self, node: usize, record: &Record) -> Verdict {
-        // One honest member with all its data signs only one chain.
-        let may_fork = self.intact(self.nodes[node].head).next().is_none();
+        let may_fork = self.may_fork(self.nodes[node].head);
         let this = &mut self.nodes[node];
         let head = &mut self.heads[this.head];
         match record {
@@ -125,8 +124,15 @@ impl World {
     pub(crate) fn check_pending_is_durable(&self, node: usize, ticket: Ticket) -> Verdict {
         let this = &self.nodes[node];
         let bytes = &self.heads[this.head].history.submissions[&ticket].bytes;
+        // A resend joins its first copy, which the owner may have signed in place of the account.
+        let signed_id = |bytes: &[u8]| {
+            let (id, transfer) = Transfer::decode_with_id(bytes).ok()?;
+            transfer.claims(id).all(|claim| claim.is_valid()).then_some(id)
+        };
         let is_kept = self.is_kept(node, |it| {
-            it.promised.iter().flat_map(|chunk| chunk.transfers()).any(|kept| kept == bytes)
+            let kept = || it.promised.iter().flat_map(|chunk| chunk.transfers());
+            kept().any(|kept| kept == bytes)
+                || signed_id(bytes).is_some_and(|id| kept().any(|it| signed_id(it) == Some(id)))
         });
         require!(P4, is_kept, "ticket {ticket} is pending, but not on node {node}'s disk");
         Ok(())

@@ -113,6 +113,12 @@ impl World {
         }
     }
 
+    /// One honest member with all its data signs only one chain, unless it once signed a round anew.
+    pub(crate) fn may_fork(&self, head: usize) -> bool {
+        let tower = |node: usize| self.heads[head].towers.get(self.nodes[node].member);
+        self.intact(head).all(|node| tower(node).is_some_and(|it| !it.forks.is_empty()))
+    }
+
     /// An honest node has sent this signature, so its watchtower must know of the header.
     pub(crate) fn check_mark(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
         let (this, member) = (&self.nodes[node], self.nodes[node].member);

@@ -12,5 +12,6 @@ mod restarts;
 mod rivals;
 mod script;
 mod seeds;
+mod sole_honest;
 mod stalls;
 mod transfers;
