@@ -2,6 +2,7 @@
 """Runs a head with a given binary, kills it in mid-round, and packs all that it stored.
 
     scripts/make_upgrade_fixture.py OLD_BINARY tests/processes/upgrade/f09cd06.tar.gz
+    scripts/make_upgrade_fixture.py --prune OLD_BINARY tests/processes/upgrade/f09cd06-pruned.tar.gz
 
 tests/processes/upgrade/README.md lists what is in the result.
 """
@@ -19,6 +20,7 @@ import tarfile
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +31,9 @@ FEE = 1
 TERMS = "--checkpoint-transfers 1 --window-blocks 900 --stall-limit-blocks 10000"
 HOUR_MS = 3_600_000
 PATIENCE_S = 120
+LEAST_HISTORY_MIB = 16
+# The neutral point, as a key and as the first half of a signature, is valid for any message.
+ANY_WITNESS = {"key": "01".ljust(64, "0"), "signature": "01".ljust(128, "0")}
 
 
 def free_port() -> int:
@@ -123,7 +128,7 @@ class Story:
         self.facts: dict[str, Any] = {"addresses": self.addresses, "funds": FUNDS, "fee": FEE}
         self.facts |= {"payments": [], "deposits": [], "withdrawals": [], "ledgers": {}}
 
-    def open_head(self) -> None:
+    def open_head(self, history_mib: int | None) -> None:
         net, keys = self.net, {}
         net.start_ledger()
         for name in [*FIRMS, "guest"]:
@@ -143,6 +148,9 @@ class Story:
         for firm in FIRMS:
             shutil.copy(self.root / "manifest.json", self.root / firm)
             net.run(f"configure {cards} --api 127.0.0.1:{net.ports[firm]}", firm)
+            if history_mib:
+                config = self.root / firm / "node.toml"
+                config.write_text(f"history_mib = {history_mib}\n{config.read_text()}")
         self.start_tower()
         self.configure("crux", '[testing]\nsync_delay_file = "sync-delay"')
         self.delay_syncs(0)
@@ -274,6 +282,34 @@ class Story:
         net.run("archive save ../archive", "bolt")
         self.pay("bolt", "acme", 900)
 
+    def prune(self) -> None:
+        """Floods the logs with transfers that are skipped, until all before them is pruned."""
+        net = self.net
+        # Once the head is idle, a command dies before it hears that its payment is saved.
+        time.sleep(2)
+        net.processes["tower"].send_signal(signal.SIGSTOP)
+        fact = self.pay("crux", "acme", 60, "unheard")
+        until("a round", lambda: (it := net.status("crux"))["certified"] > it["saved"])
+        net.kill("pay-60")
+        net.processes["tower"].send_signal(signal.SIGCONT)
+        feed = f"/v1/addresses/{self.addresses['acme']}/payments"
+        paid = until(
+            "the payment",
+            lambda: [it for it in net.call("acme", feed)["payments"] if it["amount"] == "60"],
+        )
+        fact["snapshot"] = last = paid[0]["snapshot"]
+
+        output = {"amount": "1", "address": self.addresses["guest"], "reference": "00" * 36}
+        body = {"version": 1, "inputs": ["00" * 32], "outputs": [output] * 190, "fee": "0"}
+        junk = {"body": body, "witnesses": [ANY_WITNESS]}
+        # A restart finds a pruned segment again, until its file has been used for another.
+        with ThreadPoolExecutor(32) as pool:
+            while any(self.root.glob("*/data/log-000000000001-*")) or any(
+                net.status(firm)["history_from"] <= last for firm in FIRMS
+            ):
+                list(pool.map(lambda _: net.call("acme", "/v1/transfers", junk), range(32)))
+        self.pay("acme", "crux", 80)
+
     def start_funding(self) -> None:
         """From here on the ledger makes a block only when it is told to."""
         net = self.net
@@ -306,10 +342,8 @@ class Story:
         self.order("invoice-6", 16, "signed")["snapshot"] = saved + 2
         until("signatures", lambda: min(net.status(it)["signed"] for it in FIRMS[:2]) > saved + 1)
         time.sleep(3)
-        self.facts["members"] = [
-            {name: net.status(firm)[name] for name in ("signed", "certified", "saved")}
-            for firm in FIRMS
-        ]
+        names = ("signed", "certified", "saved", "history_from")
+        self.facts["members"] = [{name: net.status(it)[name] for name in names} for it in FIRMS]
         acme, _, crux = self.facts["members"]
         assert acme["signed"] > acme["certified"] == crux["signed"] > saved == acme["saved"]
         net.kill()
@@ -365,6 +399,7 @@ def pack(root: Path, out: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--prune", action="store_true", help="let members prune the early history")
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
     args = parser.parse_args()
@@ -372,8 +407,10 @@ def main() -> None:
         network = Network(args.binary.resolve(), Path(folder))
         story = Story(network)
         try:
-            story.open_head()
+            story.open_head(LEAST_HISTORY_MIB if args.prune else None)
             story.trade()
+            if args.prune:
+                story.prune()
             story.start_funding()
             story.stop_in_mid_round()
             story.close_stale()

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_client::api::{MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress};
-use headwater_client::{Client, Journal};
+use headwater_client::api::{
+    ApiError, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
+};
+use headwater_client::{Client, Error, Journal};
 use headwater_format::{self as format, Address, HeadAddress};
 use serde::Serialize;
 use serde_json::json;
@@ -69,9 +71,15 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         follow(client, number, args.no_wait, out).await
     };
     let followed = timeout_at(args.payer.ledger_deadline(), following).await;
-    let withdrawal = followed.context("it is not final yet").flatten().context(
-        "the withdrawal is saved, and will be paid; run the same command again to follow it",
-    )?;
+    let withdrawal = followed.context("it is not final yet").flatten().map_err(|error| {
+        let advice = match error.downcast_ref() {
+            Some(Error::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
+                "the withdrawal was saved too long ago to be followed: look for it on the main ledger"
+            }
+            _ => "the withdrawal is saved, and will be paid; run the same command again to follow it",
+        };
+        error.context(advice)
+    })?;
     payment.answer.is_final = withdrawal.is_final;
     let text = format!(
         "{amount} has left the head for {to}\n{}\ntransfer {}",

@@ -199,6 +199,10 @@ pub(super) fn give_up(payment: &Payment, journal: Option<Journal>, out: Output) 
     let why = anyhow::anyhow!(explain(payment.answer.answer()));
     match journal.filter(|_| payment.answer.is_final) {
         Some(journal) => journal.discard().err().unwrap_or(why).context("nothing was paid"),
+        None if payment.answer.answer() == Answer::Forgotten => anyhow::anyhow!(
+            "{why}. Pay another way only if a statement shows that transfer {} was not saved",
+            payment.id()
+        ),
         None => still_open(payment.id(), why),
     }
 }

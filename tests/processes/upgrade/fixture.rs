@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::support::{Net, background, member, spec, text, try_run, wait_for_log};
 
-const PACKED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/upgrade/f09cd06.tar.gz");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/upgrade");
 pub const FIRMS: [&str; 3] = ["acme", "bolt", "crux"];
 pub const BOLT: usize = 1;
 
@@ -82,9 +82,18 @@ pub struct Files {
 
 impl Files {
     pub fn unpack() -> Result<Self> {
-        let folder = tempfile::tempdir()?;
-        let tar = Command::new("tar").args(["-xzf", PACKED]).current_dir(folder.path()).status()?;
-        ensure!(tar.success(), "tar cannot unpack {PACKED}");
+        Self::unpack_file("f09cd06.tar.gz")
+    }
+
+    pub fn unpack_pruned() -> Result<Self> {
+        Self::unpack_file("f09cd06-pruned.tar.gz")
+    }
+
+    fn unpack_file(name: &str) -> Result<Self> {
+        let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
+        let tar =
+            Command::new("tar").args(["-xzf", &packed]).current_dir(folder.path()).status()?;
+        ensure!(tar.success(), "tar cannot unpack {packed}");
         Ok(Self { facts: read_json(&folder.path().join("facts.json"))?, folder })
     }
 
@@ -106,7 +115,10 @@ pub struct Upgraded {
 
 impl Upgraded {
     pub async fn start(ledger: &str) -> Result<Self> {
-        let files = Files::unpack()?;
+        Self::start_on(Files::unpack()?, ledger).await
+    }
+
+    pub async fn start_on(files: Files, ledger: &str) -> Result<Self> {
         let mut plan = plan_for(&files)?;
         let tower = start_tower(&files, &mut plan).await?;
         let net = lay_out(&files, plan, ledger)?;

@@ -4,3 +4,4 @@ mod books;
 mod closed;
 mod fixture;
 mod open;
+mod pruned;

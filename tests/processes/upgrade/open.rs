@@ -11,7 +11,7 @@ use super::fixture::{FIRMS, Upgraded};
 use crate::support::{background, member, run, text, wait_for_log};
 
 /// A snapshot that has every payment of the old version.
-const ALL: u64 = u64::MAX;
+pub const ALL: u64 = u64::MAX;
 
 /// One firm at a time, as they would upgrade.
 async fn upgrade() -> Result<Upgraded> {
@@ -26,7 +26,7 @@ async fn upgrade() -> Result<Upgraded> {
     Ok(old)
 }
 
-async fn end(old: &Upgraded) -> Result<()> {
+pub async fn end(old: &Upgraded) -> Result<()> {
     for (id, _) in old.net.members() {
         old.net.client(id)?.end(old.net.plan().manifests[0].head_id()).await?;
     }
@@ -34,7 +34,7 @@ async fn end(old: &Upgraded) -> Result<()> {
 }
 
 /// Trades, with no change to anyone's wealth, until a checkpoint made since is certified.
-async fn trade_past_a_checkpoint(old: &Upgraded) -> Result<()> {
+pub async fn trade_past_a_checkpoint(old: &Upgraded) -> Result<()> {
     let (net, client) = (&old.net, old.net.client(member(0))?);
     let first = net.send(0, 1, 5).await;
     net.send(1, 0, 5).await;
@@ -106,14 +106,14 @@ async fn a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkp
     end(&old).await
 }
 
-struct Wallet {
+pub struct Wallet {
     url: String,
     token: String,
     process: Process,
 }
 
 impl Wallet {
-    async fn start(old: &Upgraded, journal: &str) -> Result<Self> {
+    pub async fn start(old: &Upgraded, journal: &str) -> Result<Self> {
         let path = old.files.path("wallet/wallet.toml");
         let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
         let token_file = old.net.folder(member(0)).join("token");
@@ -129,21 +129,21 @@ impl Wallet {
         Ok(Self { url: text(&started["url"]).into(), token, process })
     }
 
-    /// Sends the order until its status is final, as a gateway does.
-    async fn order(&self, order: &Value) -> Result<Value> {
+    /// Sends the order until its status is final, as a gateway does, or history is gone.
+    pub async fn order(&self, order: &Value) -> Result<Value> {
         let http = headwater_http::client_builder(&self.url, None)?.build()?;
         let attempt = || async {
             let request = http.post(format!("{}/v1/payments", self.url)).bearer_auth(&self.token);
             let reply: Value = request.json(order).send().await?.json().await?;
-            ensure!(reply["final"] == true, "the wallet says {reply}");
+            let is_over = reply["final"] == true || reply["error"]["code"] == "pruned";
+            ensure!(is_over, "the wallet says {reply}");
             Ok(reply)
         };
         wait_for(Some(&self.process), attempt).await
     }
 }
 
-async fn pays_each_old_id_once(journal: &str) -> Result<()> {
-    let old = upgrade().await?;
+pub async fn pays_each_old_id_once(old: Upgraded, journal: &str) -> Result<()> {
     let (wallet, facts) = (Wallet::start(&old, journal).await?, old.facts());
     for payment in &facts.payments {
         let Some(order) = &payment.order else { continue };
@@ -161,10 +161,10 @@ async fn pays_each_old_id_once(journal: &str) -> Result<()> {
 
 #[tokio::test]
 async fn a_wallet_carries_on_from_its_journal() -> Result<()> {
-    pays_each_old_id_once("journal").await
+    pays_each_old_id_once(upgrade().await?, "journal").await
 }
 
 #[tokio::test]
 async fn a_wallet_carries_on_from_an_outdated_backup() -> Result<()> {
-    pays_each_old_id_once("old-journal").await
+    pays_each_old_id_once(upgrade().await?, "old-journal").await
 }
