@@ -582,7 +582,9 @@ impl Member {
             catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);
         }
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
-            self.filling.advance(self.life.is_follower(), &self.links, &mut self.out);
+            let ends_at_us = self.ledger.history_ends_at_us();
+            let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
+            self.filling.advance(self.life.is_follower(), has_ended, &self.links, &mut self.out);
         }
     }
 

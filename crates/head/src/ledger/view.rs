@@ -133,6 +133,12 @@ impl LedgerView {
         self.settled.as_ref().map(|(_, since_us)| since_us + SETTLE_PATIENCE_US)
     }
 
+    /// When to stop waiting for peers' history. That is sooner, so that the last answers can say
+    /// what is gone.
+    pub fn history_ends_at_us(&self) -> Option<u64> {
+        self.give_up_at_us().map(|at_us| at_us - SETTLE_PATIENCE_US / 2)
+    }
+
     pub fn check_invariants(&self) {
         assert!(!self.has_event_above(self.final_height), "only final events are kept");
     }

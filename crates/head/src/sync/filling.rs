@@ -2,7 +2,8 @@
 //!
 //! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
 //! this member keeps. History counts as gone only once every peer has said that it lacks it. A
-//! follower asks a node of its group instead, and gives up only what that one has.
+//! follower asks a node of its group instead, and gives up only what that one has. Once the head has
+//! ended, those that are out of reach are not waited for: they may never return.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub(crate) struct Filling {
     wanted: Option<Range<u64>>,
     awaits_store: bool,
     is_follower: bool,
+    has_ended: bool,
     history_from: u64,
     sources: [Source; MAX_MEMBERS],
     /// The one asked last.
@@ -66,6 +68,7 @@ impl Filling {
             wanted: None,
             awaits_store: false,
             is_follower: false,
+            has_ended: false,
             history_from: 1,
             sources: Default::default(),
             has_progressed: false,
@@ -89,8 +92,9 @@ impl Filling {
     }
 
     /// Don't call it while the member fetches rounds or a checkpoint, as the head comes first.
-    pub fn advance(&mut self, is_follower: bool, links: &Links, out: &mut Outbox) {
-        if std::mem::replace(&mut self.is_follower, is_follower) != is_follower {
+    pub fn advance(&mut self, is_follower: bool, has_ended: bool, links: &Links, out: &mut Outbox) {
+        if (self.is_follower, self.has_ended) != (is_follower, has_ended) {
+            (self.is_follower, self.has_ended) = (is_follower, has_ended);
             self.start_over();
         }
         match self.stage {
@@ -116,7 +120,7 @@ impl Filling {
         let turns = (1..=members).map(|step| (self.source + step) % members);
         let mut willing = turns.filter(|&it| !self.sources[it].is_passed_over);
         let Some((peer, link)) = willing.find_map(|peer| Some((peer, links.link_to(peer)?))) else {
-            return self.rest(wanted.end, out);
+            return self.rest(wanted.end, links, out);
         };
         let fetch = Fetch::History { from: wanted.start, until: wanted.end };
         (self.source, self.stage) = (peer, Stage::Asked { fetch, link, at_us: out.now_us() });
@@ -124,12 +128,15 @@ impl Filling {
         links.send(peer, Message::Fetch(fetch), out);
     }
 
-    fn rest(&mut self, end: u64, out: &mut Outbox) {
+    fn rest(&mut self, end: u64, links: &Links, out: &mut Outbox) {
         self.sources.iter_mut().for_each(|source| source.is_passed_over = false);
         if std::mem::take(&mut self.has_progressed) {
             return out.poll_again();
         }
-        let lacks = |peer: usize| self.sources[peer].lacks_before == Some(end);
+        let lacks = |peer: usize| {
+            self.sources[peer].lacks_before == Some(end)
+                || (self.has_ended && !links.is_linked(peer))
+        };
         let for_good =
             if self.is_follower { lacks(self.source) } else { self.identity.peers().all(lacks) };
         self.next_ask_us = out.now_us() + self.rest_us;
