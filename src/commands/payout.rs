@@ -14,6 +14,7 @@ pub struct Args {
 }
 
 pub fn run(Args { path }: Args, out: Output) -> Result<()> {
+    ensure!(path.exists(), "there is no file or folder named {}", path.display());
     let file = if path.is_dir() { path.join(PAYOUT_FILE) } else { path };
     ensure!(
         file.exists(),

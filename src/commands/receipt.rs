@@ -91,8 +91,13 @@ fn verify(
         "valid: transfer {id} was saved in snapshot {snapshot} of head {}",
         fingerprint(head)
     );
-    for output in outputs.iter().flatten() {
-        write!(text, "\n{:>20}  to {}", output.amount, output.address)?;
+    // A wallet splits its change, which would bury the payment.
+    let runs = outputs.as_deref().unwrap_or_default().chunk_by(|a, b| {
+        (a.address, &a.reference, a.to_main_ledger) == (b.address, &b.reference, b.to_main_ledger)
+    });
+    for run in runs {
+        let (output, amount) = (&run[0], run.iter().map(|it| u128::from(it.amount)).sum::<u128>());
+        write!(text, "\n{amount:>20}  to {}", output.address)?;
         if output.to_main_ledger {
             text.push_str(" on the main ledger");
         }

@@ -58,7 +58,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         history.troubles.iter().map(|trouble| ("trouble", trouble.escape_debug().to_string())),
     );
     rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
-    rows.extend(room_rows(status));
+    rows.extend(room_rows(node));
     match &status.ledger {
         Some(ledger) => rows.extend(ledger_rows(status, ledger)),
         None => rows.push(("ledger", "NO ANSWER YET: check the node's `ledger` setting".into())),
@@ -69,7 +69,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         ("disk", format!("{free:.1} GiB free of {size:.1}{}", full.unwrap_or_default()))
     }));
     let (amount, pages) = (status.exit_amount, status.fanout_pages);
-    let payout = format!("{amount} to this member's funds key; other owners take {pages} pages");
+    let payout = format!("{amount} to this member's funds key; pages for other owners: {pages}");
     rows.push((
         if status.condition == Condition::Settled { "paid out" } else { "on exit" },
         payout,
@@ -139,18 +139,22 @@ fn traffic(recent: &Recent) -> String {
     format!("{:.1} saved/s, p50 {p50:.1} ms, p99 {p99:.1} ms", recent.saved_per_s)
 }
 
-fn room_rows(status: &Status) -> Vec<Row> {
+fn room_rows(node: &NodeStatus) -> Vec<Row> {
+    let status = &node.member;
     let mut entries = status.entries.to_string();
     if let Some(most) = status.lanes.iter().filter(|it| it.entries > 0).max_by_key(|it| it.entries)
     {
-        entries += &format!("; member {} added the most, {}", most.member, most.entries);
+        entries += &format!("; {} added the most, {}", node.name_of(most.member), most.entries);
     }
     let mut rows = vec![("entries", entries)];
     for &LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw } in &status.lanes {
         let full =
             [(can_add_entry, entries, "entries"), (can_withdraw, withdrawals, "withdrawals")];
         rows.extend(full.into_iter().filter(|(has_room, ..)| !has_room).map(|(_, used, what)| {
-            ("no room", format!("for more {what} through member {member}, which has {used}"))
+            (
+                "no room",
+                format!("for more {what} through {}, which has {used}", node.name_of(member)),
+            )
         }));
     }
     rows

@@ -135,7 +135,15 @@ impl Node {
     fn unreachable(&self, cause: String) -> Error {
         // Waiting cannot mend this one.
         if cause.contains("invalid peer certificate") {
-            return Error::Setup(format!("{}: {cause}; give the node's CA file", self.url));
+            let advice = match cause.contains("not valid for name") {
+                true => "use a host name that it has",
+                false => "give the node's CA file",
+            };
+            return Error::Setup(format!("{}: {cause}; {advice}", self.url));
+        }
+        if cause.contains("invalid HTTP version") {
+            let cause = format!("{cause}, so it may want https");
+            return Error::Unreachable { url: self.url.clone(), cause };
         }
         Error::Unreachable { url: self.url.clone(), cause }
     }

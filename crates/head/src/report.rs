@@ -196,6 +196,8 @@ impl Report<'_> {
         let best = certificates.best();
         let header = best.map(|best| &best.header);
         let signed = self.votes.signing().own_signatures().last();
+        // A close waits for nobody.
+        let waits = !self.life.is_closing() && !is_settled;
         Status {
             head: self.identity.head,
             member: self.identity.me,
@@ -203,8 +205,8 @@ impl Report<'_> {
             condition: self.condition(),
             halted: self.life.halted().map(ToString::to_string),
             obstacle: self.obstacle().map(str::to_owned),
-            waiting_for: if is_settled { Vec::new() } else { self.waiting_for() },
-            owed: self.debts(),
+            waiting_for: if waits { self.waiting_for() } else { Vec::new() },
+            owed: if waits { self.debts() } else { Vec::new() },
             peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
             stall_ms: self.stall_us() / 1000,

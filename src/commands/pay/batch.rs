@@ -120,7 +120,7 @@ fn report(rows: &[Row], outcomes: &[Outcome], out: Output) -> Result<()> {
     let errors: String = errors.take(MOST_ERRORS_SHOWN).collect();
     out.result(
         &json!({ "paid": count, "total": total.to_string(), "payments": outcomes }),
-        format_args!("{count} of {} payments are paid, of {total} in all{errors}", rows.len()),
+        format_args!("{count} of {} payments are paid, by this run or an earlier one, of {total} in all{errors}", rows.len()),
     );
     let left = rows.len() - count;
     ensure!(

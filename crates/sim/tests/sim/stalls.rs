@@ -30,7 +30,8 @@ fn assert_named_then_closed(mut world: World, what: Owed) -> Verdict {
     }
     world.run_blocks(LIMIT_BLOCKS + 2)?;
     for node in HONEST {
-        assert_eq!(world.status_of(node)?.condition, Condition::Closing);
+        let status = world.status_of(node)?;
+        assert_eq!((status.condition, status.waiting_for), (Condition::Closing, vec![]));
     }
     world.await_payouts(0).map(drop)
 }
