@@ -3,7 +3,7 @@
 //! Results go to standard output. Progress, errors and logs go to standard error.
 
 use std::fmt::Display;
-use std::io::{IsTerminal, Write, stdout};
+use std::io::{IsTerminal, Write, stdin, stdout};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -40,6 +40,15 @@ impl Output {
 
     pub fn progress(self, text: impl Display) {
         self.aside("progress", "", text);
+    }
+
+    /// Whether the user, shown `stakes`, types `word`. Fails where there is no terminal to ask at.
+    pub fn is_confirmed(self, stakes: &str, word: &str) -> anyhow::Result<bool> {
+        anyhow::ensure!(stdin().is_terminal(), "{stakes}: add --yes to go ahead");
+        self.progress(format_args!("{stakes}\ntype `{word}` to go ahead:"));
+        let mut typed = String::new();
+        stdin().read_line(&mut typed)?;
+        Ok(typed.trim() == word)
     }
 
     pub fn error(self, error: &anyhow::Error) {

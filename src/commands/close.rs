@@ -1,4 +1,3 @@
-use std::io::{IsTerminal, stdin};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -72,11 +71,7 @@ fn confirm(status: &Status, out: Output) -> Result<()> {
         status.members,
         status.exit_amount
     );
-    ensure!(stdin().is_terminal(), "{stakes}: add --yes to go ahead");
-    out.progress(format_args!("{stakes}\ntype `close` to go ahead:"));
-    let mut typed = String::new();
-    stdin().read_line(&mut typed)?;
-    ensure!(typed.trim() == "close", "not confirmed: the head is left as it is");
+    ensure!(out.is_confirmed(&stakes, "close")?, "not confirmed: the head is left as it is");
     Ok(())
 }
 

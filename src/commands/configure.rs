@@ -12,6 +12,7 @@ use headwater_node::{GROUP_SIZE, check_peer_address, member_of};
 use serde_json::json;
 
 use super::card::{FinishedCard, read_card};
+use super::manifest::refuse_reused_keys;
 use crate::output::Output;
 
 const TEMPLATE: &str = include_str!("node.template.toml");
@@ -56,7 +57,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let manifest = read_manifest(&folder.join("manifest.json"))?;
     let fuel_key = read_key(&folder.join("fuel.key"))?;
     let member = member_of(&manifest, &read_key(&folder.join("head.key"))?, &fuel_key)?;
-    LedgerClient::new(&args.ledger, args.ledger_ca_file.as_deref()).context("--ledger")?;
+    let ledger =
+        LedgerClient::new(&args.ledger, args.ledger_ca_file.as_deref()).context("--ledger")?;
+    refuse_reused_keys(&ledger, &manifest, out)?;
     let (mut addresses, mut names) = (BTreeMap::new(), BTreeMap::new());
     for path in &args.cards {
         let FinishedCard { card, name, addresses: address } = read_card(path)?;

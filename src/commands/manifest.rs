@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use headwater_files::{fingerprint, read_manifest, write_manifest};
 use headwater_format::{Hash, LedgerId, Manifest, Terms, VERSION};
 use headwater_ledger_net::LedgerClient;
+use headwater_node::check_keys_unused;
 use serde_json::json;
 
 use super::card::read_card;
@@ -71,7 +72,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Step::New { cards, ledger, ledger_ca_file, out: file, terms } => {
             let members =
                 cards.iter().map(|path| Ok(read_card(path)?.card)).collect::<Result<_>>()?;
-            let ledger = ledger_id(&ledger, ledger_ca_file).context("--ledger")?;
+            let (ledger, client) = find_ledger(&ledger, ledger_ca_file).context("--ledger")?;
             let terms = Terms {
                 window_blocks: terms.window_blocks,
                 dispute_fee: terms.dispute_fee,
@@ -83,6 +84,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let nonce = Hash(rand::random());
             let manifest = Manifest { version: VERSION, ledger, nonce, terms, members };
             manifest.check()?;
+            client.iter().try_for_each(|client| refuse_reused_keys(client, &manifest, out))?;
             write_manifest(&file, &manifest)?;
             out.progress(format_args!("wrote {}", file.display()));
             manifest
@@ -91,12 +93,23 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     show(&manifest, out)
 }
 
-fn ledger_id(id_or_url: &str, ca_file: Option<PathBuf>) -> Result<LedgerId> {
+pub fn refuse_reused_keys(ledger: &LedgerClient, manifest: &Manifest, out: Output) -> Result<()> {
+    let warning = super::block_on(check_keys_unused(ledger, manifest, 0..manifest.members.len()))?;
+    warning.iter().for_each(|warning| out.progress(format_args!("warning: {warning}")));
+    Ok(())
+}
+
+fn find_ledger(
+    id_or_url: &str,
+    ca_file: Option<PathBuf>,
+) -> Result<(LedgerId, Option<LedgerClient>)> {
     if let Ok(id) = id_or_url.parse() {
-        return Ok(id);
+        return Ok((id, None));
     }
-    let client = LedgerClient::new(id_or_url, ca_file.as_deref())?;
-    super::block_on(async { Ok(client.info().await?.ledger) })
+    let connect = || LedgerClient::new(id_or_url, ca_file.as_deref());
+    let id = super::block_on(async { Ok(connect()?.info().await?.ledger) })?;
+    // A client's connections end with the runtime that made them.
+    Ok((id, Some(connect()?)))
 }
 
 fn show(manifest: &Manifest, out: Output) -> Result<()> {

@@ -22,9 +22,13 @@ mod node;
 mod overview;
 mod pay;
 mod payout;
+mod prepared;
 mod receipt;
+mod send;
+mod sign;
 mod statement;
 mod status;
+mod sweep;
 mod wallet;
 mod watch;
 mod withdraw;
@@ -64,6 +68,9 @@ commands! {
     Pay => pay,
     Deposit => deposit,
     Withdraw => withdraw,
+    Sweep => sweep,
+    Sign => sign,
+    Send => send,
     Wallet => wallet,
     Receipt => receipt,
     Statement => statement,

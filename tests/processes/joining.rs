@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use headwater_client::{Client, api::Condition};
-use headwater_devnet::{MemberPlan, Plan, wait_for};
-use headwater_format::Entry;
+use headwater_devnet::{MemberId, MemberPlan, Plan, wait_for};
+use headwater_format::{Entry, MemberCard};
 use serde_json::Value;
 
 use crate::support::*;
@@ -90,6 +90,67 @@ async fn a_lone_node_and_a_group_open_a_head() {
         };
         wait_for(Some(node), is_saving).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_head_key_or_a_fuel_key_serves_one_head_at_a_time() {
+    let net = Net::funded(spec(2)).await;
+    let (url, id) = (net.plan().ledger_url(), net.plan().ledger_id);
+    let combine = |ledger: &str| format!("manifest new {CARDS} --ledger {ledger}");
+    // Member 0 copies one of its keys for a second head.
+    let [head, fuel, funds] = ["head", "fuel", "funds"].map(|role| {
+        let root = net.root().join(role);
+        fs::create_dir(&root).unwrap();
+        let [folder, other] = [0, 1].map(|firm| start_card(&root, firm, "127.0.0.1:7401"));
+        let copy = if role == "funds" { "offline/funds.key".into() } else { format!("{role}.key") };
+        fs::copy(net.folder(member(0)).join(format!("{role}.key")), folder.join(copy)).unwrap();
+        fs::remove_file(folder.join("card.json")).unwrap();
+        let funds = run(&folder, "keygen --show offline/funds.key");
+        let funds = text(&funds["public_key"]);
+        run(&folder, &format!("card new card.json --funds {funds} --address 127.0.0.1:7401"));
+        [&folder, &other].into_iter().for_each(|folder| sign_card(folder));
+        folder
+    });
+    run(&funds, &combine(&url));
+    for (folder, role) in [(&head, "head"), (&fuel, "fuel")] {
+        let complaint = format!("member 0's {role} key already serves head");
+        let configure = format!("configure {CARDS} --ledger {url}");
+        assert_fails(folder, &combine(&url), &complaint);
+        run(folder, &combine(&id.to_string()));
+        assert_fails(folder, &configure, &complaint);
+        net.ledger().unwrap().pause();
+        run(folder, &configure);
+        net.ledger().unwrap().resume();
+        assert_fails(folder, "node", &complaint);
+        assert!(!folder.join("data").exists());
+    }
+
+    let head_id = net.plan().manifests[0].head_id();
+    for index in [0, 1] {
+        net.client(member(index)).unwrap().end(head_id).await.unwrap();
+    }
+    net.wait_for_status(member(0), |status| status.condition == Condition::Settled).await;
+    run(&fuel, &format!("{} --out again.json", combine(&url)));
+}
+
+#[tokio::test]
+async fn a_member_of_an_open_head_starts_even_if_its_key_serves_another() {
+    let mut spec = spec(2);
+    spec.heads.push(2);
+    let mut plan = Plan::new(spec).unwrap();
+    let shared = plan.member(member(0)).head_key.clone();
+    let twin = plan.member_mut(MemberId { head: 1, member: 0 });
+    twin.head_key = shared;
+    plan.manifests[1].members[0] = MemberCard::new(&twin.head_key, &twin.fuel_key, &twin.funds_key);
+    // With no ledger to ask, both heads get past the check.
+    let net = Net::lay_out(plan);
+    net.start_members().unwrap();
+    for (_, node) in net.members() {
+        wait_for_log(node, "cannot check that the keys serve no other head").await;
+    }
+    net.start_ledger().await.unwrap();
+    net.fund().await;
+    replace_disk(&net, 0).await;
 }
 
 #[test]

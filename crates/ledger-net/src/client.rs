@@ -10,8 +10,8 @@ use bytes::Bytes;
 use headwater_follower::{Stamp, Unusable};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
-    Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Invalid, Transfer, TransferId,
-    ViewQuery, decode, encode,
+    Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Invalid, PublicKey, Transfer,
+    TransferId, ViewQuery, decode, encode,
 };
 use headwater_http::Token;
 use headwater_ledger::{
@@ -153,6 +153,11 @@ impl LedgerClient {
 
     pub async fn head(&self, id: HeadId) -> Answer<Option<HeadStatus>> {
         self.get(&format!("heads/{id}")).await
+    }
+
+    /// The heads that have not settled, and have `key` as a member's head key or fuel key.
+    pub async fn heads_served_by(&self, key: PublicKey) -> Answer<Vec<HeadId>> {
+        self.get(&format!("keys/{key}/heads")).await
     }
 
     /// None if it is spent, or was never made.

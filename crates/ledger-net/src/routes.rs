@@ -11,7 +11,8 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
-    Address, DepositId, Entry, EntryId, Flaw, HeadId, Invalid, Transfer, TransferId, decode, encode,
+    Address, DepositId, Entry, EntryId, Flaw, HeadId, Invalid, PublicKey, Transfer, TransferId,
+    decode, encode,
 };
 use headwater_http::{Token, bearer};
 use headwater_ledger::{Candidate, EntryCursor, Flood, Ledger, Rollback};
@@ -93,6 +94,7 @@ pub(crate) fn router(
         .route("/v1/blocks", get(blocks))
         .route("/v1/supply", get(supply))
         .route("/v1/heads/{id}", get(head))
+        .route("/v1/keys/{key}/heads", get(heads_served_by))
         .route("/v1/transfers/{id}", get(transfer))
         .route("/v1/deposits/{id}", get(deposit))
         .route("/v1/entries/{id}", get(entry))
@@ -174,6 +176,10 @@ async fn supply(State(app): Shared) -> Reply {
 
 async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
     json(app.service.read(|ledger| ledger.head_status(id))?)
+}
+
+async fn heads_served_by(State(app): Shared, Path(key): Path<PublicKey>) -> Reply {
+    json(app.service.read(|ledger| ledger.heads_served_by(key))?)
 }
 
 async fn transfer(State(app): Shared, Path(id): Path<TransferId>) -> Reply {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent, HeadId, HeadOnLedger,
-    HeadView, Manifest, Phase, TransferId, ViewQuery,
+    HeadView, Manifest, MemberCard, Phase, PublicKey, TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
@@ -120,6 +120,15 @@ impl Ledger {
             events_after: query.events_after,
             final_number: self.state.number_at(query.head, last_final.height),
         }
+    }
+
+    /// The heads that have not settled, and have `key` as a member's head key or fuel key.
+    pub fn heads_served_by(&self, key: PublicKey) -> Vec<HeadId> {
+        let serves = |card: &MemberCard| card.keys.head == key || card.keys.fuel == key;
+        let heads = self.state.heads.iter().filter(|(_, head)| {
+            !matches!(head.stage, Stage::Settled { .. }) && head.manifest.members.iter().any(serves)
+        });
+        heads.map(|(id, _)| *id).collect()
     }
 
     pub fn head(&self, id: HeadId) -> Option<HeadOnLedger> {

@@ -72,6 +72,12 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
+    // A member with an exit kit has signed already, and its restart must not wait for the ledger.
+    if !config.data.join(headwater_files::KIT_FILE).exists()
+        && let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await?
+    {
+        tracing::warn!("{warning}");
+    }
     let bucket = Bucket::new(&config.history, manifest.head_id(), member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     server.reload_tokens_from(&path)?;

@@ -11,7 +11,7 @@ use headwater_http::Token;
 use headwater_ledger_net::LedgerClient;
 
 pub use named::{saved_by, why_unpaid};
-pub use payer::{PayerArgs, Payment, amount};
+pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, amount};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

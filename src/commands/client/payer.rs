@@ -19,9 +19,9 @@ use tokio::time::Instant;
 use super::named::pay_once;
 use crate::output::Output;
 
-const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
+pub const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a payment that waits for the main ledger is followed, by default.
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
+pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Payer")]
@@ -85,17 +85,27 @@ impl PayerArgs {
         Ok((key, address))
     }
 
+    /// The address that pays. With --from it needs no key.
+    pub fn address(&self) -> Result<Address> {
+        self.from.map_or_else(|| Ok(self.signer()?.1), |from| Ok(from.plain()))
+    }
+
+    pub fn has_id(&self) -> bool {
+        self.id.is_some()
+    }
+
     pub fn journal_folder(&self, head: HeadId) -> Result<PathBuf> {
         self.from.map(|from| from.in_head(head)).transpose().context("--from")?;
         match &self.journal {
             Some(folder) => Ok(folder.clone()),
+            None if self.key.is_none() => bail!("with no key, an id needs a folder: set --journal"),
             // Every link to the key must lead to the one journal.
             None => Ok(self.key_file()?.canonicalize()?.with_added_extension("journal")),
         }
     }
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
-        let details = format!("{what}, from {}, in head {head}", self.signer()?.1);
+        let details = format!("{what}, from {}, in head {head}", self.address()?);
         Journal::open(&self.journal_folder(head)?, self.id.clone(), details)
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod answers;
+mod offline;
 pub mod openapi;
 mod paying;
 

@@ -1,0 +1,208 @@
+mod purse;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use headwater_client::api::DepositStage;
+use headwater_client::{Client, Journal};
+use headwater_format::{Address, DepositId, Entry, HeadAddress, Manifest, SecretKey, Transfer};
+use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views};
+use serde_json::json;
+use tokio::time::{Instant, timeout_at};
+
+use super::client::{LedgerArgs, NodeArgs, PayerArgs, amount};
+use super::prepared::Prepared;
+use crate::output::Output;
+use purse::{Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
+
+/// Move money from the main ledger into the head, and wait until it is spendable or refunded.
+///
+/// If it times out or is interrupted, run the same command again: that cannot deposit twice.
+#[derive(clap::Args)]
+#[command(mut_arg("key", |key| key.required(false).required_unless_present("prepare")))]
+pub struct Args {
+    #[arg(value_parser = amount, required_unless_present = "recover")]
+    amount: Option<u64>,
+    /// The address in the head to credit [default: the one that pays].
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<HeadAddress>,
+    /// The main ledger's fee [default: what the last block needed].
+    #[arg(long)]
+    fee: Option<u64>,
+    /// The head must take it within this many blocks. After that it is refunded.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
+    deadline_blocks: u32,
+    /// Instead, take back a deposit that the head never took. It needs no node.
+    #[arg(long, value_name = "DEPOSIT", conflicts_with_all = ["amount", "to", "id"])]
+    recover: Option<DepositId>,
+    /// Send nothing: write the deposit to this file, for `headwater sign`. It needs no key.
+    #[arg(long, value_name = "FILE", requires = "from", conflicts_with = "recover")]
+    prepare: Option<PathBuf>,
+    /// A prepared deposit can be sent for this many blocks. Its deadline counts from the last.
+    #[arg(long, default_value_t = 540, requires = "prepare", value_parser = clap::value_parser!(u32).range(1..))]
+    valid_blocks: u32,
+    #[command(flatten)]
+    payer: PayerArgs,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    out.start_logging();
+    super::block_on(async {
+        match (args.recover, &args.prepare) {
+            (Some(id), _) => recover(&args, id, out).await,
+            (None, Some(file)) => prepare(&args, file, out).await,
+            (None, None) => deposit(&args, out).await,
+        }
+    })
+}
+
+/// An entry to make in a head, and the money that pays for it.
+struct Order {
+    client: Client,
+    manifest: Manifest,
+    purse: Purse,
+    entry: Entry,
+}
+
+impl Order {
+    async fn new(args: &Args, key: Option<SecretKey>, from: Address) -> Result<Self> {
+        let amount = args.amount.context("give an amount")?;
+        let (ledger, client) = (args.ledger.client()?, args.node.client()?);
+        let manifest = client.manifest().await?;
+        let purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
+        let to = args.to.unwrap_or(from.into());
+        let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
+        Ok(Self { client, manifest, purse, entry: Entry { amount, address } })
+    }
+
+    fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
+        let Entry { amount, address } = self.entry;
+        payer.journal(self.manifest.head_id(), &format!("deposit {amount} to {address}"))
+    }
+
+    /// Follows the transfer until it is spendable in the head, or never can be.
+    async fn finish(
+        mut self,
+        transfer: &Transfer,
+        journal: Option<Journal>,
+        deadline: Instant,
+        out: Output,
+    ) -> Result<()> {
+        let (id, Entry { amount, address }) = (transfer.id(), self.entry);
+        out.progress(format_args!("deposit {id}"));
+        let following = async {
+            let stage = self.purse.follow(id, Some((transfer, &self.client)), out).await;
+            (stage == DepositStage::NotOnLedger || self.purse.is_own_copy(transfer).await)
+                .then_some(stage)
+        };
+        let stage = timeout_at(deadline, following).await.ok().context(
+            "the deposit is still under way; run the same command again, which cannot deposit twice",
+        )?;
+        let Some(stage) = stage else {
+            journal.map_or(Ok(()), Journal::discard)?;
+            return Err(lost_to_like_deposit(id).context("nothing was deposited"));
+        };
+        let report =
+            json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": address });
+        if stage == DepositStage::Credited {
+            let address = address.named(self.manifest.head_id());
+            out.result(&report, format_args!("{amount} is spendable at {address}"));
+            return journal.map_or(Ok(()), Journal::finish);
+        }
+        out.result(&report, describe(stage));
+        journal.map_or(Ok(()), Journal::discard)?;
+        bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
+    }
+}
+
+async fn deposit(args: &Args, out: Output) -> Result<()> {
+    let (key, from) = args.payer.signer()?;
+    let order = Order::new(args, Some(key), from).await?;
+    let (purse, view) = (&order.purse, order.purse.look().await?);
+    let journal = order.journal(&args.payer)?;
+    let (transfer, journal) = match journal.recall()? {
+        Some((transfer, _)) => {
+            out.progress("an earlier run signed this deposit: following that one");
+            // That run may have only prepared it.
+            (purse.signed(transfer), journal)
+        }
+        None => {
+            let tip = view.tip.height;
+            let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
+            let locking = async {
+                let draft = purse.draft(&order.manifest, order.entry, heights, &view).await?;
+                purse.lock(purse.signed(draft), journal).await
+            };
+            locking.await.context("nothing was deposited")?
+        }
+    };
+    order.finish(&transfer, Some(journal), args.payer.ledger_deadline(), out).await
+}
+
+/// An id keeps its one transaction until that is proven dead, so any of its files may be sent.
+async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
+    let from = args.payer.address()?;
+    let order = Order::new(args, None, from).await?;
+    let (purse, view) = (&order.purse, order.purse.look().await?);
+    let journal = args.payer.has_id().then(|| order.journal(&args.payer)).transpose()?;
+    let transfer = match journal.as_ref().map(Journal::recall).transpose()?.flatten() {
+        Some((earlier, _)) if !purse.is_dead(&earlier, &view).await? => {
+            out.progress("an earlier run made this deposit: sending it again adds nothing");
+            earlier
+        }
+        _ => {
+            let valid_until = view.tip.height + u64::from(args.valid_blocks);
+            let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
+            let draft = purse.draft(&order.manifest, order.entry, heights, &view).await?;
+            journal.iter().try_for_each(|journal| journal.record(&draft))?;
+            draft
+        }
+    };
+    Prepared::new(order.manifest.head_id(), from, vec![transfer]).hand_over(file, out)
+}
+
+/// Sends a deposit of `entry` that was signed offline.
+pub async fn send(
+    (from, entry, transfer): (Address, Entry, &Transfer),
+    (client, manifest): (Client, Manifest),
+    ledger: &LedgerClient,
+    deadline: Instant,
+    out: Output,
+) -> Result<()> {
+    let purse = Purse::new(Views::new(ledger, &manifest, from.owner), None, from, None);
+    if let Err(refusal @ LedgerError::Refused(_)) = purse.ledger().offer(transfer).await
+        && !purse.is_made(transfer.id()).await?
+    {
+        let last = transfer.body.valid_until.unwrap_or(u64::MAX);
+        bail!(
+            "{refusal}. Send it again if that can be mended, or else prepare it again once block \
+             {last}, its last, is final"
+        );
+    }
+    Order { client, manifest, purse, entry }.finish(transfer, None, deadline, out).await
+}
+
+async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
+    let ((key, address), ledger) = (args.payer.signer()?, args.ledger.client()?);
+    // With no manifest to name it, the ledger is the one that has the deposit.
+    let info = ledger.info().await?;
+    let least = Stamp { ledger: info.ledger, final_height: info.final_height };
+    let found = ledger.expecting(least).deposit(id).await?;
+    let found = found.context("the main ledger has no such deposit: check the id")?;
+    let views = Views::of_head(&ledger, least, found.deposit.head, key.public());
+    let mut purse = Purse::new(views, Some(key), address, args.fee);
+    match found.state {
+        DepositState::Open => purse.offer_recovery(id, &purse.look().await?).await?,
+        DepositState::Recovered | DepositState::Refunded { .. } => {}
+        DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),
+        DepositState::Dropped => bail!("a rollback erased that deposit: it locks nothing"),
+    }
+    let stage = timeout_at(args.payer.ledger_deadline(), purse.follow(id, None, out)).await;
+    let stage = stage.ok().context("the refund is not final yet: run the same command again")?;
+    out.result(&json!({ "id": id, "stage": stage }), describe(stage));
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! The file that is prepared online, signed on a machine with no network, and sent online.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
+use headwater_format::{
+    Address, Body, Deposit, Entry, HeadId, Operation, SecretKey, Transfer, VERSION, Witness,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Enough for a sweep of 25 million entries.
+const MAX_FILE_BYTES: u64 = 4 << 30;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prepared {
+    version: u8,
+    /// No signature covers these two: they only guide the sender.
+    pub head: HeadId,
+    pub from: Address,
+    pub transfers: Vec<Transfer>,
+}
+
+/// What a file does, taken only from what is signed.
+pub enum Purpose<'a> {
+    Sweep { to: Address },
+    Deposit { deposit: &'a Deposit, entry: Entry, transfer: &'a Transfer },
+}
+
+impl Prepared {
+    pub fn new(head: HeadId, from: Address, transfers: Vec<Transfer>) -> Self {
+        Self { version: VERSION, head, from, transfers }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let (text, name) = (read_text_up_to(path, MAX_FILE_BYTES)?, path.display());
+        let file: Self = serde_json::from_str(&text)
+            .with_context(|| format!("{name} is not a file that --prepare wrote"))?;
+        ensure!(file.version == VERSION, "{name} is from another version of headwater");
+        Ok(file)
+    }
+
+    pub fn replace(&self, path: &Path) -> Result<()> {
+        replace(path, pretty_json(self), Readers::Anyone)
+    }
+
+    /// Writes the file, unless it has these transfers already, and says what to do with it.
+    pub fn hand_over(&self, path: &Path, out: Output) -> Result<()> {
+        if !Self::read(path).is_ok_and(|earlier| earlier.bodies().eq(self.bodies())) {
+            write_new(path, pretty_json(self), Readers::Anyone)?;
+        }
+        let file = path.display().to_string();
+        out.result(
+            &json!({ "file": file, "transfers": self.transfers.len() }),
+            format_args!(
+                "wrote {file}\nTake it to the key, and run `headwater sign` there. \
+                 Then bring it back, and run `headwater send`."
+            ),
+        );
+        Ok(())
+    }
+
+    /// Refuses all else, so that nothing is signed that was not shown.
+    pub fn purpose(&self) -> Result<Purpose<'_>> {
+        if let [transfer] = &self.transfers[..]
+            && let Some(Operation::Deposit(deposit)) = transfer.body.operation.as_deref()
+            && let [entry] = deposit.entries[..]
+            && transfer.body.outputs.len() <= 1
+        {
+            return Ok(Purpose::Deposit { deposit, entry, transfer });
+        }
+        let payee = |body: &Body| match &body.outputs[..] {
+            [only] if !only.to_main_ledger && body.fee == 0 && body.operation.is_none() => {
+                Some(only.address)
+            }
+            _ => None,
+        };
+        match self.bodies().next().and_then(payee) {
+            Some(to) if self.bodies().all(|body| payee(body) == Some(to)) => {
+                Ok(Purpose::Sweep { to })
+            }
+            _ => bail!(
+                "the file is neither one deposit nor a sweep to one address: prepare it again"
+            ),
+        }
+    }
+
+    pub fn is_signed(&self) -> bool {
+        let is_spender = |witness: &Witness| self.from.is_spendable_by(&witness.key);
+        self.transfers.iter().all(|transfer| transfer.witnesses.iter().any(is_spender))
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = &Body> {
+        self.transfers.iter().map(|transfer| &transfer.body)
+    }
+}
+
+/// In front, as a deposit's last witness tells its copies apart.
+pub fn add_witness(transfer: &mut Transfer, key: &SecretKey) {
+    if !transfer.is_witnessed_by(&key.public()) {
+        transfer.witnesses.insert(0, Witness::new(key, transfer.id()));
+    }
+}

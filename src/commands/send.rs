@@ -1,0 +1,52 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use headwater_files::fingerprint;
+use tokio::time::Instant;
+
+use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs};
+use super::prepared::{Prepared, Purpose};
+use super::{deposit, sweep};
+use crate::output::Output;
+
+/// Send a deposit or a sweep that was signed offline, and wait for its outcome.
+///
+/// If it times out or is interrupted, run the same command again: a file takes effect only once.
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `headwater sign` has signed.
+    file: PathBuf,
+    /// Stop waiting after this many seconds [default: 60 for a sweep, 3600 for a deposit].
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (prepared, name) = (Prepared::read(&args.file)?, args.file.display());
+    ensure!(prepared.is_signed(), "{name} is not signed yet: run `headwater sign` on it");
+    let (client, from) = (args.node.client()?, prepared.from);
+    let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
+    out.start_logging();
+    super::block_on(async {
+        let manifest = client.manifest().await?;
+        let head = fingerprint(prepared.head);
+        ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
+        match prepared.purpose()? {
+            Purpose::Sweep { to } => {
+                let patience = timeout.unwrap_or(HEAD_TIMEOUT);
+                sweep::send(&client, &prepared, to, patience, out).await
+            }
+            Purpose::Deposit { entry, transfer, .. } => {
+                let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));
+                let deadline = Instant::now() + patience;
+                deposit::send((from, entry, transfer), (client, manifest), &ledger, deadline, out)
+                    .await
+            }
+        }
+    })
+}

@@ -1,0 +1,76 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use headwater_files::{fingerprint, read_key};
+use headwater_format::{Address, PublicKey, Venue, check_shape};
+use serde_json::json;
+
+use super::prepared::{Prepared, Purpose, add_witness};
+use super::sweep::Moved;
+use crate::output::Output;
+
+/// Show what a prepared deposit or sweep does, and sign it. Needs no network.
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `deposit --prepare` or `sweep --prepare` wrote. It is changed in place.
+    file: PathBuf,
+    /// The secret key that signs.
+    #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
+    key: PathBuf,
+    /// Do not ask for confirmation.
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (mut prepared, key) = (Prepared::read(&args.file)?, read_key(&args.key)?);
+    let (name, from) = (args.key.display(), prepared.from);
+    ensure!(from.is_spendable_by(&key.public()), "{name} cannot spend from {from}");
+    let (effect, venue) = describe(&prepared, key.public())?;
+    for transfer in &mut prepared.transfers {
+        add_witness(transfer, &key);
+        check_shape(transfer, venue)?;
+    }
+    if !args.yes {
+        ensure!(out.is_confirmed(&effect, "sign")?, "not confirmed: nothing was signed");
+    }
+    prepared.replace(&args.file)?;
+    let file = args.file.display().to_string();
+    out.result(
+        &json!({ "file": file, "signed": effect }),
+        format_args!("{effect}\nsigned {file}: take it back, and run `headwater send`"),
+    );
+    Ok(())
+}
+
+/// The machine that prepared the file may be a thief's, so this names every key that gets money.
+fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
+    let whose = |key| if key == signer { "this key" } else { "ANOTHER key" };
+    let keys = |address: Address| {
+        let owner = address.owner;
+        let account = address.account.map_or(String::new(), |key| {
+            format!("\n  account key {key} ({}, which can spend it too)", whose(key))
+        });
+        format!("{address}\n  owner key   {owner} ({}){account}", whose(owner))
+    };
+    match prepared.purpose()? {
+        Purpose::Sweep { to } => {
+            let moved: Moved = prepared.bodies().collect();
+            Ok((format!("move {moved} to {}", keys(to)), Venue::Head))
+        }
+        Purpose::Deposit { deposit, entry, transfer } => {
+            let (body, head) = (&transfer.body, fingerprint(deposit.head));
+            let mut text = format!("deposit {} into the head {head}\n", entry.amount);
+            writeln!(text, "credit it to {}", keys(entry.address))?;
+            for change in &body.outputs {
+                writeln!(text, "pay change of {} to {}", change.amount, keys(change.address))?;
+            }
+            let (deadline, refund) = (deposit.deadline, keys(deposit.refund));
+            writeln!(text, "if it is not taken by block {deadline}, refund it to {refund}")?;
+            let last = body.valid_until.map_or("for ever".into(), |at| format!("until block {at}"));
+            write!(text, "pay a fee of {}; it can be sent {last}", body.fee)?;
+            Ok((text, Venue::MainLedger))
+        }
+    }
+}

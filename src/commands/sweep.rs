@@ -1,0 +1,192 @@
+use std::cmp::Reverse;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use headwater_client::Client;
+use headwater_client::api::{MAX_LIMIT, PageQuery, Unspent, explain};
+use headwater_client::wallet::payment_body;
+use headwater_files::read_key;
+use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
+use serde_json::json;
+use tokio::time::Instant;
+
+use super::client::{HEAD_TIMEOUT, NodeArgs};
+use super::prepared::Prepared;
+use crate::output::Output;
+
+/// This many of the largest entries move one by one, so that a thief who spends one holds up no other.
+const MOVED_ALONE: usize = 128;
+const IN_FLIGHT: usize = 32;
+
+/// Move all that an address has in the head to another, as when its account key is stolen.
+///
+/// It is always safe to run again: it moves what is there by then.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The address to empty.
+    #[arg(long, value_name = "ADDRESS")]
+    from: HeadAddress,
+    /// The address that gets it all.
+    #[arg(long, value_name = "ADDRESS")]
+    to: HeadAddress,
+    /// The account key or the owner key of --from. Your copy of the stolen key will do.
+    #[arg(
+        long,
+        env = "HEADWATER_KEY_FILE",
+        value_name = "FILE",
+        required_unless_present = "prepare"
+    )]
+    key: Option<PathBuf>,
+    /// Send nothing: write the transfers to this file, for `headwater sign`. It needs no key.
+    #[arg(long, value_name = "FILE")]
+    prepare: Option<PathBuf>,
+    /// Stop after this many seconds with no answer, or of money that keeps coming [default: 60].
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(Default)]
+pub struct Moved {
+    amount: u128,
+    entries: usize,
+}
+
+impl Moved {
+    fn add(&mut self, body: &Body) {
+        self.amount += body.outputs.iter().map(|output| u128::from(output.amount)).sum::<u128>();
+        self.entries += body.inputs.len();
+    }
+}
+
+impl<'a> FromIterator<&'a Body> for Moved {
+    fn from_iter<T: IntoIterator<Item = &'a Body>>(bodies: T) -> Self {
+        let mut moved = Self::default();
+        bodies.into_iter().for_each(|body| moved.add(body));
+        moved
+    }
+}
+
+impl fmt::Display for Moved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (entries: {})", self.amount, self.entries)
+    }
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    super::block_on(sweep(args, out))
+}
+
+async fn sweep(args: Args, out: Output) -> Result<()> {
+    let client = args.node.client()?;
+    let head = client.manifest().await?.head_id();
+    let from = args.from.in_head(head).context("--from")?;
+    let to = args.to.in_head(head).context("--to")?;
+    let stolen = from.account.unwrap_or(from.owner);
+    ensure!(!to.is_spendable_by(&stolen), "the old key can spend from --to too: make a new one");
+    if let Some(file) = &args.prepare {
+        let transfers: Vec<_> = plan(&client, from, to).await?.map(|body| body.sign([])).collect();
+        ensure!(!transfers.is_empty(), "{from} has nothing to move");
+        return Prepared::new(head, from, transfers).hand_over(file, out);
+    }
+
+    let key = read_key(&args.key.context("this needs a key: set --key or HEADWATER_KEY_FILE")?)?;
+    ensure!(from.is_spendable_by(&key.public()), "--key cannot spend from --from");
+    let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+    let (mut moved, mut deadline) = (Moved::default(), None);
+    loop {
+        let bodies = plan(&client, from, to).await?;
+        let is_late = deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        if bodies.len() == 0 || is_late {
+            return report(&client, (from, to), &moved, "run the same command again", out).await;
+        }
+        deliver(&client, bodies.map(|body| body.sign([&key])), patience, &mut moved).await?;
+        out.progress(format_args!("moved {moved}; looking for more"));
+        deadline.get_or_insert(Instant::now() + patience);
+    }
+}
+
+/// Sends a sweep that was signed offline.
+pub async fn send(
+    client: &Client,
+    prepared: &Prepared,
+    to: Address,
+    patience: Duration,
+    out: Output,
+) -> Result<()> {
+    let mut moved = Moved::default();
+    deliver(client, prepared.transfers.iter().cloned(), patience, &mut moved).await?;
+    report(client, (prepared.from, to), &moved, "prepare another sweep", out).await
+}
+
+/// Spends every entry of `from`, the largest first.
+async fn plan(client: &Client, from: Address, to: Address) -> Result<std::vec::IntoIter<Body>> {
+    // First, so that the transfers are valid from before whatever else spends these entries.
+    let status = client.status().await?.member;
+    let (mut coins, mut after) = (Vec::new(), None);
+    loop {
+        let page = client.entries(&from, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
+        coins.extend(page.entries);
+        after = page.next;
+        if after.is_none() {
+            break;
+        }
+    }
+    coins.sort_by_key(|coin| Reverse(coin.amount));
+    let (largest, rest) = coins.split_at(coins.len().min(MOVED_ALONE));
+    // With no expiry: the key may be a long way off, and a late sweep is still wanted.
+    let body = |group: &[Unspent]| {
+        Ok(Body { valid_until: None, ..payment_body(group, Vec::new(), to, &status)? })
+    };
+    let groups = largest.chunks(1).chain(rest.chunks(MAX_INPUTS));
+    Ok(groups.map(body).collect::<Result<Vec<_>>>()?.into_iter())
+}
+
+/// Passes over the transfers that lose an entry to another spender.
+async fn deliver(
+    client: &Client,
+    transfers: impl Iterator<Item = Transfer>,
+    patience: Duration,
+    moved: &mut Moved,
+) -> Result<()> {
+    let send = async |transfer: Transfer| {
+        (client.deliver(&encode(&transfer), Instant::now() + patience).await, transfer.body)
+    };
+    let mut answers = stream::iter(transfers).map(send).buffer_unordered(IN_FLIGHT);
+    while let Some((answer, body)) = answers.next().await {
+        match answer? {
+            Answer::Saved { .. } => moved.add(&body),
+            Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => {}
+            Answer::Rejected(Rejection::Settled) => {
+                bail!(
+                    "the head has settled, and the main ledger pays what was left to its owner key"
+                )
+            }
+            other => bail!("{}. The sweep is not done: run the same command again", explain(other)),
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless `from` is empty.
+async fn report(
+    client: &Client,
+    (from, to): (Address, Address),
+    moved: &Moved,
+    advice: &str,
+    out: Output,
+) -> Result<()> {
+    let left = client.balance(&from).await?.amount;
+    let (amount, entries) = (moved.amount.to_string(), moved.entries);
+    out.result(
+        &json!({ "amount": amount, "entries": entries, "to": to, "left": left.to_string() }),
+        format_args!("moved {moved} to {to}\n{left} is left at the old address"),
+    );
+    ensure!(left == 0, "{left} is still at the old address: {advice}");
+    Ok(())
+}
