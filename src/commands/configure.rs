@@ -18,7 +18,7 @@ use crate::output::Output;
 const TEMPLATE: &str = include_str!("node.template.toml");
 const TOKEN_FILES: [&str; 3] = ["read.token", "pay.token", "admin.token"];
 const NODE_NAMES: [&str; GROUP_SIZE] = ["a", "b", "c"];
-const GROUP_PORT: u16 = 7403;
+const GROUP_PORT: u16 = 7404;
 
 /// Write a commented node.toml, or one for each node of a group, and the API tokens.
 #[derive(clap::Args)]
@@ -38,7 +38,7 @@ pub struct Args {
     /// Where the client API listens. A group may give one for each node.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400", value_delimiter = ',')]
     api: Vec<SocketAddr>,
-    /// Where a group's three nodes reach each other [default: their hosts on the card, port 7403]
+    /// Where a group's three nodes reach each other [default: their hosts on the card, port 7404]
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     group: Vec<String>,
 }
