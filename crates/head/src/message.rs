@@ -54,6 +54,7 @@ pub enum Message {
         asked: Fetch,
         found: Found,
     },
+    Relayed { number: u64, signatures: Vec<Signature> },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
