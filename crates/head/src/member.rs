@@ -58,7 +58,6 @@ pub struct Member {
     countdown: Countdown,
     stalls: Stalls,
     proposes_end: bool,
-    has_put_off: bool,
 }
 
 // These two are macros so that they borrow single fields, and leave the others free to change.
@@ -102,7 +101,6 @@ impl Member {
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
             stalls: Stalls::new(identity.members()),
             proposes_end: summary.ending,
-            has_put_off: false,
             life,
             identity,
         };
@@ -178,24 +176,16 @@ impl Member {
         self.tend_links();
         self.intake.advance(&mut self.lanes, &self.links, &mut self.out);
         self.seal();
-        let is_last = headwater_mutants::knob!("HW_ORDER", 0) == 1;
-        if is_last { self.check_chunks(); } else { self.execute(); }
+        self.execute();
         self.vote();
         self.settle();
-        self.votes.check_votes(self.lanes.round_size().is_tiny() || headwater_mutants::knob!("HW_EAGER", 0) == 1, &mut self.out);
+        self.votes.check_votes(self.lanes.round_size().is_tiny(), &mut self.out);
         self.fetch_missing();
         self.answer();
-        if is_last {
-            let next = self.executor.executed() + 1;
-            self.has_put_off = !self.has_put_off && self.out.has_effects() && self.lanes.parts().is_checked(next);
-            if !self.has_put_off { self.execute(); }
-            if self.has_put_off || self.executor.executed() >= next { self.out.poll_again(); }
-        }
-        if headwater_mutants::knob!("HW_RIDE", 0) >= 2 { self.check_chunks(); }
         self.write_in_background();
         self.watch_peers();
         self.guard();
-        if headwater_mutants::knob!("HW_NOINV", 0) == 0 { self.check_invariants(); }
+        self.check_invariants();
         self.out.take_effects()
     }
 
@@ -241,11 +231,6 @@ impl Member {
             Message::Synced => links.on_synced(peer),
             Message::Signature { number, signature } => {
                 votes.on_signature(peer, number, signature)?
-            }
-            Message::Relayed { number, signatures } => {
-                for (member, signature) in signatures.into_iter().enumerate() {
-                    if member != self.identity.me { votes.on_signature(member, number, signature)? }
-                }
             }
             Message::Hold(hold) => votes.on_hold(peer, hold),
             Message::Ping(sent_us) => links.send(peer, Message::Pong(sent_us), out),
@@ -513,14 +498,8 @@ impl Member {
         }
     }
 
-    fn check_chunks(&mut self) {
-        let next = self.executor.executed() + 1;
-        let is_lull = headwater_mutants::knob!("HW_RIDE", 0) >= 2 && self.votes.signing().oldest().is_none() && self.lanes.parts().highest_round() < next;
-        self.lanes.check_chunks(self.executor.executed(), is_lull, &mut self.out);
-    }
-
     fn execute(&mut self) {
-        self.check_chunks();
+        self.lanes.check_chunks(self.executor.executed(), &mut self.out);
         let mut transfers = 0;
         while self.life.may_vote() {
             match self.lanes.run_next(&mut self.executor, &self.ledger, &mut self.out) {
@@ -538,7 +517,7 @@ impl Member {
             }
         }
         // The round just executed may have been all that held back the next one's check.
-        self.check_chunks();
+        self.lanes.check_chunks(self.executor.executed(), &mut self.out);
     }
 
     fn vote(&mut self) {
@@ -547,11 +526,7 @@ impl Member {
             self.close(CloseReason::Rival);
         }
         if self.life.may_vote() && self.duties.has_reserve() {
-            if self.votes.sign(&self.links, &mut self.out) && headwater_mutants::knob!("HW_RIDE", 0) >= 1 {
-                self.intake.pack(&mut self.lanes);
-                self.lanes.stream(&self.links, &mut self.out);
-            }
-            self.votes.relay(&self.links, &mut self.out);
+            self.votes.sign(&self.links, &mut self.out);
         }
         self.certify();
         self.votes.feed_tower(&self.life, &self.ledger, &mut self.out);

@@ -54,7 +54,6 @@ pub enum Message {
         asked: Fetch,
         found: Found,
     },
-    Relayed { number: u64, signatures: Vec<Signature> },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -53,10 +53,6 @@ impl Outbox {
         (self.now, self.wake_at_us) = (now, now.mono_us + LONGEST_SLEEP_US);
     }
 
-    pub fn has_effects(&self) -> bool {
-        !self.effects.is_empty()
-    }
-
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }

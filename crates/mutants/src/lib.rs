@@ -29,14 +29,3 @@ pub fn with_mutant<T>(name: &'static str, test: impl FnOnce() -> T) -> Option<T>
     CHOSEN.set(before);
     result.ok()
 }
-
-/// A number from the environment, for trials.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -91,7 +91,7 @@ impl Catalog {
     /// log, because filling it all at once holds up the log's syncs.
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
-        let wanted_bytes = if stock.writes_are_large || headwater_mutants::knob!("HW_NOZERO", 0) == 1 { 0 } else { planned_bytes };
+        let wanted_bytes = if stock.writes_are_large { 0 } else { planned_bytes };
         let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
@@ -197,9 +197,7 @@ impl Archive {
         let (wanted_bytes, due_bytes) = self.catalog().fill_targets(*planned_bytes);
         for offset in (file.size()?..due_bytes).step_by(STEP_BYTES) {
             let zeros = vec![0; STEP_BYTES.min((wanted_bytes - offset) as usize)];
-            let step = headwater_mutants::knob!("HW_ZSTEP", STEP_BYTES);
-            let mut blocks = zeros.chunks(step).zip((offset..).step_by(step));
-            blocks.try_for_each(|(it, at)| file.write_at(at, it)).and_then(|()| file.sync()).inspect_err(|_| {
+            files::write_in_steps(&**file, offset, &zeros).inspect_err(|_| {
                 // Half a spare is no use, and the log may need the room.
                 let _ = disk.remove(name);
             })?;

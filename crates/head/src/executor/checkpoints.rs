@@ -29,7 +29,6 @@ pub(super) struct CheckpointWriter {
     is_job_running: bool,
     wrote_us: u64,
     transfers_this_poll: usize,
-    has_put_off: bool,
 }
 
 struct Writing {
@@ -94,10 +93,6 @@ impl CheckpointWriter {
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        self.has_put_off = headwater_mutants::knob!("HW_DEFER", 0) == 1 && !self.has_put_off && self.transfers_this_poll > 0 && self.writing.is_some();
-        if self.has_put_off {
-            return out.poll_again();
-        }
         let transfers = std::mem::take(&mut self.transfers_this_poll);
         self.follow(state);
         let Some(writing) = self.writing.as_mut().filter(|it| may_write(it.next.number, out))

@@ -168,7 +168,7 @@ impl Intake {
 
     /// Has new submissions checked, and streams those that should not wait for a seal.
     pub fn advance(&mut self, lanes: &mut Lanes, links: &Links, out: &mut Outbox) {
-        let batch = lanes.round_size().share(headwater_mutants::knob!("HW_STREAMS", STREAMS_PER_ROUND));
+        let batch = lanes.round_size().share(STREAMS_PER_ROUND);
         self.queue.check(batch, lanes, out);
         // A seal normally takes them along. If none comes, peers can use the wait to check them.
         let overdue_us = self.ready_since_us + OVERDUE_TICKS * lanes.pacer().tick_us();

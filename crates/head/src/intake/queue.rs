@@ -59,7 +59,7 @@ impl CheckQueue {
             let transfers: Vec<_> = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { submissions, checked: None });
-            let is_light = count <= headwater_mutants::knob!("HW_OWN", 99) &&
+            let is_light =
                 lanes.round_size().is_light(count, transfers.iter().map(Bytes::len).sum());
             out.run(Task::CheckSubmissions { batch, transfers, is_light });
         }

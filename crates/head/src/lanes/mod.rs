@@ -268,11 +268,11 @@ impl Lanes {
     }
 
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
-    pub fn check_chunks(&mut self, executed: u64, is_lull: bool, out: &mut Outbox) {
+    pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
         let waiting = self.parts.unchecked_transfers();
-        let usual = self.round_size.share(headwater_mutants::knob!("HW_BATCHES", BATCHES_PER_ROUND));
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
-            (is_lull && waiting > 12) || self.parts.seals(executed + 1).is_some()
+            self.parts.seals(executed + 1).is_some()
                 || self.lanes.iter().any(|it| it.is_reading_paused)
         };
         if waiting == 0 || (waiting < usual && !is_urgent()) {
@@ -280,7 +280,7 @@ impl Lanes {
         }
         let unchecked = self.parts.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
-        let enough = usual.max(good_batch(waiting / headwater_mutants::knob!("HW_BATCHES", BATCHES_PER_ROUND)));
+        let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light =
             self.round_size.is_light(waiting, unchecked.iter().map(|it| it.1.byte_len()).sum());
         let batch = waiting / ((waiting + enough / 2) / enough).max(1);

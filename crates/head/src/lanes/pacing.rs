@@ -52,7 +52,7 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn new(members: usize, tick_us: u64) -> Self {
         Self {
-            base_tick_us: match headwater_mutants::knob!("HW_TICK", 0) { 0 => tick_us.clamp(1, 1_000_000), it => it as u64 },
+            base_tick_us: tick_us.clamp(1, 1_000_000),
             peers: vec![PeerPace::default(); members],
             sealed_us: None,
             newest_traffic: (0, 0),
@@ -93,7 +93,7 @@ impl Pacer {
         }
         // A round starts as the one before is held, so that the seal and the hold leave together.
         // Sooner, it would only queue for the same thread and disk.
-        let is_open = round <= in_flight + match headwater_mutants::knob!("HW_START", 0) { 0 => at.durable.min(at.saved + 1) + 1, 1 => at.saved + 1, _ => at.saved + 2 };
+        let is_open = round <= at.durable.min(at.saved + 1) + 1 + in_flight;
         let is_steady = now_us < self.steady_until_us;
         if !is_open || (demand == Demand::Nothing && !is_steady) {
             return None;

@@ -224,13 +224,6 @@ impl Parts {
         Some(parts.iter().flatten().map(|sealed| &sealed.seal))
     }
 
-    /// Whether all of `round` is in and checked.
-    pub fn is_checked(&self, round: u64) -> bool {
-        let is_checked = |it: &Sealed| it.chunks.iter().all(|id| self.stored[id].checked.is_some());
-        let parts = self.rounds.get(&round);
-        parts.is_some_and(|parts| parts.iter().all(|part| part.as_ref().is_some_and(is_checked)))
-    }
-
     pub fn take_unchecked(&mut self) -> Vec<(ChunkId, Chunk)> {
         self.unchecked_transfers = 0;
         let mut chunks = Vec::new();

@@ -192,12 +192,8 @@ impl Votes {
         true
     }
 
-    pub fn sign(&mut self, links: &Links, out: &mut Outbox) -> bool {
-        self.signing.sign_logged(&self.tower, links, out)
-    }
-
-    pub fn relay(&mut self, links: &Links, out: &mut Outbox) {
-        self.signing.relay(links, out);
+    pub fn sign(&mut self, links: &Links, out: &mut Outbox) {
+        self.signing.sign_logged(&self.tower, links, out);
     }
 
     /// Logs every certificate that can be had for the rounds that this member has executed.

@@ -50,12 +50,11 @@ pub(crate) struct Signing {
     rounds: VecDeque<Uncertified>,
     /// Peers' signatures as they came, by round and member. They may come before the round has run.
     received: BTreeMap<u64, [Option<Signature>; MAX_MEMBERS]>,
-    relayed: u64,
 }
 
 impl Signing {
     pub(super) fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, rounds: VecDeque::new(), received: BTreeMap::new(), relayed: 0 }
+        Self { identity, rounds: VecDeque::new(), received: BTreeMap::new() }
     }
 
     pub fn oldest(&self) -> Option<u64> {
@@ -129,9 +128,8 @@ impl Signing {
         self.rounds.iter().map(|it| (it.header.number, it.hash))
     }
 
-    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) -> bool {
+    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) {
         let Identity { me, key, .. } = &*self.identity;
-        let mut has_signed = false;
         for round in self.rounds.iter_mut().filter(|it| it.signatures[*me].is_none()) {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
@@ -140,29 +138,7 @@ impl Signing {
                 break;
             }
             let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));
-            has_signed = true;
-            let number = round.header.number;
-            if headwater_mutants::knob!("HW_COLLECT", 0) == 0 || number < 20 {
-                links.broadcast(Message::Signature { number, signature }, out);
-            } else if *me != self.identity.members() - 1 {
-                links.send(self.identity.members() - 1, Message::Signature { number, signature }, out);
-            }
-        }
-        has_signed
-    }
-
-    /// The last member passes on each full set.
-    pub(super) fn relay(&mut self, links: &Links, out: &mut Outbox) {
-        let me = self.identity.me;
-        if headwater_mutants::knob!("HW_COLLECT", 0) == 0 || me != self.identity.members() - 1 { return; }
-        for round in &self.rounds {
-            let number = round.header.number;
-            let Some(all) = self.received.get(&number).filter(|_| number > self.relayed) else { continue };
-            let set = all[..me].iter().copied().chain([round.signatures[me]]).collect();
-            if let Some(signatures) = set {
-                self.relayed = number;
-                links.broadcast(Message::Relayed { number, signatures }, out);
-            }
+            links.broadcast(Message::Signature { number: round.header.number, signature }, out);
         }
     }
 

@@ -58,7 +58,6 @@ impl Archive {
     /// One step of copying the log into history. Run it off the log's thread. The log is cut only
     /// behind it, so after an error nothing is lost, and it may be tried again.
     pub fn write_history(&self) -> io::Result<Backlog> {
-        if headwater_mutants::knob!("HW_NOHIST", 0) == 1 { return Ok(Backlog::None); }
         self.write_step(&mut self.history().writing.lock())
     }
 
