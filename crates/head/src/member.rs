@@ -525,8 +525,11 @@ impl Member {
             self.halt(Halt::Rival { number });
             self.close(CloseReason::Rival);
         }
-        if self.life.may_vote() && self.duties.has_reserve() {
-            self.votes.sign(&self.links, &mut self.out);
+        let may_sign = self.life.may_vote() && self.duties.has_reserve();
+        if may_sign && self.votes.sign(&self.links, &mut self.out) {
+            // They share the signature's write, and peers check them while its certificate syncs.
+            self.intake.pack(&mut self.lanes);
+            self.lanes.stream(&self.links, &mut self.out);
         }
         self.certify();
         self.votes.feed_tower(&self.life, &self.ledger, &mut self.out);

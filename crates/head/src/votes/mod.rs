@@ -192,8 +192,9 @@ impl Votes {
         true
     }
 
-    pub fn sign(&mut self, links: &Links, out: &mut Outbox) {
-        self.signing.sign_logged(&self.tower, links, out);
+    /// Returns whether it has sent a signature.
+    pub fn sign(&mut self, links: &Links, out: &mut Outbox) -> bool {
+        self.signing.sign_logged(&self.tower, links, out)
     }
 
     /// Logs every certificate that can be had for the rounds that this member has executed.

@@ -128,8 +128,9 @@ impl Signing {
         self.rounds.iter().map(|it| (it.header.number, it.hash))
     }
 
-    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) {
+    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) -> bool {
         let Identity { me, key, .. } = &*self.identity;
+        let mut has_signed = false;
         for round in self.rounds.iter_mut().filter(|it| it.signatures[*me].is_none()) {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
@@ -139,7 +140,9 @@ impl Signing {
             }
             let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));
             links.broadcast(Message::Signature { number: round.header.number, signature }, out);
+            has_signed = true;
         }
+        has_signed
     }
 
     /// The certificate of the oldest round, once all have signed it.
