@@ -28,7 +28,10 @@ pub(super) struct CheckpointWriter {
     /// One at a time, because they all append to one file.
     is_job_running: bool,
     wrote_us: u64,
-    transfers_this_poll: usize,
+    /// Executed since pieces were last made.
+    new_transfers: usize,
+    /// Never for two polls running, or a backlog would starve the checkpoint.
+    is_put_off: bool,
 }
 
 struct Writing {
@@ -74,7 +77,7 @@ impl CheckpointWriter {
     }
 
     pub fn on_executed(&mut self, transfers: usize) {
-        self.transfers_this_poll += transfers;
+        self.new_transfers += transfers;
     }
 
     pub fn find(&self, number: u64) -> Option<CheckpointRef> {
@@ -93,7 +96,12 @@ impl CheckpointWriter {
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        let transfers = std::mem::take(&mut self.transfers_this_poll);
+        // A round that has just run goes to the log first, and the pieces are made while it syncs.
+        self.is_put_off = !self.is_put_off && self.new_transfers > 0 && self.writing.is_some();
+        if self.is_put_off {
+            return out.poll_again();
+        }
+        let transfers = std::mem::take(&mut self.new_transfers);
         self.follow(state);
         let Some(writing) = self.writing.as_mut().filter(|it| may_write(it.next.number, out))
         else {
