@@ -6,6 +6,7 @@
 
 import argparse
 import json
+import math
 import os
 import re
 import subprocess
@@ -108,7 +109,10 @@ def summary(line: str, series: bool) -> str:
         "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
         "rss {peak_member_rss_mib:.0f} violations {broken}"
     )
-    text = form.format(**report, **report["phases"][-1], broken=len(report["violations"]))
+    # An older release, run for comparison, reports fewer figures.
+    figures = defaultdict(lambda: math.nan, report, **report["phases"][-1])
+    figures["broken"] = len(report["violations"])
+    text = form.format_map(figures)
     text += "".join(f"\n{violation[:150]}" for violation in report["violations"][:2])
     if series:
         text += "\np99 by second:"
