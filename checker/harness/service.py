@@ -20,6 +20,7 @@ PATIENCE_S = 90.0
 PR_SET_PDEATHSIG = 1
 LIBC = ctypes.CDLL(None)
 NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
+NO_REPLY = {"error": {"code": "no_reply"}}
 
 
 class Stuck(Exception):
@@ -86,7 +87,7 @@ class Api:
                     return body if reply.ok or not isinstance(body, dict) else body | {"http_status": reply.status}
                 return {"status": reply.status, "bytes": (await reply.read()).hex()}
         except NETWORK_ERRORS:
-            return {"error": {"code": "no_reply"}}
+            return NO_REPLY
 
     async def get(self, path: str, timeout_s: float = 12) -> Json:
         reply: Json = await self.request("GET", path, timeout_s)
