@@ -4,7 +4,7 @@ use headwater_mutants::mutant;
 use raft::{INVALID_ID, ReadState, StateRole};
 
 use super::streams::Stream;
-use super::timers::{HEARTBEAT_US, LONELY_LEADER_US};
+use super::timers::HEARTBEAT_US;
 use super::{Consensus, ME, Position, Progress, RaftMessage, Seat};
 
 /// A follower that has not taken over by then is given up on.
@@ -169,10 +169,12 @@ impl Consensus {
     pub(super) fn tend_followers(&mut self, now_us: u64, overslept: bool, progress: &mut Progress) {
         let is_established = self.committed().is_some();
         let Some(leading) = &mut self.leading else { return };
+        self.timers.on_led(leading.term, now_us);
+        let lonely_us = self.timers.lonely_leader_us();
         if overslept {
-            leading.heard_us = leading.heard_us.max(now_us.saturating_sub(LONELY_LEADER_US / 2));
+            leading.heard_us = leading.heard_us.max(now_us.saturating_sub(lonely_us / 2));
         }
-        if now_us > leading.heard_us + LONELY_LEADER_US {
+        if now_us > leading.heard_us + lonely_us {
             return self.step_down(0, now_us);
         }
         if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {

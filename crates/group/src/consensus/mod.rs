@@ -175,6 +175,7 @@ impl Consensus {
         if message.term == self.term() {
             if self.leader() == Some(from) && matches!(message.kind, Kind::Append | Kind::Heartbeat)
             {
+                self.timers.on_led(message.term, now_us);
                 self.timers.on_leader_heard(now_us);
             }
             self.on_follower_heard(from, now_us);
