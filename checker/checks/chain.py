@@ -39,7 +39,7 @@ def one_chain(truth: Truth) -> Iterator[str]:
     hashes = {number: header_hash(header) for number, header in truth.headers.items()}
     shown = [(e, number, hashed) for e in truth.record["followed"] for number, hashed in e["snapshots"]]
     certificates = [(e, e["reply"]) for e in truth.record["latest"] if "error" not in e["reply"]]
-    certificates += [(e, e["reply"]["certificate"]) for e in truth.record["exit_kit"] if "error" not in e["reply"]]
+    certificates += [(e, e["reply"]["certificate"]) for e in truth.record["exit_kit"] if "certificate" in e["reply"]]
     for event in truth.record["receipt"]:
         if "error" not in event["reply"]:
             shown += [(event, number, hashed) for number, hashed in (chain_of(event["reply"]) or {}).items()]
@@ -60,7 +60,9 @@ def each_member_can_enforce(truth: Truth) -> Iterator[str]:
         if max(event["node"], 0) in truth.grouped and not event.get("is_members_best"):
             continue
         if "error" not in event["reply"] and not truth.lost_data(event["node"], event["t0"], event["t"]):
-            number, told = event["reply"]["certificate"]["header"]["number"], truth.told.before(event["t0"])
+            # A watchtower that has no certificate gives a bare status.
+            number = event["reply"]["certificate"]["header"]["number"] if "certificate" in event["reply"] else 0
+            told = truth.told.before(event["t0"])
             if number < told:
                 yield f"{where(event)}: it can only enforce snapshot {number}, but clients were told of {told}"
 

@@ -14,7 +14,7 @@ from .cluster import Cluster, Node, Plan, read_key
 from .endings import Ending
 from .service import Service, until
 
-LEDGER_PORT, API_PORT, PEER_PORT, GROUP_PORT = 7300, 7400, 7401, 7403
+LEDGER_PORT, API_PORT, PEER_PORT, GROUP_PORT = 7300, 7400, 7401, 7404
 PATIENCE_FOR_A_PERSON_S = 900
 
 

@@ -52,6 +52,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("one_chain", "a fork", {"followed/0/snapshots/1/1": "11" * 32}),
     ("one_chain", "a false exit kit", {"exit_kit/0/reply/certificate/unpaid": []}),
     ("each_member_can_enforce", "a lost certificate", {"exit_kit/0/reply/certificate": OLD_CERTIFICATE}),
+    ("each_member_can_enforce", "no certificate", {"exit_kit/0/reply": {"status": 404}}),
     ("receipts_verify", "no holds", {"receipt/0/reply/holds": []}),
     ("receipts_verify", "a false hold", {"receipt/0/reply/holds/0/number": 3}),
     ("receipts_verify", "a false proof", {"receipt/0/reply/index": 1}),
