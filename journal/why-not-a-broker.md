@@ -8,7 +8,7 @@ to decide whether to repair that shape or leave it.
 
 ## What we knew
 
-We did not run nitrolite. The figures are from the survey that preceded this project, which replayed
+We did not run nitrolite. The figures are from an earlier trial, not kept here, which replayed
 its schema and the SQL of one update on PostgreSQL 15 (12 cores, fsync on, 64 closed-loop clients, one
 short run each). They leave out the server itself, so they flatter it.
 

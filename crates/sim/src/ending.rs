@@ -283,7 +283,8 @@ impl World {
 
     /// Starts the exit in one of four ways. Returns the blocks that it adds to the bound.
     fn begin_lone_exit(&mut self, survivor: usize) -> Verdict<u64> {
-        let has_tower = self.nodes[survivor].member < self.setup.towers;
+        // A member and its watchtower are assumed not to lose their data both at once.
+        let has_tower = self.tower_of(survivor).is_some_and(|tower| !tower.has_lost_data());
         let limit = self.setup.terms.stall_limit_blocks;
         if self.dice.percent(50)
             && let Some(close) = self.stale_close(0)

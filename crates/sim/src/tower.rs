@@ -136,6 +136,13 @@ impl World {
         // A second process may have replaced the mark, or certified the round, since the reply.
         let is_covered = tower.number() >= number || tower.memory.doubt().is_some();
         require!(P1, is_marked || is_covered, "node {node} signed {number} with no mark");
+        // A replaced process that signs late leaves the certified chain as it is, and is its rival.
+        if head.seats[member] != node && tower.number() >= number {
+            if tower.signed.get(&number) != Some(&signature) {
+                tower.forks.push((number, number));
+            }
+            return Ok(());
+        }
         let highest = tower.signed.last_key_value().map_or(0, |(highest, _)| *highest);
         if tower.signed.insert(number, signature).is_some_and(|earlier| earlier != signature) {
             tower.signed.split_off(&(number + 1));
