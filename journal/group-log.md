@@ -39,3 +39,10 @@ The simulator found all of these. None broke safety, and each stalled a node or 
 | With no leader, a follower never ran logged rounds that only the ledger's certificate covered. | It runs them. |
 | A change of role after the head had settled dropped a client's call. | Calls go out again at each change of role. |
 | A node on an old disk, both of whose mates had since been replaced, took no link from either. | It hears a stranger's list of retired names before it hangs up. |
+
+Real processes found two more:
+
+| Fault | Mend |
+|---|---|
+| A follower whose link to the leader was replaced waited for entries on a stream that had ended, and the group still reported slack. The simulator had required only that the head saves. | It joins again. The simulator now requires every node to be level at the end. |
+| Two disks were empty, and rot had left the third with only a checkpoint. That node won. The others could not verify its checkpoint, so it could not commit, and so could not ask its peers. | Such a node ranks as empty, and does not stand. |

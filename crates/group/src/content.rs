@@ -52,6 +52,8 @@ pub(crate) struct Content {
     /// The rounds above `base`, which is at most `certified`.
     rounds: VecDeque<Logged>,
     base: u64,
+    /// The log on disk has no round up to this one.
+    starts_after: u64,
     bytes: usize,
 }
 
@@ -61,6 +63,7 @@ impl Content {
         let logged = archive.rounds();
         let certified = archive.certified().unwrap_or(0).max(logged.start - 1);
         let mut content = Self::new(facts, certified);
+        content.starts_after = logged.start - 1;
         content.newest_certificate = archive.certificate(certified).ok().flatten();
         let read = (certified + 1..logged.end).try_for_each(|number| {
             let round = archive.round(number)?.ok_or(io::ErrorKind::NotFound)?;
@@ -77,6 +80,7 @@ impl Content {
             newest_certificate: None,
             rounds: VecDeque::new(),
             base: certified,
+            starts_after: certified,
             bytes: 0,
         }
     }
@@ -95,6 +99,11 @@ impl Content {
 
     pub fn last_round(&self) -> u64 {
         self.base + self.rounds.len() as u64
+    }
+
+    /// It has only a checkpoint, and no later round by whose certificate another node could fetch that.
+    pub fn is_stranded(&self) -> bool {
+        self.starts_after > 0 && self.last_round() == self.starts_after
     }
 
     pub fn is_empty(&self) -> bool {
@@ -249,5 +258,24 @@ impl Content {
             self.bytes -= encoded_len(&round);
         }
         goes_back.then_some(Admitted::GoesBackTo(number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Position;
+    use crate::mark::Mark;
+
+    #[test]
+    fn a_log_with_nothing_after_its_checkpoint_ranks_as_an_empty_one() {
+        let mut content = Content::new(Summary::default(), 0);
+        assert!(!content.is_stranded());
+        content.admit(&mut Record::Rebase(700));
+        let mut mark = Mark { last_round: 700, ..Mark::default() };
+        mark.standing.position = Position { term: 9, index: 40 };
+        content.admit(&mut mark.record());
+        assert!(content.is_stranded());
+        assert_eq!(Mark::of(&content).standing.position, Position::default());
     }
 }

@@ -279,3 +279,15 @@ fn a_follower_whose_link_was_lost_joins_the_same_leader_again() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_group_with_one_rotten_disk_and_two_empty_ones_recovers_from_its_peers() -> Verdict {
+    for rounds in (10..90).step_by(4) {
+        let (mut world, ..) = grouped(setup())?;
+        world.trade(rounds)?;
+        world.run_blocks(2)?;
+        world.rebuild_group(GROUP, &[Damage::Rot, Damage::Wipe, Damage::Wipe])?;
+        world.heal_and_finish()?;
+    }
+    Ok(())
+}
