@@ -41,6 +41,24 @@ would not do: a round can be signed anew. The price is one request at a time, wh
 A member says that history is gone only when every peer and its store lack it, and it keeps asking. So a liar can delay
 an answer, but cannot change one while an honest peer has the part.
 
+## What it costs the main job
+
+[The goal of 15% is missed](../docs/performance.md#history). An old commit was the first control, but it differs in much else. So the
+control is now the same build, patched to return at the top of `run` in `crates/node/src/history/mod.rs`, under `history_trial.py --calm`.
+
+- **Filling in was the suspect, and is not the cause.** On an overloaded machine, a head once stayed slow for as long as a member filled in.
+  On machines of their own, all 16 runs with a lost disk were back to their usual waits within 4 s, with 7 s or more of filling still to come.
+  Only one offer is under way at a time, and it is made and checked off the member's thread.
+- **Hard reading costs the most.** Its p99 was 1.05 to 1.92 times that of the 20 s before it in the same run, and 1.40 at the median.
+- **It takes cores, not the member's thread.** In one run at 10,000/s on a busy machine, that thread used about 40% of a core with readers
+  and without. The readers took 1.2 cores, filling in 0.2 at the member and under 0.1 at a peer, and writing 0.05.
+- **Lower priority did not clearly help, and was not built.** In eight more runs, a loop ran `renice` 10 on the threads that write, read, serve
+  and upload history. Reading then cost 1.10 to 1.51 times, and 1.31 at the median. The median p99s were 17.8 ms while writing,
+  24.7 while reading and 19.8 while filling in: all within the spread of the other runs.
+
+Not tried: pacing readers by the member's `cores`, as a token gets its two threads whatever that is, and giving history a disk of its own.
+Why writing costs more wait than its CPU suggests is not known. Its syncs share the log's disk, and all members finish a part at about the same time.
+
 ## The object store
 
 The store crate never talks to it. It lists what it wants, and checks what comes back, so a dead store can block nothing.
