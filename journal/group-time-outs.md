@@ -30,5 +30,8 @@ successors' handshakes and the resends starved the rest. In the three runs with 
 So the wait now grows. An election within 4 s of the last doubles it, up to 1.6 s, and it returns to 200 ms after a minute with
 one leader. A single fault still costs 200 ms, and a closed link nothing. The table is from before that change.
 
+It damps a storm, and does not end it. With 48 nodes on four cores for 130 s, a build from before held 1,044 elections and never finished
+loading its entries. With the change there were 137, and the head loaded and saved about 2,400 transfers/s. That is one run of each.
+
 A node that wakes 20 ms late also first reads what has arrived, before it judges its leader. Heartbeats from a thread of their own
 were not built: they would keep in office a leader whose main thread is stuck.
