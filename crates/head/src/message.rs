@@ -83,12 +83,19 @@ pub enum Found {
     Pieces(Vec<Vec<u8>>),
     History(Offer),
     Nothing,
+    /// The index that was asked for is missing. This names an older checkpoint that is not.
+    EarlierCheckpoint(Arc<Certificate>),
 }
 
 impl Found {
     /// Whether another source should be asked.
     pub fn is_nothing(&self) -> bool {
-        matches!(self, Self::Nothing | Self::History(Offer::Later | Offer::Nothing | Offer::Gone))
+        matches!(
+            self,
+            Self::Nothing
+                | Self::EarlierCheckpoint(_)
+                | Self::History(Offer::Later | Offer::Nothing | Offer::Gone)
+        )
     }
 }
 

@@ -352,7 +352,7 @@ impl World {
                 pieces[piece][at] ^= 1;
             }
             Found::Pieces(pieces) => pieces.truncate(1),
-            Found::Index(_) | Found::Nothing => {}
+            Found::Index(_) | Found::EarlierCheckpoint(_) | Found::Nothing => {}
         }
         Some(found)
     }

@@ -1,5 +1,6 @@
 //! Both ends of a fetch: reading rounds and checkpoints for a peer, and checking what one has sent.
 
+use std::cmp::Ordering;
 use std::io;
 
 use headwater_format::{Manifest, Part, all_valid, encoded_len};
@@ -7,6 +8,7 @@ use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Archive;
 
+use super::load::anchor;
 use crate::message::{Fetch, FetchedRound, Found};
 
 const REPLY_BYTES: usize = 4 * 1024 * 1024;
@@ -15,9 +17,10 @@ pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
     match asked {
         Fetch::Rounds { from } => find_rounds(archive, from),
         Fetch::History { from, until } => archive.offer_history(from..until).map(Found::History),
-        Fetch::Index { checkpoint } => {
-            Ok(archive.checkpoint_index(checkpoint)?.map_or(Found::Nothing, Found::Index))
-        }
+        Fetch::Index { checkpoint } => match archive.checkpoint_index(checkpoint)? {
+            Some(index) => Ok(Found::Index(index)),
+            None => find_earlier_checkpoint(archive, checkpoint),
+        },
         Fetch::Pieces { checkpoint, from } => {
             let (mut pieces, mut bytes) = (Vec::new(), 0);
             while bytes < REPLY_BYTES
@@ -29,6 +32,24 @@ pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
             Ok(if pieces.is_empty() { Found::Nothing } else { Found::Pieces(pieces) })
         }
     }
+}
+
+/// A member that catches up may pass a checkpoint without writing it. Its log then starts at an
+/// earlier one, which is of use to others only with a certificate that names it.
+fn find_earlier_checkpoint(archive: &Archive, missing: u64) -> io::Result<Found> {
+    let own = anchor(archive, missing);
+    if own == 0 {
+        return Ok(Found::Nothing);
+    }
+    for number in own + 1..=archive.certified().unwrap_or(0) {
+        let Some(certificate) = archive.certificate(number)? else { continue };
+        match certificate.header.checkpoint.number.cmp(&own) {
+            Ordering::Less => {}
+            Ordering::Equal => return Ok(Found::EarlierCheckpoint(certificate)),
+            Ordering::Greater => break,
+        }
+    }
+    Ok(Found::Nothing)
 }
 
 fn find_rounds(archive: &Archive, from: u64) -> io::Result<Found> {

@@ -63,6 +63,8 @@ pub(crate) struct CatchUp {
     verified: Option<Verified>,
     has_verified_waited: bool,
     download: Option<Download>,
+    /// What a source has offered in place of the certified checkpoint. It is the last resort.
+    earlier: Option<CheckpointRef>,
     is_storing: bool,
     /// How far this member's group has got. The best certificate may name a checkpoint beyond that.
     nearer_target: Option<Arc<Certificate>>,
@@ -84,6 +86,7 @@ impl CatchUp {
             verified: None,
             has_verified_waited: false,
             download: None,
+            earlier: None,
             is_storing: false,
             nearer_target: None,
         }
@@ -119,7 +122,7 @@ impl CatchUp {
     ) {
         let executed = executor.executed();
         if !executor.is_loaded() || target.number <= executed || out.has_log_failed() {
-            (self.asked, self.reply, self.download) = (None, None, None);
+            (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
                 self.doublings = 0;
             }
@@ -157,9 +160,13 @@ impl CatchUp {
         let has_tried_all = self.failures >= self.identity.members() - 1;
         let is_blank = executed == 0 && self.failures == 0;
         if has_tried_all || (is_blank && self.download.is_none()) {
-            let should_download = self.download.is_none() && checkpoint.number > executed;
-            let download = Download { checkpoint, index: Vec::new(), pieces_stored: 0 };
-            (self.download, self.failures) = (should_download.then_some(download), 0);
+            let earlier = self.earlier.take();
+            let next = match &self.download {
+                None => Some(checkpoint),
+                Some(failed) => earlier.filter(|it| it.number < failed.checkpoint.number),
+            };
+            let start = |checkpoint| Download { checkpoint, index: Vec::new(), pieces_stored: 0 };
+            (self.download, self.failures) = (next.filter(|it| it.number > executed).map(start), 0);
         }
         match &self.download {
             // Peers may have cut all up to the checkpoint. Later headers vouch for those rounds too.
@@ -228,6 +235,13 @@ impl CatchUp {
                 out.notify(Notice::FetchingCheckpoint { number });
                 out.run(Task::ResumeDownload { number, index });
             }
+            (Found::EarlierCheckpoint(certificate), Some(_)) => {
+                if certificate.verify(&self.identity.manifest).is_err() {
+                    return self.distrust_source(ReplyKind::CheckpointIndex, out);
+                }
+                self.earlier = Some(certificate.header.checkpoint);
+                self.try_next_source(out);
+            }
             (Found::Pieces(pieces), Some(download))
                 if !pieces.is_empty() && !download.index.is_empty() =>
             {
@@ -295,6 +309,19 @@ mod tests {
     use super::*;
     use crate::config::Now;
     use crate::config::tests::two_members;
+
+    #[test]
+    fn an_earlier_checkpoint_is_fetched_only_after_the_certified_one_has_failed() {
+        let mut catch_up = CatchUp::new(Arc::new(Identity::new(&two_members().0)));
+        let checkpoint = |number| CheckpointRef { number, digest: checkpoint_digest(&[]) };
+        let mut after_a_failure = || {
+            (catch_up.failures, catch_up.earlier) = (1, Some(checkpoint(4)));
+            catch_up.first_missing(checkpoint(7), 2, 2)
+        };
+        assert_eq!(after_a_failure(), Fetch::Index { checkpoint: 7 });
+        assert_eq!(after_a_failure(), Fetch::Index { checkpoint: 4 });
+        assert_eq!(after_a_failure(), Fetch::Rounds { from: 3 });
+    }
 
     #[test]
     fn false_rounds_count_against_their_own_source_and_not_the_next() {
