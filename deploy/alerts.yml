@@ -86,7 +86,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The fuel key cannot pay for a dispute, so the member does not sign.
+          summary: The fuel key has too little, so the member saves nothing.
 
       - alert: HeadwaterDiskLow
         expr: headwater_disk_free_bytes / headwater_disk_size_bytes < 0.1

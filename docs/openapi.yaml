@@ -913,7 +913,7 @@ components:
         fuel: { $ref: "#/components/schemas/Amount" }
         has_dispute_reserve: { type: boolean }
         needs_fuel:
-          description: The reserve waits for a payment to the fuel key, and not just for blocks.
+          description: The member waits for a payment to the fuel key, and not just for blocks.
           type: boolean
         deposits_waiting: { $ref: "#/components/schemas/Amount" }
         deposits_uncredited: { $ref: "#/components/schemas/Count" }

@@ -90,7 +90,7 @@ pub struct LedgerStatus {
     #[serde_as(as = "DisplayFromStr")]
     pub fuel: u64,
     pub has_dispute_reserve: bool,
-    /// The reserve waits for a payment to the fuel key, and not just for blocks.
+    /// The member waits for a payment to the fuel key, and not just for blocks.
     pub needs_fuel: bool,
     /// Locked on the ledger for this head, and not yet absorbed.
     #[serde_as(as = "DisplayFromStr")]

@@ -219,6 +219,12 @@ impl Guard {
         FuelSplit::new(view, &self.manifest.terms).needs_more(&self.manifest.terms)
     }
 
+    /// Whether the fuel beyond the reserve covers the highest bid for routine work.
+    pub fn has_working_fuel(&self, view: &HeadView) -> bool {
+        let terms = &self.manifest.terms;
+        fuel::cover(FuelSplit::new(view, terms).working, fuel::dispute_fee(view, terms)).is_some()
+    }
+
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
         let fee = fuel::dispute_fee(view, &self.manifest.terms);
         let needs = fee.saturating_mul(dispute::count_to_exit(view, best));

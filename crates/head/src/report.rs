@@ -176,6 +176,12 @@ impl Report<'_> {
         }
     }
 
+    /// Only a `Sync` of this member's own is sure to end a doubt, and the reserve pays for none.
+    fn lacks_fuel_to_end_doubt(&self) -> bool {
+        self.votes.tower().doubt().is_some()
+            && self.ledger.view().is_some_and(|view| !self.duties.has_working_fuel(view))
+    }
+
     fn obstacle(&self) -> Option<&'static str> {
         let tower = self.votes.tower();
         let is_tower_behind = tower.is_out() || (tower.is_behind() && self.is_stalled());
@@ -185,6 +191,7 @@ impl Report<'_> {
             (lapse.is_some(), lapse.map_or("", Lapse::text)),
             (!self.duties.has_reserve(), "the fuel key lacks a final reserve for disputes"),
             (is_tower_behind, "the watchtower is not answering, or is not ready"),
+            (self.lacks_fuel_to_end_doubt(), "the fuel key must be paid, to publish a header"),
             (tower.doubt().is_some(), "a round was signed anew, and no later header is final yet"),
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
@@ -241,7 +248,7 @@ impl Report<'_> {
             lag_ms: self.ledger.lag_ms(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
-            needs_fuel: self.duties.needs_fuel(view),
+            needs_fuel: self.duties.needs_fuel(view) || self.lacks_fuel_to_end_doubt(),
             deposits_waiting: view.deposits.iter().map(|(_, deposit)| deposit.value()).sum(),
             deposits_uncredited: absorbed.saturating_sub(credited),
             window_blocks_left: match view.phase() {

@@ -199,6 +199,9 @@ function lag({ lag_ms, block_ms, height, final_height }) {
 
 function fuel({ fuel, has_dispute_reserve, needs_fuel }, isSettled) {
   if (isSettled) return { value: whole(fuel), note: "Left on the fuel key" };
+  if (has_dispute_reserve && needs_fuel) {
+    return { value: whole(fuel), note: "Only the reserve is left: pay the fuel key", tone: "bad" };
+  }
   if (has_dispute_reserve) return { value: whole(fuel), note: "Enough for a dispute" };
   if (!needs_fuel) return { value: whole(fuel), note: "Enough, once it is final", tone: "warn" };
   return { value: whole(fuel), note: "Too little for a dispute: pay the fuel key", tone: "bad" };

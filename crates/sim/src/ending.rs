@@ -1,6 +1,8 @@
 //! How a run ends: all is healed and the head must save again, or one honest member is left and
 //! must get its money.
 
+use std::mem::take;
+
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Answer, Entry, Phase};
 use headwater_head::{Condition, Request};
@@ -148,7 +150,8 @@ impl World {
         self.run_until(10, |world| {
             world.ledger.queued() < world.setup.ledger.queue_tx as usize / 2
         })?;
-        let limit_us = self.now_us() + RECOVERY_US + 30 * self.setup.block_us();
+        let patience_us = RECOVERY_US + 30 * self.setup.block_us();
+        let (mut limit_us, mut may_refuel) = (self.now_us() + patience_us, true);
         if self.heads[head].model.last_saved().entries.is_empty() {
             self.fund();
         }
@@ -169,6 +172,9 @@ impl World {
                     self.paths.reach("lost data left two versions of a round");
                     return Ok(());
                 }
+                if self.now_us() > limit_us && take(&mut may_refuel) && self.refuel(head)? {
+                    limit_us = self.now_us() + patience_us;
+                }
                 if self.now_us() > limit_us {
                     let status = self.status(node)?;
                     broken!(Progress, "node {node} saves nothing: {outcome:?}, {status:?}");
@@ -180,6 +186,22 @@ impl World {
         let dropped = head.history.dropped(&head.model).map(|(ticket, _)| ticket);
         require!(P4, dropped.is_none(), "ticket {dropped:?} was pending, and lost in a restart");
         Ok(())
+    }
+
+    /// Pays the members that began with little more than their reserve, still have that, and ask
+    /// for more. Returns whether any did.
+    fn refuel(&mut self, head: usize) -> Verdict<bool> {
+        let mut has_paid = false;
+        for node in self.heads[head].seats.clone() {
+            let ledger = self.status(node)?.and_then(|status| status.ledger);
+            let asks = ledger.is_some_and(|it| it.needs_fuel && it.has_dispute_reserve);
+            if asks && self.setup.fuel == Fuel::Meagre {
+                let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
+                self.grant(&key, &[self.setup.terms.dispute_fee * 25]);
+                has_paid = true;
+            }
+        }
+        Ok(has_paid)
     }
 
     /// A new deposit must be credited, and every withdrawal paid. Then the head must fall still.
