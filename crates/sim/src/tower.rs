@@ -137,10 +137,9 @@ impl World {
         let is_covered = tower.number() >= number || tower.memory.doubt().is_some();
         require!(P1, is_marked || is_covered, "node {node} signed {number} with no mark");
         // A replaced process that signs late leaves the certified chain as it is, and is its rival.
-        if head.seats[member] != node && tower.number() >= number {
-            if tower.signed.get(&number) != Some(&signature) {
-                tower.forks.push((number, number));
-            }
+        let is_rival = head.model.snapshot(number).is_ok_and(|it| !is_signed(it.header.hash()));
+        if head.seats[member] != node && tower.number() >= number && is_rival {
+            tower.forks.push((number, number));
             return Ok(());
         }
         let highest = tower.signed.last_key_value().map_or(0, |(highest, _)| *highest);
