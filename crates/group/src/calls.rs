@@ -55,6 +55,8 @@ pub(crate) struct Calls {
     /// Barriers that have passed: each with its snapshot, and when to give up on it.
     barriers: Vec<(Ticket, u64, u64)>,
     saved: u64,
+    /// No leader will ever tell this node how a transfer ended.
+    is_retired: bool,
 }
 
 impl Calls {
@@ -71,6 +73,7 @@ impl Calls {
             retry_gap_us: FIRST_RETRY_US,
             barriers: Vec::new(),
             saved: 0,
+            is_retired: false,
         }
     }
 
@@ -156,6 +159,10 @@ impl Calls {
         self.route = None;
     }
 
+    pub fn on_retired(&mut self) {
+        self.is_retired = true;
+    }
+
     fn choose_route(&mut self, leader: Option<Route>, out: &mut Outbox) -> Option<Route> {
         if leader.is_some() {
             self.leaderless_since_us = None;
@@ -170,7 +177,8 @@ impl Calls {
     }
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
-        answers.retain(|&(ticket, answer)| {
+        answers.retain_mut(|(ticket, told)| {
+            let (ticket, answer) = (*ticket, *told);
             let Some(Open::Transfer { bytes, sends, is_pending, .. }) = self.open.get_mut(&ticket)
             else {
                 return false;
@@ -187,7 +195,11 @@ impl Calls {
                 Answer::Refused(refusal) => refusal != Refusal::NotHereYet,
                 _ => false,
             };
-            if is_turned_away && *sends > 1 && !mutant("refuse-a-resend") {
+            let may_be_saved = is_turned_away && *sends > 1 && !mutant("refuse-a-resend");
+            if may_be_saved && self.is_retired && !*is_pending {
+                // The one refusal that leaves the outcome open, and sends the client elsewhere.
+                *told = Answer::Refused(Refusal::NotHereYet);
+            } else if may_be_saved {
                 if self.retries.is_empty() {
                     self.retry_at_us = out.now_us() + self.retry_gap_us;
                     out.wake_by(self.retry_at_us);

@@ -60,6 +60,9 @@ impl Replica {
     }
 
     pub(super) fn send_calls(&mut self) {
+        if self.mates.is_retired() {
+            self.calls.on_retired();
+        }
         let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) else {
             return;
         };
