@@ -85,11 +85,15 @@ impl World {
         else {
             return Ok(());
         };
-        if !self.nodes[new].has_lost_data || (node == new && seen.role == NodeRole::Follower) {
+        // One that froze before it ever had a seat cannot be retired, and so is never woken.
+        let is_retired = seen.retired.contains(&name_of(old));
+        let has_joined =
+            seen.role == NodeRole::Follower || (seen.role == NodeRole::Leader && !is_retired);
+        if !self.nodes[new].has_lost_data || (node == new && has_joined) {
             self.paths.reach("group: a node was replaced");
             self.group_mut(node).into_iter().for_each(|group| group.replacing = None);
             self.vanish(old);
-        } else if seen.retired.contains(&name_of(old)) {
+        } else if is_retired {
             return self.resume(old);
         } else if !self.nodes[old].paused && node != new && node != old {
             // Some other fault's end has woken it, and a node that runs cannot be retired.

@@ -89,13 +89,17 @@ impl World {
     }
 
     /// Whether the member must answer a transfer of that time soon. A group that changes leaders
-    /// under a transfer may have to keep it until its outcome is known.
+    /// under a transfer may have to keep it until its outcome is known, and so may a follower that
+    /// is cut off from its leader.
     pub(crate) fn is_steady_since(&self, node: usize, sent_us: u64) -> bool {
         let Some(group) = self.group_of(node) else { return true };
         let calm_us = |&node: &usize| self.nodes[node].troubled_until_us.max(group.stirred_us);
         let is_calm = |node: &usize| calm_us(node).saturating_add(LEADERLESS_US) < sent_us;
+        let is_cut = |from, to| self.network.cuts.contains(&(from, to));
+        let is_in_reach =
+            |leader| leader == node || !(is_cut(node, leader) || is_cut(leader, node));
         group.nodes.contains(&node)
-            && self.leader_of(node).is_some()
+            && self.leader_of(node).is_some_and(is_in_reach)
             && group.nodes.iter().all(is_calm)
     }
 }
