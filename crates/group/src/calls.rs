@@ -192,7 +192,7 @@ impl Calls {
                 Answer::Refused(it @ Refusal::Invalid(_)) => {
                     it.can_retry() && self.retries.first().is_some_and(|first| *first < ticket)
                 }
-                Answer::Refused(refusal) => refusal != Refusal::NotHereYet,
+                Answer::Refused(refusal) => refusal != Refusal::NotHereYet || *is_pending,
                 _ => false,
             };
             let may_be_saved = is_turned_away && *sends > 1 && !mutant("refuse-a-resend");

@@ -204,13 +204,13 @@ impl World {
         node: usize,
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
-        let node = &self.nodes[node];
-        let head = &mut self.heads[node.head];
+        let history_from = self.history_from(node);
+        let head = &mut self.heads[self.nodes[node].head];
         let mut truth = Truth {
             manifest: &head.cast.manifest,
             model: &mut head.model,
             settled: head.books.settled,
-            history_from: node.archive().map_or(1, |archive| archive.history_from()),
+            history_from,
             paths: &mut self.paths,
         };
         check(&mut head.history, &mut truth)

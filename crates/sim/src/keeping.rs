@@ -50,6 +50,18 @@ impl World {
         self.plan_history(node);
     }
 
+    /// Where history starts for the node's clients. A follower passes on its leader's answers, which
+    /// may call gone only what the follower lacks too.
+    pub(crate) fn history_from(&self, node: usize) -> u64 {
+        let Some(own) = self.nodes[node].archive() else { return 1 };
+        let lacks_before = |first: &u64| {
+            own.certified().is_none_or(|last| last + 1 < *first)
+                || own.newest_hole().is_some_and(|hole| hole.end >= *first)
+        };
+        let group = self.machines(node).into_iter().filter_map(|it| self.nodes[it].archive());
+        group.map(Archive::history_from).filter(lacks_before).fold(own.history_from(), u64::max)
+    }
+
     /// Restarts the node without the files of its history.
     pub fn lose_history(&mut self, node: usize) -> Verdict {
         self.crash(node, true);

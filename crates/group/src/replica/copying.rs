@@ -138,7 +138,8 @@ impl Replica {
     /// Only certified rounds are run, so a change of leader never makes a follower load again.
     pub(super) fn feed_member(&mut self) {
         if self.stage.is_leading() {
-            return;
+            let seated = Seat::BOTH.into_iter().filter(|&seat| self.mates.name(seat).is_some());
+            return self.member.set_mates(seated.map(|seat| self.mates.link(seat)).collect());
         }
         self.member.set_source(self.now, self.source());
         self.log_known_certificate();
@@ -194,6 +195,9 @@ impl Replica {
     pub(super) fn on_fetch_message(&mut self, link: LinkId, message: head::Message) {
         match message {
             head::Message::Fetch(asked) => self.member.serve_mate(self.now, link, asked),
+            head::Message::Fetched { asked, found } if self.stage.is_leading() => {
+                self.member.take_from_mate(self.now, link, asked, found);
+            }
             message => {
                 if matches!(&message, head::Message::Fetched { found, .. } if found.is_nothing())
                     && self

@@ -16,7 +16,7 @@ use crate::incarnation::Incarnation;
 use crate::intake::Intake;
 use crate::lanes::Lanes;
 use crate::links::Links;
-use crate::message::{Fetch, FetchedRound};
+use crate::message::{Fetch, FetchedRound, Found};
 use crate::notice::CloseReason;
 use crate::phase::Role;
 use crate::reads::Reads;
@@ -67,6 +67,7 @@ impl Member {
         }
         self.identity.peers().for_each(|peer| self.votes.on_new_link(peer));
         self.links = Links::new(self.identity.clone());
+        self.filling.set_mates(Vec::new());
         self.lanes = Lanes::new(self.identity.clone());
         self.intake = Intake::new(self.identity.clone());
         self.reads = Reads::new(self.identity.clone());
@@ -127,6 +128,17 @@ impl Member {
     /// The link to the node from which a follower fetches what its log lacks.
     pub fn set_source(&mut self, now: Now, link: Option<LinkId>) {
         self.links.set_source(link, now.mono_us);
+    }
+
+    /// A leader's link to each other node of its group. They may have history that it lacks.
+    pub fn set_mates(&mut self, mates: Vec<Option<LinkId>>) {
+        self.filling.set_mates(mates);
+    }
+
+    /// A mate's reply to its leader.
+    pub fn take_from_mate(&mut self, now: Now, link: LinkId, asked: Fetch, found: Found) {
+        self.out.set_now(now);
+        self.filling.on_fetched(link, asked, found, &mut self.out);
     }
 
     pub fn serve_mate(&mut self, now: Now, link: LinkId, asked: Fetch) {

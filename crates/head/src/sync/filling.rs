@@ -1,9 +1,10 @@
 //! Fills in history behind the running head, one small offer at a time.
 //!
 //! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
-//! this member keeps. History counts as gone only once every peer has said that it lacks it. A
-//! follower asks a node of its group instead, and gives up only what that one has. Once the head has
-//! ended, those that are out of reach are not waited for: they may never return.
+//! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
+//! said that it lacks it. A follower asks one node of its group instead, and gives up only what that
+//! one has. Once the head has ended, those that are out of reach are not waited for: they may never
+//! return.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use headwater_format::limits::MAX_MEMBERS;
 use headwater_store::{Filled, Offer};
 
 use crate::config::{Identity, LinkId};
+use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::jobs::fill::{FillProgress, FillStep};
 use crate::links::Links;
@@ -28,6 +30,8 @@ const REPLY_TIMEOUT_US: u64 = 60_000_000;
 const SLOW_REPLY_US: u64 = 2_000_000;
 /// After nobody had anything. It doubles each time.
 const REST_US: Range<u64> = 200_000..60_000_000;
+/// The other nodes of a group.
+const MAX_MATES: usize = 2;
 
 enum Stage {
     Waiting { until_us: u64 },
@@ -50,7 +54,10 @@ pub(crate) struct Filling {
     is_follower: bool,
     has_ended: bool,
     history_from: u64,
-    sources: [Source; MAX_MEMBERS],
+    /// The members in the manifest's order, and then the mates.
+    sources: [Source; MAX_MEMBERS + MAX_MATES],
+    /// A leader's link to each of its mates, if it has one.
+    mates: Vec<Option<LinkId>>,
     /// The one asked last.
     source: usize,
     /// Since all sources were last given another chance.
@@ -71,6 +78,7 @@ impl Filling {
             has_ended: false,
             history_from: 1,
             sources: Default::default(),
+            mates: Vec::new(),
             has_progressed: false,
             next_ask_us: 0,
             rest_us: REST_US.start,
@@ -87,8 +95,27 @@ impl Filling {
         (self.next_ask_us, self.rest_us) = (0, REST_US.start);
     }
 
+    pub fn set_mates(&mut self, mates: Vec<Option<LinkId>>) {
+        assert!(mates.len() <= MAX_MATES, "a group has three nodes");
+        if self.mates != mates {
+            self.mates = mates;
+            self.mate_sources().for_each(|mate| self.on_new_link(mate));
+        }
+    }
+
+    fn mate_sources(&self) -> Range<usize> {
+        self.identity.members()..self.identity.members() + self.mates.len()
+    }
+
+    fn link_to(&self, source: usize, links: &Links) -> Option<LinkId> {
+        match source.checked_sub(self.identity.members()) {
+            Some(mate) => *self.mates.get(mate)?,
+            None => links.link_to(source),
+        }
+    }
+
     fn start_over(&mut self) {
-        (0..MAX_MEMBERS).for_each(|peer| self.on_new_link(peer));
+        (0..self.sources.len()).for_each(|source| self.on_new_link(source));
     }
 
     /// Don't call it while the member fetches rounds or a checkpoint, as the head comes first.
@@ -99,7 +126,8 @@ impl Filling {
         }
         match self.stage {
             Stage::Asked { link, at_us, .. } => {
-                if links.peer_on(link).is_none() || out.reached_or_wake(at_us + REPLY_TIMEOUT_US) {
+                let is_lost = self.link_to(self.source, links) != Some(link);
+                if is_lost || out.reached_or_wake(at_us + REPLY_TIMEOUT_US) {
                     self.pass_over(out);
                 }
             }
@@ -116,16 +144,17 @@ impl Filling {
     }
 
     fn ask(&mut self, wanted: Range<u64>, links: &Links, out: &mut Outbox) {
-        let members = self.identity.members();
-        let turns = (1..=members).map(|step| (self.source + step) % members);
+        let sources = self.mate_sources().end;
+        let turns = (1..=sources).map(|step| (self.source + step) % sources);
         let mut willing = turns.filter(|&it| !self.sources[it].is_passed_over);
-        let Some((peer, link)) = willing.find_map(|peer| Some((peer, links.link_to(peer)?))) else {
+        let Some((source, link)) = willing.find_map(|it| Some((it, self.link_to(it, links)?)))
+        else {
             return self.rest(wanted.end, links, out);
         };
         let fetch = Fetch::History { from: wanted.start, until: wanted.end };
-        (self.source, self.stage) = (peer, Stage::Asked { fetch, link, at_us: out.now_us() });
+        (self.source, self.stage) = (source, Stage::Asked { fetch, link, at_us: out.now_us() });
         out.wake_by(out.now_us() + REPLY_TIMEOUT_US);
-        links.send(peer, Message::Fetch(fetch), out);
+        out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch) });
     }
 
     fn rest(&mut self, end: u64, links: &Links, out: &mut Outbox) {
@@ -133,12 +162,15 @@ impl Filling {
         if std::mem::take(&mut self.has_progressed) {
             return out.poll_again();
         }
-        let lacks = |peer: usize| {
-            self.sources[peer].lacks_before == Some(end)
-                || (self.has_ended && !links.is_linked(peer))
+        let lacks = |source: usize| {
+            self.sources[source].lacks_before == Some(end)
+                || (self.has_ended && self.link_to(source, links).is_none())
         };
-        let for_good =
-            if self.is_follower { lacks(self.source) } else { self.identity.peers().all(lacks) };
+        let for_good = if self.is_follower {
+            lacks(self.source)
+        } else {
+            self.identity.peers().chain(self.mate_sources()).all(lacks)
+        };
         self.next_ask_us = out.now_us() + self.rest_us;
         self.rest_us = REST_US.end.min(2 * self.rest_us);
         self.run(FillStep::Pause { end, for_good }, out);
@@ -191,7 +223,9 @@ impl Filling {
             Ok(Some(Filled::Later)) => self.next_ask_us = out.now_us() + REST_US.start,
             Ok(Some(Filled::Nothing)) => self.note_lack(),
             Ok(Some(Filled::False(_))) => {
-                out.notify(Notice::FalseReply { peer: self.source, what: ReplyKind::History });
+                let is_peer = self.source < self.identity.members();
+                let peer = if is_peer { self.source } else { self.identity.me };
+                out.notify(Notice::FalseReply { peer, what: ReplyKind::History });
                 self.note_lack();
             }
             Err(error) => {
