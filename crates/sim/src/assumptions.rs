@@ -46,6 +46,11 @@ fn has_certified_checkpoint(archive: &Archive) -> bool {
     wanted.is_none_or(|wanted| archive.checkpoints().contains(&wanted))
 }
 
+/// A log that has just restarted from a checkpoint shows no hole until it has a certified round.
+fn has_whole_history(archive: &Archive) -> bool {
+    archive.certified().is_some() && archive.newest_hole().is_none()
+}
+
 impl World {
     /// Whether the node may lose data now. From then until it has recovered, it counts as a liar.
     pub(crate) fn may_lose_data(&self, node: usize) -> bool {
@@ -86,7 +91,7 @@ impl World {
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
             && this.durable_best >= head.model.saved.max(head.highest_signed[member])
             && this.archive().is_some_and(has_certified_checkpoint)
-            && this.archive().is_some_and(|archive| archive.newest_hole().is_none())
+            && this.archive().is_some_and(has_whole_history)
             && !(this.had_rot && has_hidden_damage(&this.disk, head.id, self.setup.store))
         {
             this.has_lost_data = false;
