@@ -12,14 +12,14 @@ use headwater_format::{Address, Answer, Body, EntryId, Output, PublicKey, Transf
 
 use crate::support::*;
 
-const PAYEES: u64 = 140;
+const PAYEES: u64 = 110;
 
 /// A pair of members with the shortest log, and the first transfer that they saved.
 struct Pair {
     net: Net,
     first: (Transfer, u64),
-    /// Member 0's change.
-    coin: (EntryId, u64),
+    /// Member 0's money: all of its deposit but the first payment.
+    coins: Vec<EntryId>,
 }
 
 impl Pair {
@@ -37,11 +37,12 @@ impl Pair {
         let payment = Output::new(1, net.address(member(1)));
         let transfer = net.prepare(member(0), payment).await.unwrap();
         let snapshot = net.save(member(0), &transfer).await.unwrap();
-        let coin = (EntryId::of_output(transfer.id(), 1), DEPOSIT - 1);
-        Self { net, first: (transfer, snapshot), coin }
+        let coins = vec![EntryId::of_output(transfer.id(), 1)];
+        Self { net, first: (transfer, snapshot), coins }
     }
 
-    /// Saves `count` transfers of 16 KB, which do not compress.
+    /// Saves `count` transfers of 15 KB, which do not compress. Each spends the last one's outputs,
+    /// as a state that grows as fast as the log puts checkpoints off.
     async fn trade(&mut self, count: usize) {
         let (own, key) =
             (self.net.address(member(0)), &self.net.plan().member(member(0)).funds_key);
@@ -51,13 +52,14 @@ impl Pair {
                 let address = Address { account: Some(PublicKey(rand::random())), ..own };
                 Output { reference: rand::random::<[u8; 32]>().into(), ..Output::new(1, address) }
             };
-            let change = Output::new(self.coin.1 - PAYEES, own);
-            let outputs = [change.clone()].into_iter().chain((0..PAYEES).map(payee)).collect();
-            let transfer = Body::new(vec![self.coin.0], outputs).sign([key]);
+            let change = Output::new(DEPOSIT - 1 - PAYEES, own);
+            let outputs = [change].into_iter().chain((0..PAYEES).map(payee)).collect();
+            let transfer = Body::new(std::mem::take(&mut self.coins), outputs).sign([key]);
             let deadline = tokio::time::Instant::now() + Duration::from_secs(120);
             let answer = client.deliver(&encode(&transfer), deadline).await.unwrap();
             assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
-            self.coin = (EntryId::of_output(transfer.id(), 0), change.amount);
+            self.coins =
+                (0..=PAYEES).map(|at| EntryId::of_output(transfer.id(), at as _)).collect();
         }
     }
 
@@ -68,7 +70,7 @@ impl Pair {
             }
             self.trade(50).await;
         }
-        panic!("the money ran out first");
+        panic!("6,000 transfers were not enough");
     }
 
     /// Whether the member's history has a file that starts at snapshot 1.
@@ -80,7 +82,8 @@ impl Pair {
     async fn outgrow_the_logs(&mut self) {
         let is_cut = |pair: &Self, index| {
             let logs = files_in(&pair.net.data_folder(member(index)), "");
-            let oldest = logs.iter().filter_map(|it| name(it).strip_prefix("log-")).min();
+            // A segment that was cut can stay as a spare, but its index goes.
+            let oldest = logs.iter().filter_map(|it| name(it).strip_prefix("index-")).min();
             oldest.is_some_and(|oldest| oldest > "000000000005")
         };
         self.trade_until(|pair| is_cut(pair, 0) && is_cut(pair, 1)).await;
