@@ -31,6 +31,7 @@ making a new link. Both are closed.
 
 ## What is still not good
 
-`member.rs` is the longest file of the crate, as every event and stage has a few lines there. Two macros stand in for
+`member.rs` grew to 780 lines, as every event and stage has a few there. It is now split by events, stages and changes of
+phase, but those files still share the whole member. Two macros stand in for
 methods, because a method would borrow the whole member. Several calls take five or six arguments. That is the price of
 seeing, at the call, all that a part can touch.

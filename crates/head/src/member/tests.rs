@@ -1,7 +1,9 @@
 //! One member, with the test as its peers: what the simulator does not see.
 
+use headwater_follower::Sighting;
 use headwater_format::{
-    Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Seal, decode, encode,
+    Certificate, Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Proposals, Seal,
+    decode, encode,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::{self, TestHead};
@@ -9,8 +11,11 @@ use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;
 use crate::JobKind;
+use crate::config::LinkId;
 use crate::config::tests::{process, two_members};
+use crate::incarnation::Incarnation;
 use crate::jobs::load::LogEnd;
+use crate::message::Message;
 
 const LINK: LinkId = 1;
 const SECOND_US: u64 = 1_000_000;
