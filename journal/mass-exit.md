@@ -156,3 +156,6 @@ disputes never wait behind them, and the listener's limit stays below the system
 The second try never reached that limit, so it tested only the first two.
 
 The run at full size, 2 million entries a head on 122 machines, was made at `f09cd06` only. It paid all in W + 3.
+
+All ten were run again at `1a0703e`, with lasting history and more member hosts, and passed at the first try. The busy head's
+`unknown` answers were gone, and `lone-survivors` took W + 4. Those are the figures in the docs.

@@ -151,3 +151,23 @@ New pacing gave every seed a new story, and seeds 0 to 101,999 found two more, n
 
 At `a8d648b` all 102,000 pass. That commit still excused every member; with the narrower check, 40,000 to 64,999 were
 run again, and pass.
+
+## The sweep before 0.5.0
+
+CI runs about 10,000 seeds, and they passed. At `b8680a1`, 100,000 seeds with lone members and 200,000 with groups failed 77.
+
+| Seeds | Cause | In |
+|---|---|---|
+| About 24 | A rebuilt leader had passed the certified checkpoint without writing it, so nobody could catch up from it | The product |
+| About 26 | A leader asked only its peers for history, and called gone what its followers had; a group refused a transfer that it had called `pending` | The product |
+| 2 | A retired node never answered a transfer | The product |
+| 1 | A member in doubt had no fuel to publish with, and did not ask for any. It now asks, and still waits. | The product |
+| 13 | A follower that was cut off from its leader had to answer within 3 s, which nothing promises | A check |
+| 5 | An ending wiped the last member while its watchtower had lost its data too | A fault outside the assumptions |
+| 3 | A replaced process's late signature, a member with an empty log counted as recovered, a frozen node never switched off | The simulator |
+
+The five looked worst, as the head settled below what was saved. Each trace showed the last two copies destroyed at one instant.
+Our first mend of the late signature raised a false alarm of its own, at seed 1129: it took a signature of the certified header
+for a rival. A few of the stalls were not traced, and may pass only because the fixes changed their story.
+
+All but one of the product's faults were in groups, at about one seed in 4,000. A sweep of CI's size cannot be trusted to find those.
