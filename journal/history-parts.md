@@ -64,3 +64,21 @@ Why writing costs more wait than its CPU suggests is not known. Its syncs share 
 The store crate never talks to it. It lists what it wants, and checks what comes back, so a dead store can block nothing.
 The index stays on the disk, or every miss would cost a request for each of its files.
 `object_store` was the only client tried. It is given its key directly, so it asks no environment and no metadata service.
+
+## With three members on eight cores
+
+Sixteen members are in the manual. Before those runs:
+
+`scripts/history_trial.py` measures it, with 1 s ledger blocks. It was cut to **three members**, which shared one such
+machine and its disk with the driver, at 20,000/s. Each of eight machines ran each case once. The first row is the same build
+with the threads that write history left out. Its runs differ threefold, so the percentages are rough.
+
+| p99, ms | On each machine | Median | Above the first row |
+|---|---|---|---|
+| Without history, for 20 s | 17.9, 22.3, 17.1, 8.1, 7.1, 13.3, 19.4, 15.0 | 16.1 | |
+| While it is written, for 20 s | 23.6, 19.7, 9.9, 16.6, 24.5, 16.5, 21.3, 21.7 | 20.5 | 28% |
+| And uploaded to a folder on the same disk, for 20 s | 18.5, 20.8, 27.2, 19.3, 26.2, 17.7, 10.2, 15.6 | 18.9 | 18% |
+| While four clients read it at one member, 520 to 950 times a second, for 12 s | 24.8, 28.9, 15.5, 31.8, 36.5, 22.0, 23.4, 26.8 | 25.8 | 61% |
+| While a member fills it in, 6 to 12 s after losing its disk | 15.5, 19.4, 11.6, 27.6, 12.5, 17.6, 19.2, 16.4 | 17.0 | 6% |
+
+That member had its 800,000 or so transfers back 12 to 15 s after the loss. No run broke the audit.
