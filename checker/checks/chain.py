@@ -8,6 +8,8 @@ from ..client.proofs import certificate_flaw
 from ..client.receipts import chain_of, receipt_flaw, receipt_header
 from .replay import Truth
 
+TOWER = -1
+
 
 def chain_is_signed(truth: Truth) -> Iterator[str]:
     before: Json | None = None
@@ -58,6 +60,9 @@ def each_member_can_enforce(truth: Truth) -> Iterator[str]:
     """One node of a group may be behind, and so may a group's watchtower. The best of any two nodes may not."""
     for event in truth.record["exit_kit"]:
         if max(event["node"], 0) in truth.grouped and not event.get("is_members_best"):
+            continue
+        # The settlement alone may save later snapshots than a watchtower was sent. By then there is nothing to enforce.
+        if event["node"] == TOWER and any(final["t"] < event["t0"] for final in truth.record["settle_final"]):
             continue
         if "error" not in event["reply"] and not truth.lost_data(event["node"], event["t0"], event["t"]):
             # A watchtower that has no certificate gives a bare status.
