@@ -13,7 +13,7 @@ pub enum Owed {
     Seal,
     Signature,
     Hold,
-    /// A seal that admits that an event on the main ledger is final.
+    /// A seal that admits a final event on the main ledger, or a recent final block.
     FinalHeight,
     /// The seal for transfers that it has streamed.
     TailSeal,

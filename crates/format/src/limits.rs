@@ -5,6 +5,8 @@ pub const FINALITY_BLOCKS: u64 = 10;
 pub const MIN_WINDOW_BLOCKS: u64 = 4 * (FINALITY_BLOCKS + 1);
 /// Final blocks after which a deposit leaves the approved list, unless proposed again.
 pub const APPROVAL_BLOCKS: u64 = 2 * FINALITY_BLOCKS;
+/// Final blocks by which a member may hold back the head's height. Past that, it stalls the head.
+pub const MAX_HEIGHT_LAG: u64 = FINALITY_BLOCKS;
 
 pub const MIN_MEMBERS: usize = 2;
 pub const MAX_MEMBERS: usize = 16;

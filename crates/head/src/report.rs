@@ -51,7 +51,8 @@ impl Report<'_> {
         let parts = (self.lanes, self.duties, self.executor);
         let proposal = self.stalls.proposals.owed_by(peer, parts, self.out.now_us());
         let tail = self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us));
-        proposal.into_iter().chain(tail).min_by_key(|(_, since_us)| *since_us)
+        let height = self.stalls.heights.owed_since_us(peer).map(|it| (Owed::FinalHeight, it));
+        [proposal, tail, height].into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
     }
 
     pub fn oldest_work_us(&self) -> Option<u64> {

@@ -107,6 +107,13 @@ impl Wallets<'_> {
         self.sign(body, coins)
     }
 
+    /// Moves the first output of `parent`, or else any entry, whole. Expires after height `last`.
+    pub fn pass_on_until(&mut self, parent: Option<&Transfer>, last: u64) -> Option<Transfer> {
+        let coin = parent.map(first_output).or_else(|| self.any_coin())?;
+        let body = Body::new(vec![coin.0], vec![Output::new(coin.1.amount, coin.1.address)]);
+        Some(self.sign(Body { valid_until: Some(last), ..body }, &[coin]))
+    }
+
     /// Pays part of `coins` to anyone, and the change back.
     pub fn body(&mut self, coins: &[Coin]) -> Body {
         let total: u64 = coins.iter().map(|(_, entry)| entry.amount).sum();
@@ -134,11 +141,15 @@ impl Wallets<'_> {
     fn chain(&mut self, mut link: Transfer, most_links: u64) -> Vec<Vec<u8>> {
         let mut chain = vec![encode(&link)];
         for _ in 0..self.dice.within(1..=most_links) {
-            link = self.pay(&[(EntryId::of_output(link.id(), 0), link.body.outputs[0].entry())]);
+            link = self.pay(&[first_output(&link)]);
             chain.push(encode(&link));
         }
         chain
     }
+}
+
+fn first_output(transfer: &Transfer) -> Coin {
+    (EntryId::of_output(transfer.id(), 0), transfer.body.outputs[0].entry())
 }
 
 pub fn forged(mut transfer: Transfer) -> Transfer {

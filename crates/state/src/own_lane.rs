@@ -1,7 +1,9 @@
 //! Judges a client's transfer before a member streams it, by the rules that will execute it.
 
 use foldhash::HashMap;
-use headwater_format::{Entry, EntryId, Invalid, TransferId, check_spend};
+use headwater_format::limits::MAX_HEIGHT_LAG;
+use headwater_format::{Entry, EntryId, Invalid, Transfer, TransferId, check_spend};
+use headwater_mutants::mutant;
 
 use crate::{Checked, Room, State};
 
@@ -20,6 +22,9 @@ pub enum Objection {
     Rival(TransferId),
     /// There is room for it, but not after the transfers that are in the lane.
     Crowded(Invalid),
+    /// It expired long ago, and is valid only because the head's height lags behind the ledger's.
+    Late,
+    /// Any reason but `InputMissing` shows that the state has one of its inputs unspent.
     Invalid(Invalid),
 }
 
@@ -32,16 +37,35 @@ impl OwnLane {
     /// Whether the transfer would be applied after those in the lane, if no other lane had any.
     ///
     /// `final_height` is the member's own. An idle head's height lags behind it, so the transfer
-    /// passes if it is valid at any height in between.
+    /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
     pub fn judge(&self, state: &State, one: &Checked, final_height: u64) -> Result<(), Objection> {
         let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
         if let Some(&rival) = transfer.body.inputs.iter().find_map(|id| self.spent.get(id)) {
             return Err(Objection::Rival(rival));
         }
+        self.check(state, transfer, final_height).map_err(|objection| match objection {
+            // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
+            Objection::Invalid(_) if !has_input_in(state, transfer) => {
+                Objection::Invalid(Invalid::InputMissing)
+            }
+            objection => objection,
+        })
+    }
+
+    fn check(
+        &self,
+        state: &State,
+        transfer: &Transfer,
+        final_height: u64,
+    ) -> Result<(), Objection> {
         let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
         let find = |id: &EntryId| state.entry(id).or_else(|| self.made.get(id).copied());
         check_spend(transfer, soonest.max(state.header.ledger_height), find)
             .map_err(Objection::Invalid)?;
+        let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
+        if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
+            return Err(Objection::Late);
+        }
         let needed = Room::needed_by(transfer);
         state.check_room(self.member, self.room, needed).map_err(|reason| {
             match state.has_room(self.member, needed) {
@@ -72,4 +96,9 @@ impl OwnLane {
         sound.output_ids.iter().for_each(|id| _ = self.made.remove(id));
         self.room -= Room::needed_by(&sound.transfer);
     }
+}
+
+fn has_input_in(state: &State, transfer: &Transfer) -> bool {
+    transfer.body.inputs.iter().any(|id| state.entry(id).is_some())
+        || mutant("reject-by-own-outputs")
 }

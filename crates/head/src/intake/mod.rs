@@ -92,8 +92,16 @@ impl Intake {
         before_lane + self.ready.len() + self.outcomes.transfers() + self.verdicts.transfers()
     }
 
-    pub fn has_ready(&self) -> bool {
+    fn has_ready(&self) -> bool {
         !self.ready.is_empty()
+    }
+
+    pub fn wants_round(&self) -> bool {
+        self.has_ready() || self.screen.wants_round()
+    }
+
+    pub fn on_sealed(&mut self, round: u64) {
+        self.screen.on_sealed(round);
     }
 
     pub fn oldest_us(&self) -> Option<u64> {
@@ -225,11 +233,11 @@ impl Intake {
                 let question = Question::ran(&bytes, Some(Invalid::InputMissing));
                 replies.questions.push((ticket, question));
             }
-            // Any other reason shows that its inputs are unspent, so history has nothing to add.
+            // Any other reason shows that an input is unspent, so history has nothing to add.
             Screened::Failed(it, reason) => {
                 replies.answers.push((it.ticket, Answer::for_invalid(reason)))
             }
-            Screened::Contended(it) => self.refuse((it.ticket, it.bytes), Refusal::Busy, replies),
+            Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
         }
     }
 

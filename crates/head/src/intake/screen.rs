@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use headwater_format::Invalid;
+use headwater_format::{Invalid, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Objection, OwnLane};
 
@@ -46,15 +46,16 @@ pub(super) enum Screened {
     },
     Waiting,
     Failed(Candidate, Invalid),
-    /// What it waits for keeps changing.
-    Contended(Candidate),
+    /// Waiting has decided nothing.
+    Undecided(Candidate, Refusal),
 }
 
 struct Waiting {
     candidate: Candidate,
     since_us: u64,
     /// It waits until this round is saved, and this many of the lane's transfers have ended.
-    round: u64,
+    /// None stands for the next round that this member seals.
+    round: Option<u64>,
     behind: u64,
 }
 
@@ -65,8 +66,9 @@ pub(super) struct Screen {
     /// None of those has waited since before this.
     earliest_us: u64,
     weight: usize,
-    /// The final height at which a transfer was last let through to raise the head's.
-    probed_height: u64,
+    /// The final height at which a transfer last asked for a round, to raise the head's.
+    asked_height: u64,
+    wants_round: bool,
 }
 
 impl Screen {
@@ -77,7 +79,8 @@ impl Screen {
             waiting: VecDeque::new(),
             earliest_us: u64::MAX,
             weight: 0,
-            probed_height: 0,
+            asked_height: 0,
+            wants_round: false,
         }
     }
 
@@ -87,6 +90,16 @@ impl Screen {
 
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    pub fn wants_round(&self) -> bool {
+        self.wants_round
+    }
+
+    pub fn on_sealed(&mut self, round: u64) {
+        if std::mem::take(&mut self.wants_round) {
+            self.waiting.iter_mut().for_each(|it| _ = it.round.get_or_insert(round));
+        }
     }
 
     /// `entered` counts all transfers that have ever entered the lane.
@@ -99,20 +112,28 @@ impl Screen {
     ) -> Screened {
         let judged = evidence.judge(&self.lane, &candidate.checked);
         let objection = judged.and_then(Result::err).filter(|_| !mutant("stream-junk"));
-        let Some(objection) = objection.filter(|_| !self.should_probe(&candidate, evidence)) else {
+        let Some(objection) = objection else {
             self.lane.add(&candidate.checked);
             return Screened::Passed { candidate, is_judged: judged == Some(Ok(())) };
         };
         let (since_us, before) = candidate.failed.map_or((now_us, None), |it| (it.0, Some(it.1)));
         let is_confirmed = before == Some(objection) || mutant("judge-by-unsaved-work");
+        let (needs_round, has_waited) =
+            (self.needs_round(&candidate, evidence), candidate.waits >= MAX_WAITS);
         match objection {
-            Objection::Invalid(reason) if is_confirmed => Screened::Failed(candidate, reason),
-            _ if candidate.waits >= MAX_WAITS => Screened::Contended(candidate),
+            Objection::Invalid(reason) if is_confirmed && (has_waited || !needs_round) => {
+                Screened::Failed(candidate, reason)
+            }
+            Objection::Late if has_waited => Screened::Undecided(candidate, Refusal::Stalled),
+            _ if has_waited => Screened::Undecided(candidate, Refusal::Busy),
             _ => {
                 (candidate.waits, candidate.failed) =
                     (candidate.waits + 1, Some((since_us, objection)));
                 self.weight += candidate.weight();
-                let round = evidence.executor.executed();
+                if needs_round {
+                    (self.asked_height, self.wants_round) = (evidence.final_height, true);
+                }
+                let round = (!needs_round).then(|| evidence.executor.executed());
                 self.earliest_us = self.earliest_us.min(since_us);
                 self.waiting.push_back(Waiting { candidate, since_us, round, behind: entered });
                 Screened::Waiting
@@ -121,18 +142,19 @@ impl Screen {
     }
 
     /// Only a round can prove that a transfer has expired, and an idle head runs none. So for each
-    /// final block, one transfer that needs that proof goes through, and the rest wait behind it.
-    fn should_probe(&mut self, candidate: &Candidate, evidence: Evidence) -> bool {
+    /// final block, one transfer that needs that proof asks for a round. The rest wait behind it.
+    fn needs_round(&self, candidate: &Candidate, evidence: Evidence) -> bool {
         let height = evidence.executor.header().map_or(0, |header| header.ledger_height);
         let last = candidate.checked.transfer().and_then(|transfer| transfer.body.valid_until);
         last.is_some_and(|last| (height..evidence.final_height).contains(&last))
-            && std::mem::replace(&mut self.probed_height, evidence.final_height)
-                < evidence.final_height
+            && self.asked_height < evidence.final_height
     }
 
     /// The first transfer that can be judged again, now that `ended` of the lane's have ended.
     pub fn next_to_judge(&mut self, saved: u64, ended: u64) -> Option<Candidate> {
-        let next = self.waiting.pop_front_if(|it| it.round <= saved && it.behind <= ended)?;
+        let is_saved = |round: u64| round <= saved;
+        let next =
+            self.waiting.pop_front_if(|it| it.round.is_some_and(is_saved) && it.behind <= ended)?;
         self.weight -= next.candidate.weight();
         Some(next.candidate)
     }

@@ -113,12 +113,16 @@ impl Member {
         let statement = Statement { final_height: self.ledger.final_height(), proposals };
         loop {
             let round = self.lanes.next_to_seal(executed);
-            let has_news = self.intake.has_ready() || self.lanes.is_news(&statement, &self.ledger);
+            let has_news = self.intake.wants_round()
+                || self.lanes.is_news(&statement, &self.ledger)
+                || self.stalls.heights.wants_round(statement.final_height);
             if !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out) {
                 return;
             }
             self.intake.pack(&mut self.lanes);
             self.lanes.seal(round, statement.clone(), &self.links, &mut self.out);
+            self.intake.on_sealed(round);
+            self.stalls.heights.on_sealed(statement.final_height);
         }
     }
 
@@ -131,6 +135,11 @@ impl Member {
                     transfers += ran.transfers;
                     self.intake.on_executed(&ran);
                     let (executed, logged_at) = ran.finish(&mut self.out);
+                    self.stalls.heights.on_executed(
+                        &executed.round,
+                        self.identity.me,
+                        self.out.now_us(),
+                    );
                     self.votes.on_executed(executed, logged_at, &mut self.out);
                 }
                 Ok(None) => break,

@@ -1,15 +1,18 @@
 //! Whatever a member owes and withholds is a stall in its name. These parts find the debts that
 //! no round shows, and keep an honest member from being blamed for another's.
 
+mod heights;
 mod proposals;
 mod reminders;
 mod standings;
 
+use heights::OwedHeights;
 use proposals::OwedProposals;
 use reminders::Reminders;
 use standings::Standings;
 
 pub(crate) struct Stalls {
+    pub heights: OwedHeights,
     pub proposals: OwedProposals,
     pub reminders: Reminders,
     pub standings: Standings,
@@ -17,7 +20,7 @@ pub(crate) struct Stalls {
 
 impl Stalls {
     pub fn new(members: usize) -> Self {
-        let (proposals, reminders) = Default::default();
-        Self { proposals, reminders, standings: Standings::new(members) }
+        let (heights, proposals, reminders) = Default::default();
+        Self { heights, proposals, reminders, standings: Standings::new(members) }
     }
 }

@@ -74,7 +74,7 @@ fn an_idle_head_proves_many_expired_with_one_round() -> Verdict {
     let before = world.saved();
     let junk: Vec<_> = (0..50).map(|it| with_unknown_input(&mut world, it, Some(height))).collect();
     assert_eq!(answers_to(&mut world, &junk)?, [Answer::Rejected(Rejection::Expired); 50]);
-    assert_eq!(logged_after(&world, before), 1);
+    assert_eq!((world.saved(), logged_after(&world, before)), (before + 1, 0));
     Ok(())
 }
 

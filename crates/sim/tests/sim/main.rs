@@ -2,6 +2,7 @@
 
 mod disputes;
 mod endpoints;
+mod expiry;
 mod funding;
 mod groups;
 mod history;

@@ -1,6 +1,7 @@
 //! A member's judgement of its own lane is what execution then finds.
 
 use headwater_format::*;
+use headwater_mutants::with_mutant;
 use headwater_state::{Checked, Objection, OwnLane, State, check_transfers, recall_checks};
 use proptest::prelude::*;
 
@@ -74,6 +75,24 @@ fn the_lane_has_its_outputs_and_its_spends_until_they_are_removed() {
     assert_eq!(judge(&lane), [taken, taken, Ok(())]);
     lane.remove(&first);
     assert_eq!(judge(&lane), before);
+}
+
+#[test]
+fn outputs_that_only_the_lane_has_prove_nothing_against_their_spender() {
+    let script = || {
+        let ((mut state, ids), mut lane) = (funded(100), OwnLane::new(0));
+        let parent = split(ids[0], 60, 1);
+        let input = EntryId::of_output(checked(parent.clone()).id, 0);
+        let child = Body { valid_until: Some(1), ..split(input, 60, 1) };
+        let both = [&parent, &child].map(|body| encode(&body.clone().sign([&key(0)])));
+        assert_eq!(replay_lane(&mut state, &both).results.skipped, []);
+        state.replay(empty_round(state.header(), 5));
+        lane.add(&checked(parent));
+        lane.judge(&state, &checked(child), 5)
+    };
+    assert_eq!(script(), Err(Objection::Invalid(Invalid::InputMissing)));
+    let expired = Err(Objection::Invalid(Invalid::Expired));
+    assert_eq!(with_mutant("reject-by-own-outputs", script), Some(expired));
 }
 
 #[test]
