@@ -168,6 +168,7 @@ impl Content {
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));
         records.extend([Record::Holds(holds), Record::Pending { replaces: true, chunks: pending }]);
+        records.push(Record::Skipped { replaces: true, transfers: self.facts.skipped.clone() });
         records.extend(closing.then_some(Record::Closing));
         records.extend(ending.then_some(Record::Ending));
         Some(records)
@@ -195,6 +196,7 @@ impl Content {
             }
             Record::Holds(holds) => new_if(!holds.is_empty() && *holds != facts.holds),
             Record::Pending { replaces, chunks } => new_if(!*replaces || *chunks != facts.pending),
+            Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),
             Record::Closing => new_if(!facts.closing),
             Record::Ending => new_if(!facts.ending),
             _ => Admitted::New,

@@ -59,6 +59,7 @@ macro_rules! read_sources {
             evidence: evidence!($member),
             holds: $member.votes.holds().full_set(),
             pending: &|id| $member.intake.pending(id),
+            skipped: $member.intake.skipped(),
         }
     };
 }
@@ -102,6 +103,7 @@ impl Member {
             member.reads.trust_tower();
         }
         summary.repairs.into_iter().for_each(|it| member.out.notify(Notice::LogRepaired(it)));
+        member.intake.set_skipped(summary.skipped);
         if !mutant("forget-pending") {
             member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
         }

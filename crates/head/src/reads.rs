@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, Hold, Rejection, TransferId};
 use headwater_mutants::mutant;
+use headwater_store::Skipped;
 
 use crate::barrier::Barrier;
 use crate::config::Identity;
@@ -48,6 +49,8 @@ pub(crate) struct Sources<'a> {
     pub holds: &'a [Hold],
     /// The bytes of a transfer that has been answered `pending`.
     pub pending: &'a dyn Fn(&TransferId) -> Option<Bytes>,
+    /// Those that were, until a saved round skipped them.
+    pub skipped: &'a Skipped,
 }
 
 pub(crate) struct Reads {
@@ -184,7 +187,11 @@ impl Reads {
 
     fn look_up(&mut self, read: Read, id: TransferId, from: Sources, out: &mut Outbox) {
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
-        let lookup = Lookup { id, bytes: (from.pending)(&id), at: from.evidence.horizon, holds };
+        let (bytes, skipped) = match ((from.pending)(&id), from.skipped.get(&id)) {
+            (None, Some(it)) => (Some(Bytes::copy_from_slice(&it.bytes)), Some(it.reason)),
+            (pending, _) => (pending, None),
+        };
+        let lookup = Lookup { id, bytes, skipped, at: from.evidence.horizon, holds };
         self.lookups_made += 1;
         self.looking_up.insert(self.lookups_made, read);
         out.run(Task::Lookup { read: self.lookups_made, lookup });

@@ -18,6 +18,7 @@ mod record;
 mod recover;
 mod search;
 mod segment;
+mod skipped;
 mod spans;
 mod upkeep;
 mod verdict;
@@ -34,6 +35,7 @@ pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
 pub use record::{Record, Summary};
 pub use recover::open;
+pub use skipped::{Skipped, SkippedTransfer};
 pub use upkeep::Usage;
 pub use verdict::Horizon;
 

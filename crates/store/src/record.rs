@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hold, Round};
 
+use crate::Skipped;
+
 /// Stored by position, so new kinds go last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -32,6 +34,11 @@ pub enum Record {
     Group(Vec<u8>),
     /// Data was lost, so the ledger must get a header with at least this number.
     Publish(u64),
+    /// `Pending` transfers that a saved round has skipped. `replaces` drops all earlier ones.
+    Skipped {
+        replaces: bool,
+        transfers: Skipped,
+    },
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -51,6 +58,8 @@ pub struct Summary {
     /// The highest `Publish` record.
     #[borsh(skip)]
     pub least_to_publish: Option<u64>,
+    #[borsh(skip)]
+    pub skipped: Skipped,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -71,6 +80,8 @@ impl Summary {
                 }
                 self.pending.extend_from_slice(chunks);
             }
+            Record::Skipped { replaces: true, transfers } => self.skipped = transfers.clone(),
+            Record::Skipped { transfers, .. } => self.skipped.add(transfers),
             _ => {}
         }
     }

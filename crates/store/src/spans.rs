@@ -22,7 +22,7 @@ pub struct Opening {
 impl BorshSerialize for Opening {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
-        (&self.facts.group, self.facts.least_to_publish).serialize(writer)
+        (&self.facts.group, self.facts.least_to_publish, &self.facts.skipped).serialize(writer)
     }
 }
 
@@ -31,10 +31,19 @@ impl BorshDeserialize for Opening {
         let (version, head, facts, logged) = BorshDeserialize::deserialize_reader(reader)?;
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
-        let (group, least_to_publish) =
-            if rest.is_empty() { (None, None) } else { borsh::from_slice(&rest)? };
-        Ok(Self { version, head, facts: Summary { group, least_to_publish, ..facts }, logged })
+        let rest = &mut &rest[..];
+        let (group, least_to_publish) = added_later(rest)?;
+        let facts = Summary { group, least_to_publish, skipped: added_later(rest)?, ..facts };
+        match rest.is_empty() {
+            true => Ok(Self { version, head, facts, logged }),
+            false => Err(crate::damaged("it has facts that this release does not know")),
+        }
     }
+}
+
+/// An earlier release's opening ends before it.
+fn added_later<T: BorshDeserialize + Default>(rest: &mut &[u8]) -> io::Result<T> {
+    if rest.is_empty() { Ok(T::default()) } else { T::deserialize(rest) }
 }
 
 /// The part of one segment that counts. Its rounds are consecutive: replacing a round or rebasing

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Chunk, Invalid, Refusal, TransferId};
 use headwater_state::Checked;
+use headwater_store::Skipped;
 
 use self::admission::Admission;
 use self::outcomes::Outcomes;
@@ -111,6 +112,15 @@ impl Intake {
     /// The bytes of a transfer that has been answered `pending`.
     pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
         self.outcomes.pending(id)
+    }
+
+    /// Those that were `pending`, and were then skipped.
+    pub fn skipped(&self) -> &Skipped {
+        &self.outcomes.skipped
+    }
+
+    pub fn set_skipped(&mut self, skipped: Skipped) {
+        self.outcomes.skipped = skipped;
     }
 
     /// Offers again what an earlier process answered `pending`.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
 use headwater_mutants::mutant;
-use headwater_store::Record;
+use headwater_store::{Record, Skipped, SkippedTransfer};
 
 use super::screen::Screen;
 use super::verdicts::Verdicts;
@@ -50,6 +50,16 @@ impl Open {
     fn weight(&self) -> usize {
         weight(self.chunk.byte_len(), self.chunk.count())
     }
+
+    /// Those that its round has skipped.
+    fn skipped(&self) -> impl Iterator<Item = SkippedTransfer> {
+        let transfers = (0..).zip(self.waiting.iter().zip(self.chunk.transfers()));
+        transfers.filter_map(|(offset, (&(_, id), bytes))| {
+            let (round, first) = self.placed.as_ref()?;
+            let reason = round.results.skip_reason(first + offset)?;
+            Some(SkippedTransfer { id, reason, bytes: bytes.to_vec() })
+        })
+    }
 }
 
 #[derive(Default)]
@@ -63,6 +73,8 @@ pub(super) struct Outcomes {
     pending: BTreeMap<TransferId, (usize, Bytes)>,
     /// Of the transfers in the log's `pending` records that have had their outcome.
     stale_weight: usize,
+    /// As the log has them.
+    pub skipped: Skipped,
 }
 
 impl Outcomes {
@@ -142,7 +154,7 @@ impl Outcomes {
         mut on_answered: impl FnMut(usize, u64),
         out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
-        let (mut answers, mut questions) = (Vec::new(), Vec::new());
+        let (mut answers, mut questions, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
         let is_saved =
             |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
         let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
@@ -154,6 +166,9 @@ impl Outcomes {
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
             if !evidence.horizon.settled {
                 self.retire_pending(&open);
+            }
+            if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
+                skipped.extend(open.skipped());
             }
             // Only a chunk that was offered again can have had an effect outside this round.
             let is_owed = open.pending == Pending::Told || !open.is_screened;
@@ -174,7 +189,18 @@ impl Outcomes {
             }
         }
         verdicts.ask_for_clients(questions, evidence, out);
+        self.log_skipped(skipped, out);
         answers
+    }
+
+    /// This comes before the record that drops them as `pending`, so a restart finds one or the other.
+    fn log_skipped(&mut self, skipped: Vec<SkippedTransfer>, out: &mut Outbox) {
+        if !skipped.is_empty() && !mutant("forget-skipped") {
+            let mut transfers = Skipped::default();
+            transfers.extend(skipped);
+            self.skipped.add(&transfers);
+            out.append(Record::Skipped { replaces: false, transfers });
+        }
     }
 
     /// Writes the waiting transfers to the log, once nothing has moved for `wait_us`.

@@ -73,6 +73,8 @@ impl Question {
 pub(crate) struct Lookup {
     pub id: TransferId,
     pub bytes: Option<Bytes>,
+    /// Why a saved round skipped those bytes.
+    pub skipped: Option<Invalid>,
     pub at: Horizon,
     /// Given if a receipt is wanted.
     pub holds: Option<Vec<Hold>>,
@@ -83,12 +85,12 @@ pub(crate) type LookupResult = Result<Box<Receipt>, Answer>;
 
 impl Lookup {
     pub(super) fn run(self, archive: &Archive) -> io::Result<LookupResult> {
-        let Self { id, bytes, at, holds } = self;
+        let Self { id, bytes, skipped, at, holds } = self;
         if let Some(holds) = holds
             && let Some(receipt) = archive.receipt(id, at, holds)?
         {
             return Ok(Ok(Box::new(receipt)));
         }
-        archive.verdict(id, bytes.as_deref(), None, at).map(Err)
+        archive.verdict(id, bytes.as_deref(), skipped, at).map(Err)
     }
 }

@@ -69,7 +69,8 @@ impl Member {
         self.links = Links::new(self.identity.clone());
         self.filling.set_mates(Vec::new());
         self.lanes = Lanes::new(self.identity.clone());
-        self.intake = Intake::new(self.identity.clone());
+        let earlier = std::mem::replace(&mut self.intake, Intake::new(self.identity.clone()));
+        self.intake.set_skipped(earlier.skipped().clone());
         self.reads = Reads::new(self.identity.clone());
     }
 
@@ -93,6 +94,7 @@ impl Member {
             self.learn(now, certificate);
         }
         self.votes.copy_from_leader(facts);
+        self.intake.set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
         if facts.closing {
             self.close(CloseReason::Group);

@@ -7,11 +7,11 @@ use headwater_sim::{Damage, Fault, GroupFault, Setup, Verdict, World};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
-const GROUP: usize = 2;
+pub const GROUP: usize = 2;
 const MS: u64 = 1_000;
 const STALL_LIMIT_BLOCKS: u64 = 12;
 
-fn setup() -> Setup {
+pub fn setup() -> Setup {
     Setup { groups: 1, hiccup_us: 100, ..Setup::default() }
 }
 
@@ -20,7 +20,7 @@ fn impatient() -> Setup {
 }
 
 /// With its leader and its followers.
-fn grouped(setup: Setup) -> Verdict<(World, usize, [usize; 2])> {
+pub fn grouped(setup: Setup) -> Verdict<(World, usize, [usize; 2])> {
     let mut world = World::funded(setup, 1)?;
     world.trade(3)?;
     world.run_blocks(1)?;
@@ -28,13 +28,13 @@ fn grouped(setup: Setup) -> Verdict<(World, usize, [usize; 2])> {
     Ok((world, leader, followers))
 }
 
-fn roles(world: &World) -> (usize, [usize; 2]) {
+pub fn roles(world: &World) -> (usize, [usize; 2]) {
     let leader = world.leader_of(GROUP).expect("it has a leader");
     let followers: Vec<_> = world.machines(GROUP).into_iter().filter(|&it| it != leader).collect();
     (leader, [followers[0], followers[1]])
 }
 
-fn cut_off(world: &mut World, node: usize, others: &[usize]) -> Verdict {
+pub fn cut_off(world: &mut World, node: usize, others: &[usize]) -> Verdict {
     others.iter().try_for_each(|&far| {
         world.inject(Fault::Cut { from: node, to: far })?;
         world.inject(Fault::Cut { from: far, to: node })

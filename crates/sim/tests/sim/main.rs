@@ -1,5 +1,6 @@
 //! Scripted faults and random seeds. The world checks the promises at every step of each.
 
+mod answers;
 mod disputes;
 mod endpoints;
 mod expiry;

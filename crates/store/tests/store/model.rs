@@ -128,6 +128,7 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(mark) => self.facts.group = Some(mark),
+            Record::Skipped { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
                 *self = Self { base, facts, past, ..Self::default() };

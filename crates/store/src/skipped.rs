@@ -1,0 +1,68 @@
+//! Transfers that were answered `pending`, and that a saved round then skipped.
+//!
+//! History has no skipped transfers, and whoever was told to ask again may have only the id.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Invalid, TransferId};
+
+/// Every segment of the log starts with a copy of them all.
+const MAX_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SkippedTransfer {
+    pub id: TransferId,
+    pub reason: Invalid,
+    pub bytes: Vec<u8>,
+}
+
+/// The newest ones, oldest first. It is cheap to clone.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Skipped(Arc<VecDeque<SkippedTransfer>>);
+
+impl Skipped {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, id: &TransferId) -> Option<&SkippedTransfer> {
+        self.0.iter().rfind(|it| it.id == *id)
+    }
+
+    pub fn add(&mut self, newer: &Self) {
+        self.extend(newer.0.iter().cloned());
+    }
+}
+
+impl Extend<SkippedTransfer> for Skipped {
+    fn extend<I: IntoIterator<Item = SkippedTransfer>>(&mut self, newer: I) {
+        let all = Arc::make_mut(&mut self.0);
+        all.extend(newer);
+        let mut bytes = 0;
+        let is_too_much = |it: &SkippedTransfer| {
+            bytes += it.bytes.len();
+            bytes > MAX_BYTES
+        };
+        let oldest_kept = all.iter().rposition(is_too_much).map_or(0, |at| at + 1);
+        all.drain(..oldest_kept);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_newest_are_kept() {
+        let (id, reason) = (|number| TransferId([number; 32]), Invalid::InputMissing);
+        let mut skipped = Skipped::default();
+        for number in 0..6 {
+            let bytes = vec![0; MAX_BYTES / 4];
+            skipped.extend([SkippedTransfer { id: id(number), reason, bytes }]);
+        }
+        let kept: Vec<_> = (0..6).filter(|&number| skipped.get(&id(number)).is_some()).collect();
+        assert_eq!(kept, [2, 3, 4, 5]);
+    }
+}
