@@ -1,16 +1,16 @@
 //! What one connection holds of a listener's slots and memory.
 //!
-//! A connection starts in the strangers' pool, and moves to the tokens' pool when it shows a
+//! A connection starts in the doorway, and moves to the tokens' pool when it shows a
 //! token. So callers with no token can only ever displace each other.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::http::Extensions;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Holder;
-use crate::{Pool, Share, TokenId};
+use crate::{Doorway, Pool, Share, TokenId, Visit};
 
 /// For bodies that are still arriving, and replies that have not been read.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -19,7 +19,7 @@ pub(crate) const FREE_BUFFER_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Pools {
-    pub strangers: Pool,
+    pub doorway: Doorway,
     tokens: Pool,
     buffers: Pool,
 }
@@ -30,23 +30,21 @@ pub struct Connection(Arc<Parts>);
 
 struct Parts {
     pools: Pools,
+    from: IpAddr,
     closer: CancellationToken,
     slot: Mutex<Option<Share>>,
 }
 
 impl Pools {
     pub fn new(strangers: usize, tokens: usize) -> Self {
-        let [strangers, tokens, buffers] = [strangers, tokens, BUFFER_BYTES].map(Pool::new);
-        Self { strangers, tokens, buffers }
+        let [tokens, buffers] = [tokens, BUFFER_BYTES].map(Pool::new);
+        Self { doorway: Doorway::new(strangers), tokens, buffers }
     }
 }
 
 impl Connection {
-    /// None if the strangers' pool is full.
-    pub(crate) fn new(pools: &Pools, from: IpAddr) -> Option<Self> {
-        let closer = CancellationToken::new();
-        let slot = pools.strangers.take(Holder::Stranger(network_of(from)), 1, &closer)?;
-        Some(Self(Arc::new(Parts { pools: pools.clone(), closer, slot: Mutex::new(Some(slot)) })))
+    pub(crate) fn new(pools: &Pools, from: IpAddr, Visit { share, closer }: Visit) -> Self {
+        Self(Arc::new(Parts { pools: pools.clone(), from, closer, slot: Mutex::new(Some(share)) }))
     }
 
     pub fn of(request: &Extensions) -> &Self {
@@ -61,6 +59,11 @@ impl Connection {
         }
         let taken = self.0.pools.tokens.take(holder, 1, &self.0.closer);
         taken.map(|taken| *slot = Some(taken)).is_some()
+    }
+
+    /// Later connections from this one's address no longer compete with strangers.
+    pub fn expect_again(&self, party: &str) {
+        self.0.pools.doorway.expect(party, self.0.from);
     }
 
     /// One slot of another pool, for the token that was admitted last.
@@ -89,13 +92,5 @@ impl Connection {
 
     fn slot(&self) -> MutexGuard<'_, Option<Share>> {
         self.0.slot.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// One IPv6 host can use any address of its /64.
-fn network_of(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 64 << 64).into(),
-        v4 => v4,
     }
 }

@@ -46,6 +46,7 @@ pub struct Listener {
     address: SocketAddr,
     /// Read again at SIGHUP.
     tls: Option<watch::Receiver<TlsAcceptor>>,
+    grace: Duration,
     pub(crate) expiries: watch::Sender<Expiries>,
 }
 
@@ -62,7 +63,12 @@ impl Listener {
         let expiries = watch::Sender::default();
         let tls = tls.map(|tls| tls.keep_loaded(expiries.clone())).transpose()?;
         let socket = listen(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { address: socket.local_addr()?, socket, tls, expiries })
+        Ok(Self { address: socket.local_addr()?, socket, tls, grace: STRANGER_GRACE, expiries })
+    }
+
+    /// For a service with few clients, which must never queue behind a crowd of strangers.
+    pub fn without_grace(self) -> Self {
+        Self { grace: Duration::ZERO, ..self }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -95,8 +101,10 @@ impl Listener {
         let accept = async {
             loop {
                 let (socket, from) = self.accept().await;
-                pools.strangers.make_room(STRANGER_GRACE).await;
-                let Some(connection) = Connection::new(&pools, from.ip()) else { continue };
+                let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
+                    continue;
+                };
+                let connection = Connection::new(&pools, from.ip(), visit);
                 let (router, stopping) = (router.clone(), stopping.clone());
                 let conversation = Conversation { connection, router, stopping };
                 let tls = self.tls.as_ref().map(|tls| tls.borrow().clone());

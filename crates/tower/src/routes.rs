@@ -48,7 +48,9 @@ async fn authorize(
 ) -> Response {
     let current = token.borrow_and_update().clone();
     if bearer(request.headers()).is_some_and(|given| current.matches(given)) {
-        Connection::of(request.extensions()).admit(current.id());
+        let connection = Connection::of(request.extensions());
+        connection.admit(current.id());
+        connection.expect_again("member");
         request.extensions_mut().insert(token);
         return next.run(request).await;
     }

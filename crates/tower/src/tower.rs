@@ -50,7 +50,7 @@ impl Tower {
         let vault = Vault::open(&data, &manifest)?;
         let lease_file = LeaseFile::open(&data, Stamp::known_from(&manifest, None));
         Ok(Self {
-            listener: Listener::bind(listen, tls.as_ref()).await?,
+            listener: Listener::bind(listen, tls.as_ref()).await?.without_grace(),
             token,
             views: Views::new(&ledger, &manifest, fuel_key.public()).with_lease_file(lease_file),
             guard: Guard::new(manifest.clone(), fuel_key, None),

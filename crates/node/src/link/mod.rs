@@ -4,6 +4,7 @@ mod frame;
 mod handshake;
 mod mesh;
 mod peers;
+mod port;
 mod pump;
 mod secure;
 #[cfg(test)]
@@ -14,5 +15,6 @@ pub use frame::frame;
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use peers::Peers;
-pub use pump::{Outbox, Remote, SENT_BYTES, describe, run as pump};
+pub use port::{Contact, Parties, Port, Proven, Turn};
+pub use pump::{Outbox, Remote, SENT_BYTES};
 pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};

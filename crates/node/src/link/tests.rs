@@ -1,15 +1,17 @@
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
 use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION};
 use headwater_head::{Incarnation, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 
 use super::handshake::Session;
-use super::{Addresses, Identity, Mesh, Outbox, Remote, Stream, frame, pump};
+use super::{Addresses, Identity, MAGIC, Mesh, Outbox, Remote, Stream, frame, pump};
 use crate::driver::Input;
+use crate::group::{MateIdentity, link_to_mates};
 
 fn key(seed: usize) -> SecretKey {
     SecretKey::from_seed([seed as u8; 32])
@@ -156,4 +158,55 @@ async fn a_mesh_finds_the_live_address_of_a_peer_and_can_start_again() {
         started.shutdown().await;
         assert!(matches!(near_queue.recv().await, Some(Input::LinkDown { .. })));
     }
+}
+
+/// Callers that connect and then say nothing, from more addresses than there is room for. Each is
+/// greeted at once, or this waits for the handshakes' time limit.
+async fn crowd(port: SocketAddr) -> Vec<TcpStream> {
+    let mut crowd = Vec::new();
+    for number in 0..300_u32 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((Ipv4Addr::from_bits(0x7f01_0001 + number), 0).into()).unwrap();
+        let mut stranger = socket.connect(port).await.unwrap();
+        stranger.read_exact(&mut [0; MAGIC.len() + 2]).await.unwrap();
+        crowd.push(stranger);
+    }
+    crowd
+}
+
+/// Returns a connection from a listed address that is older than all the crowd's, and the crowd.
+async fn call_before_a_crowd(port: SocketAddr) -> (TcpStream, Vec<TcpStream>) {
+    let caller = TcpStream::connect(port).await.unwrap();
+    let mut crowd = crowd(port).await;
+    assert_eq!(crowd[0].read(&mut [0]).await.unwrap(), 0, "the oldest stranger gives way");
+    (caller, crowd)
+}
+
+#[tokio::test]
+async fn strangers_cannot_keep_a_peer_from_a_port_that_has_just_opened() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (listener, frozen) = (bind().await, bind().await);
+    let port = listener.local_addr().unwrap();
+    let listed = Addresses::from([(0, vec![frozen.local_addr().unwrap().to_string()])]);
+    let (mesh, (inputs, mut queue)) =
+        (Mesh::new(listener, watch::channel(listed).1), mpsc::channel(4));
+    let _tasks = mesh.start(identity(0, 1, 1), inputs);
+
+    let (caller, _crowd) = call_before_a_crowd(port).await;
+    let _session = identity(0, 0, 0).dial(caller, 1).await.unwrap();
+    assert!(matches!(queue.recv().await, Some(Input::LinkUp { .. })));
+}
+
+#[tokio::test]
+async fn strangers_cannot_keep_a_mate_from_the_group_port() {
+    let node = |name: &str| MateIdentity::new(Default::default(), name.into(), key(0)).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap();
+    let nodes = ["a", "b"].map(|name| (name.to_owned(), port.to_string())).into();
+    let (inputs, mut queue) = mpsc::channel(4);
+    let _tasks = link_to_mates(node("b"), listener, watch::channel(nodes).1, inputs);
+
+    let (caller, _crowd) = call_before_a_crowd(port).await;
+    let _stream = node("a").dial(caller, "b").await.unwrap();
+    assert!(matches!(queue.recv().await, Some(Input::LinkUp { .. })));
 }

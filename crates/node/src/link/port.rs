@@ -1,0 +1,304 @@
+//! Keeps a link to every party behind one port, be they peers or the other nodes of a group:
+//! accepts theirs, and dials those that have none.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use headwater_head::LinkId;
+use headwater_http::Doorway;
+use headwater_http::retry::{Backoff, jittered};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::pump::{self, Remote};
+use super::secure::{Stream, connect};
+use crate::driver::Inputs;
+
+/// For strangers, and as many again for the addresses of known parties.
+const MAX_HANDSHAKES: usize = 256;
+/// Lets the other side try first, so that a pair seldom makes two links.
+const SECOND_TURN_DELAY: Duration = Duration::from_millis(300);
+/// A link that ends sooner counts as a failed dial.
+const STEADY_LINK: Duration = Duration::from_secs(1);
+const FAILURES_UNTIL_GONE: u32 = 60;
+const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+const LONGEST_LOOKUP_RETRY: Duration = Duration::from_secs(6);
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What differs between the ports: who is behind them, and how they prove it.
+pub trait Parties: Send + Sync + 'static {
+    type Name: Clone + Ord + Display + Send + Sync;
+    /// The addresses, as the settings give them.
+    type Book: Send + Sync;
+
+    /// What the log calls one of them.
+    const NOUN: &str;
+    const LONGEST_REDIAL: Duration;
+    /// The wait after very many failures, if it is longer.
+    const GONE_REDIAL: Option<Duration>;
+    /// Processes start at different times, so the first failures are not worth a warning.
+    const QUIET_FAILURES: u32;
+
+    /// Each has its own task, so that a frozen node delays no other.
+    fn slots(&self) -> usize;
+    fn contact(&self, book: &Self::Book, slot: usize) -> Option<Contact<Self::Name>>;
+    fn accept(&self, socket: TcpStream) -> impl Future<Output = Result<Proven<Self::Name>>> + Send;
+    fn dial(
+        &self,
+        socket: TcpStream,
+        name: &Self::Name,
+    ) -> impl Future<Output = Result<Proven<Self::Name>>> + Send;
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Contact<Name> {
+    pub name: Name,
+    /// `host:port`. It is resolved at each dial.
+    pub address: String,
+    pub turn: Turn,
+}
+
+/// When this side dials a party that has no link.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Turn {
+    First,
+    Second,
+    Never,
+}
+
+pub struct Proven<Name> {
+    pub name: Name,
+    pub remote: Remote,
+    pub stream: Stream,
+}
+
+type Arrival = (TcpStream, SocketAddr);
+
+/// While it is stopped, it hangs up on callers at once.
+pub struct Port {
+    next_link: Arc<AtomicU64>,
+    doorway: Doorway,
+    arrivals: watch::Sender<Option<mpsc::Sender<Arrival>>>,
+    listening: AbortHandle,
+}
+
+/// What the tasks of one start share.
+struct Links<P: Parties> {
+    parties: P,
+    inputs: Inputs,
+    next_link: Arc<AtomicU64>,
+    doorway: Doorway,
+    /// How many links each party has.
+    counts: watch::Sender<BTreeMap<P::Name, usize>>,
+    last_refusal_log: Mutex<Option<Instant>>,
+}
+
+impl Port {
+    pub fn new(listener: TcpListener, first_link: LinkId) -> Self {
+        let arrivals = watch::Sender::new(None);
+        let listening = tokio::spawn(listen(listener, arrivals.subscribe())).abort_handle();
+        let (next_link, doorway) = (Arc::new(first_link.into()), Doorway::new(MAX_HANDSHAKES));
+        Self { next_link, doorway, arrivals, listening }
+    }
+
+    /// Links to all parties, until the tasks are aborted or dropped. That ends their links and
+    /// handshakes too. Link ids go on rising from one start to the next.
+    pub fn start<P: Parties>(
+        &self,
+        parties: P,
+        book: &watch::Receiver<P::Book>,
+        inputs: Inputs,
+    ) -> JoinSet<()> {
+        let links = Arc::new(Links {
+            parties,
+            inputs,
+            next_link: self.next_link.clone(),
+            doorway: self.doorway.clone(),
+            counts: watch::Sender::default(),
+            last_refusal_log: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        for slot in 0..links.parties.slots() {
+            tasks.spawn(links.clone().serve_slot(slot, book.clone()));
+        }
+        let (arrive, arrivals) = mpsc::channel(1);
+        self.arrivals.send_replace(Some(arrive));
+        tasks.spawn(links.keep_accepting(arrivals));
+        tasks
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.listening.abort();
+    }
+}
+
+async fn listen(listener: TcpListener, taker: watch::Receiver<Option<mpsc::Sender<Arrival>>>) {
+    loop {
+        match listener.accept().await {
+            Ok(arrival) => {
+                let taker = taker.borrow().clone();
+                if let Some(taker) = taker {
+                    let _ = taker.send(arrival).await;
+                }
+            }
+            Err(error) => {
+                warn!(%error, "cannot accept links");
+                sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+impl<P: Parties> Links<P> {
+    /// Taken before the handshake, so that a slow old connection never outranks a newer one.
+    fn new_link_id(&self) -> LinkId {
+        self.next_link.fetch_add(1, Relaxed)
+    }
+
+    fn is_linked(&self, name: &P::Name) -> bool {
+        self.counts.borrow().get(name).is_some_and(|&count| count > 0)
+    }
+
+    async fn until_unlinked(&self, name: &P::Name) {
+        let mut counts = self.counts.subscribe();
+        let _ = counts.wait_for(|counts| counts.get(name).is_none_or(|&count| count == 0)).await;
+    }
+
+    /// The link counts from this call on, and not only once the future is polled.
+    fn run_link(
+        self: &Arc<Self>,
+        link: LinkId,
+        from: SocketAddr,
+        Proven { name, remote, stream }: Proven<P::Name>,
+    ) -> impl Future<Output = ()> + use<P> {
+        self.doorway.expect(&name.to_string(), from.ip());
+        self.counts.send_modify(|counts| *counts.entry(name.clone()).or_default() += 1);
+        let links = self.clone();
+        Box::pin(async move {
+            pump::run(link, stream, remote, &links.inputs).await;
+            links.counts.send_modify(|counts| *counts.entry(name).or_default() -= 1);
+        })
+    }
+
+    async fn keep_accepting(self: Arc<Self>, mut arrivals: mpsc::Receiver<Arrival>) {
+        let mut tasks = JoinSet::new();
+        while let Some((socket, from)) = arrivals.recv().await {
+            while tasks.try_join_next().is_some() {}
+            let Some(visit) = self.doorway.enter(from.ip(), Duration::ZERO).await else { continue };
+            let (links, link) = (self.clone(), self.new_link_id());
+            tasks.spawn(async move {
+                match visit.run(Box::pin(links.parties.accept(socket))).await {
+                    Some(Ok(proven)) => links.run_link(link, from, proven).await,
+                    Some(Err(error)) => links.log_refusal(from, &pump::describe(&error)),
+                    None => links.log_refusal(from, "too many handshakes are under way"),
+                }
+            });
+        }
+    }
+
+    fn log_refusal(&self, from: SocketAddr, why: &str) {
+        let Ok(mut last) = self.last_refusal_log.lock() else { return };
+        if last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last = Some(Instant::now());
+            warn!(%from, why, expected = P::NOUN, "refused a link");
+        }
+    }
+
+    /// Follows the settings. A link outlasts a change of them, until the core lets go of it.
+    async fn serve_slot(self: Arc<Self>, slot: usize, mut book: watch::Receiver<P::Book>) {
+        let mut links = JoinSet::new();
+        loop {
+            let contact = self.parties.contact(&book.borrow_and_update(), slot);
+            let serve = async {
+                if let Some(contact) = &contact {
+                    tokio::join!(
+                        self.reserve_for(contact),
+                        self.keep_dialling(contact, &mut links)
+                    );
+                }
+                std::future::pending().await
+            };
+            let has_changed = |book: &P::Book| self.parties.contact(book, slot) != contact;
+            let change = async {
+                if book.wait_for(has_changed).await.is_err() {
+                    std::future::pending().await
+                }
+            };
+            tokio::select! { () = serve => {}, () = change => {} }
+        }
+    }
+
+    /// So that a party has room after a restart, before it has proven anything.
+    async fn reserve_for(&self, Contact { name, address, .. }: &Contact<P::Name>) {
+        let mut backoff = Backoff::new(LONGEST_LOOKUP_RETRY);
+        loop {
+            if let Ok(found) = lookup_host(address).await {
+                return found.for_each(|at| self.doorway.expect(&name.to_string(), at.ip()));
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn keep_dialling(self: &Arc<Self>, contact: &Contact<P::Name>, links: &mut JoinSet<()>) {
+        let Contact { name, address, turn } = contact;
+        if *turn == Turn::Never {
+            return;
+        }
+        let mut backoff = Backoff::new(P::LONGEST_REDIAL);
+        let (mut failures, mut logged) = (0u32, String::new());
+        // A process that has just started is the one that the others wait for.
+        let mut is_first_dial = true;
+        loop {
+            while links.try_join_next().is_some() {}
+            let began = Instant::now();
+            let gives_way = !std::mem::take(&mut is_first_dial) && *turn == Turn::Second;
+            if gives_way && !self.is_linked(name) {
+                sleep(jittered(SECOND_TURN_DELAY)).await;
+            }
+            let mut failure = None;
+            if !self.is_linked(name) {
+                failure = Box::pin(self.dial(contact, links)).await.err();
+            }
+            let was_linked = failure.is_none() || self.is_linked(name);
+            self.until_unlinked(name).await;
+            if was_linked && began.elapsed() >= STEADY_LINK {
+                (failures, logged) = (0, String::new());
+                backoff.reset();
+                continue;
+            }
+            failures = failures.saturating_add(1);
+            if let Some(why) = failure.map(|error| pump::describe(&error))
+                && failures > P::QUIET_FAILURES
+                && why != logged
+            {
+                warn!(%name, address, why, "cannot link to a {}; still trying", P::NOUN);
+                logged = why;
+            }
+            match P::GONE_REDIAL.filter(|_| failures > FAILURES_UNTIL_GONE) {
+                Some(wait) => sleep(jittered(wait)).await,
+                None => backoff.wait().await,
+            }
+        }
+    }
+
+    async fn dial(
+        self: &Arc<Self>,
+        contact: &Contact<P::Name>,
+        links: &mut JoinSet<()>,
+    ) -> Result<()> {
+        let (socket, link) = (connect(&contact.address).await?, self.new_link_id());
+        let (at, proven) = (socket.peer_addr()?, self.parties.dial(socket, &contact.name).await?);
+        links.spawn(self.run_link(link, at, proven));
+        Ok(())
+    }
+}
