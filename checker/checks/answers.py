@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from math import inf
 from typing import NamedTuple
 
 from ..client.codec import Json
@@ -119,11 +120,16 @@ def none_is_dropped(truth: Truth) -> Iterator[str]:
     outcomes = defaultdict(list)
     for event in truth.record["answer"]:
         outcomes[event["tag"]].append(event["answer"]["outcome"])
-    drained = {stream: event["t"] for event in truth.record["drained"] for stream in event["streams"]}
+    drains = defaultdict(list)
+    for event in truth.record["drained"]:
+        for stream in event["streams"]:
+            drains[stream].append(event["t"])
+    # A host that is destroyed closes no connection. What was owed before then is still owed.
+    destroyed = {node: event["t0"] for event in truth.record["destroyed"] for node in event["nodes"]}
     for tag, sent in truth.sent.items():
         if sent["stream"] is not None:
             after_pending = outcomes[tag][outcomes[tag][:1] == ["pending"] :]
-            is_owed = sent["t"] < drained.get(sent["stream"], 0)
+            is_owed = any(sent["t"] < t < destroyed.get(sent["node"], inf) for t in drains[sent["stream"]])
             if "pending" in after_pending or len(after_pending) > 1 or (is_owed and not after_pending):
                 yield f"{sent} got the answers {outcomes[tag]} on its connection"
 

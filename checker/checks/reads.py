@@ -86,6 +86,11 @@ def _split_anew(truth: Truth) -> set[str]:
     return {move.id for move in truth.movements if move.kind == "change" and payers[move.id] > 1}
 
 
+def _may_be_old(truth: Truth, page: Json) -> bool:
+    """Whether a member may still have run the older release when it was asked for this page."""
+    return all(page["t0"] < kept["t"] for kept in truth.record["history_kept"])
+
+
 def _expected(truth: Truth, scope: str, subject: str) -> dict[int, list[Movement]]:
     def concerns(address: str) -> bool:
         return scope == "all" or subject == (address if scope == "addresses" else owner_of(address))
@@ -113,9 +118,11 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
         for item in items:
             got[item["snapshot"]].append(_movement(item))
         reached = _place(pages[-1]["reply"]["next"])[0]
+        old_until = max((_place(page["reply"]["next"]) for page in pages if _may_be_old(truth, page)), default=())
         for snapshot in range(_place(pages[0]["cursor"])[0], min(reached, truth.last) + 1):
+            excused = split_anew if (snapshot, 0) < old_until else set()
             wanted, listed = (
-                [move for move in moves if move.kind == "spent" or move.id not in split_anew]
+                [move for move in moves if move.kind == "spent" or move.id not in excused]
                 for moves in (expected[scope, subject].get(snapshot, []), got[snapshot])
             )
             extra, missing = Counter(listed) - Counter(wanted), Counter(wanted) - Counter(listed)
@@ -136,13 +143,16 @@ def history_is_whole(truth: Truth) -> Iterator[str]:
 
 
 def feed_cursors_agree(truth: Truth) -> Iterator[str]:
-    seen, split_anew = dict[str, Movement](), _split_anew(truth)
+    seen, seen_anew, split_anew = dict[str, Movement](), dict[str, Movement](), _split_anew(truth)
     for event, page in _replies(truth, "feed"):
         if event["scope"] == "all":
             for item in page["payments"]:
-                move = _movement(item)._replace(kind="", amount=0) if item["id"] in split_anew else _movement(item)
-                if seen.setdefault(item["cursor"], move) != move:
-                    yield f"{where(event)}: cursor {item['cursor']} names something else at another member"
+                move, cursor = _movement(item), item["cursor"]
+                alike = move._replace(kind="", amount=0) if move.id in split_anew else move
+                if seen.setdefault(cursor, alike) != alike or (
+                    not _may_be_old(truth, event) and seen_anew.setdefault(cursor, move) != move
+                ):
+                    yield f"{where(event)}: cursor {cursor} names something else at another member"
 
 
 def caught_up_is_true(truth: Truth) -> Iterator[str]:

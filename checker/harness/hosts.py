@@ -57,6 +57,7 @@ def _move(service: Service, host: str, port: int) -> None:
 
 class HostedEnding(Ending):
     async def two_nodes(self) -> None:
+        t0 = self.cluster.recorder.now()
         print("Now take away every node but two of one group.", flush=True)
 
         async def two_are_left() -> bool:
@@ -67,6 +68,8 @@ class HostedEnding(Ending):
             return len(self.survivors) == 2 and self.survivors[1] in self.survivor.group
 
         await until("two nodes of one group were left", two_are_left, PATIENCE_FOR_A_PERSON_S)
+        taken = [node.index for node in self.cluster.machines if node not in self.survivors]
+        self.cluster.recorder.write("destroyed", t0=t0, nodes=taken)
         await self.vanish()
 
 

@@ -12,14 +12,14 @@ from ..client.codec import Json
 from ..client.stream import answers_in, submit_frame
 from ..client.transfers import Transfer
 from ..record import Recorder
-from .service import NETWORK_ERRORS, NO_REPLY, Api
+from .service import NETWORK_ERRORS, Api
 
 NO_ANSWER: Json = {"outcome": "none"}
 
 
 class Stream:
-    def __init__(self, number: int, node: Api, socket: aiohttp.ClientWebSocketResponse) -> None:
-        self.number, self.node, self.socket = number, node, socket
+    def __init__(self, number: int, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self.number, self.socket = number, socket
         self.open = True
         self.unanswered: dict[int, asyncio.Future[Json]] = {}
         self.reader: asyncio.Task[None] | None = None
@@ -74,7 +74,7 @@ class Submitter:
                 stream = self._streams.get(node.index)
                 if stream is None or not stream.open:
                     socket = await node.http.ws_connect(node.url + "/v1/stream", headers=node.authorization)
-                    stream = self._streams[node.index] = Stream(next(self._numbers), node, socket)
+                    stream = self._streams[node.index] = Stream(next(self._numbers), socket)
                     stream.reader = asyncio.create_task(self._read(stream))
                 return stream
         return None
@@ -92,11 +92,8 @@ class Submitter:
 
     async def drain(self, patience_s: float) -> None:
         """Waits for the answers owed on live connections, and records which connections those are."""
-        # A machine that is destroyed closes no connection.
-        streams = list(self._streams.values())
-        replies = await asyncio.gather(*(stream.node.get("/healthz") for stream in streams))
-        live = [it for it, reply in zip(streams, replies, strict=True) if reply != NO_REPLY]
-        if owed := [future for stream in live if stream.open for future in stream.unanswered.values()]:
+        live = [stream for stream in self._streams.values() if stream.open]
+        if owed := [future for stream in live for future in stream.unanswered.values()]:
             await asyncio.wait(owed, timeout=patience_s)
         self.recorder.write("drained", streams=[stream.number for stream in live if stream.open])
 
