@@ -96,6 +96,7 @@ impl World {
         {
             this.has_lost_data = false;
             self.paths.reach("recovered after losing data");
+            self.note_whole_node(node);
         }
     }
 

@@ -324,10 +324,13 @@ impl World {
         }
         if limit < NO_STALL_LIMIT
             && self.setup.liars == 0
-            && self.group_of(survivor).is_none()
             && self.is_stalled_on_a_transfer(survivor)?
         {
             self.paths.reach("ending: one member closes after a stall");
+            self.paths.reach_if(
+                self.group_of(survivor).is_some(),
+                "ending: a group closes after a stall",
+            );
             return Ok(limit + 2);
         }
         if has_tower && self.dice.percent(40) {

@@ -50,16 +50,17 @@ impl World {
         self.plan_history(node);
     }
 
-    /// Where history starts for the node's clients. A follower passes on its leader's answers, which
-    /// may call gone only what the follower lacks too.
+    /// Where history starts for the node's clients. In a group, they hear the leader, which may call
+    /// gone only what every node lacks. Once the head has settled, each node speaks for itself.
     pub(crate) fn history_from(&self, node: usize) -> u64 {
-        let Some(own) = self.nodes[node].archive() else { return 1 };
-        let lacks_before = |first: &u64| {
-            own.certified().is_none_or(|last| last + 1 < *first)
-                || own.newest_hole().is_some_and(|hole| hole.end >= *first)
+        let archive = |node: usize| self.nodes[node].archive();
+        let is_settled = self.heads[self.nodes[node].head].books.settled.is_some();
+        let is_lacked = |&first: &u64| {
+            let asked = if is_settled { vec![node] } else { self.machines(node) };
+            asked.into_iter().filter_map(archive).all(|it| lacks_before(it, first))
         };
-        let group = self.machines(node).into_iter().filter_map(|it| self.nodes[it].archive());
-        group.map(Archive::history_from).filter(lacks_before).fold(own.history_from(), u64::max)
+        let speakers = self.leader_of(node).into_iter().chain([node]).filter_map(archive);
+        speakers.map(Archive::history_from).filter(is_lacked).max().unwrap_or(1)
     }
 
     /// Restarts the node without the files of its history.
@@ -129,6 +130,13 @@ impl World {
             archive.verdict(id, None, None, at).is_ok_and(|it| it == Answer::Saved { snapshot })
         })
     }
+}
+
+/// Whether it lacks the round before `first`, or a later one that it would have to fetch first.
+fn lacks_before(archive: &Archive, first: u64) -> bool {
+    archive.history_from() >= first
+        || archive.certified().is_none_or(|last| last + 1 < first)
+        || archive.newest_hole().is_some_and(|hole| hole.end >= first)
 }
 
 /// None if history has a hole.

@@ -113,10 +113,14 @@ impl World {
         }
     }
 
-    /// One honest member with all its data signs only one chain, unless it once signed a round anew.
-    pub(crate) fn may_fork(&self, head: usize) -> bool {
-        let tower = |node: usize| self.heads[head].towers.get(self.nodes[node].member);
-        self.intact(head).all(|node| tower(node).is_some_and(|it| !it.forks.is_empty()))
+    /// One honest member with all its data signs only one chain. Rounds that it signed anew are the
+    /// exception, until they are saved and the ledger has a final header that outdates their rivals.
+    pub fn may_fork(&self, head: usize) -> bool {
+        let this = &self.heads[head];
+        let decided = this.model.saved.min(this.books.highest);
+        let has_rival = |tower: &Tower| tower.forks.iter().any(|&(_, highest)| highest > decided);
+        self.intact(head)
+            .all(|node| this.towers.get(self.nodes[node].member).is_some_and(has_rival))
     }
 
     /// An honest node has sent this signature, so its watchtower must know of the header.

@@ -1,5 +1,7 @@
 //! What befalls groups in particular, and how their operators answer it.
 
+use std::mem::take;
+
 use headwater_group::Event;
 use headwater_head::{NodeRole, Request, Status};
 
@@ -119,6 +121,16 @@ impl World {
         Some(matches!(seen.role, NodeRole::Follower | NodeRole::Leader) && is_sound && is_synced)
     }
 
+    /// This node has all of its member's data again. With one more such node, so has its group.
+    pub(crate) fn note_whole_node(&mut self, node: usize) {
+        let lacking = self.machines(node).into_iter().filter(|&it| self.nodes[it].has_lost_data);
+        if lacking.count() <= 1
+            && self.group_mut(node).is_some_and(|group| take(&mut group.has_lost_data))
+        {
+            self.paths.reach("group: recovered after losing its data");
+        }
+    }
+
     /// All three machines go down, and two or three of them lose data.
     pub fn rebuild_group(&mut self, node: usize, damages: &[Damage]) -> Verdict {
         let (nodes, head) = (self.machines(node), self.nodes[node].head);
@@ -130,6 +142,7 @@ impl World {
         if let Some(group) = self.group_mut(node) {
             group.has_lost_data = true;
             group.signed.clear();
+            group.led_since_us.clear();
         }
         for &node in &nodes {
             self.crash(node, true);

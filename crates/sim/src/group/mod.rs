@@ -19,11 +19,12 @@ pub struct Group {
     pub nodes: [usize; 3],
     /// The node that is being replaced, and the one in its place.
     replacing: Option<(usize, usize)>,
-    /// More than one of its nodes has lost data at once, so the promises no longer cover it.
+    /// More than one of its nodes has lost data at once. Until two are whole again, the promises
+    /// do not cover it.
     has_lost_data: bool,
     /// What any of its nodes has signed.
     signed: BTreeMap<u64, Signature>,
-    /// When each term's leader began to speak.
+    /// When each term's leader began to speak, since the group was last rebuilt.
     led_since_us: BTreeMap<u64, u64>,
     /// The last time that it gained or lost a leader or a link.
     stirred_us: u64,

@@ -52,7 +52,7 @@ impl World {
 
     /// A leader has greeted a peer, so no later one can have begun before that link was made.
     pub(crate) fn check_greeting(&self, node: usize, link: LinkId) -> Verdict {
-        let Some(group) = self.group_of(node).filter(|it| !it.has_lost_data) else { return Ok(()) };
+        let Some(group) = self.group_of(node) else { return Ok(()) };
         let term = self.nodes[node].incarnation().and_then(|it| it.term);
         let next = term.and_then(|term| group.led_since_us.range(term + 1..).next());
         if let Some(((later, since_us), made_us)) = next.zip(self.network.made_us(link)) {
@@ -65,7 +65,7 @@ impl World {
         let now_us = self.now_us();
         if let (&Notice::Leads { term }, Some(group)) = (notice, self.group_mut(node)) {
             let is_first = group.led_since_us.insert(term, now_us).is_none();
-            require!(P1, is_first || group.has_lost_data, "term {term} has had two leaders");
+            require!(P1, is_first, "term {term} has had two leaders");
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
 /// Trades until no log has the first of the transfers that it returns.
-fn long_past(setup: Setup) -> Verdict<(World, Vec<(Transfer, Answer)>)> {
+pub fn long_past(setup: Setup) -> Verdict<(World, Vec<(Transfer, Answer)>)> {
     let (mut world, mut paid) = (World::funded(setup, 1)?, Vec::new());
     let start = world.saved();
     let is_cut = |world: &World| {

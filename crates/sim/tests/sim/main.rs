@@ -3,6 +3,7 @@
 mod answers;
 mod disputes;
 mod endpoints;
+mod excuses;
 mod expiry;
 mod funding;
 mod groups;

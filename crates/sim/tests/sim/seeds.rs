@@ -34,12 +34,14 @@ const PATHS: &[&str] = &[
     "stopped signing: the log failed",
 ];
 
-const GROUP_PATHS: [&str; 8] = [
+const GROUP_PATHS: [&str; 10] = [
+    "ending: a group closes after a stall",
     "ending: a group exits on two nodes",
     "group: a leader was deposed",
     "group: a node was replaced",
     "group: a running node found its log damaged",
     "group: handed over for the ledger",
+    "group: recovered after losing its data",
     "group: several leaders failed at once",
     "group: stood above a term that a peer remembered",
     "lie: another seal for each machine",
