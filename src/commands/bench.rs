@@ -32,6 +32,9 @@ pub struct Args {
     /// Each member's `history_mib` setting.
     #[arg(long, value_name = "MIB")]
     member_history_mib: Option<u64>,
+    /// Run the members and the ledger with this build of `headwater`, to compare it with another.
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
     #[command(flatten)]
     machines: Machines,
 }
@@ -72,10 +75,11 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     let Machines { hosts, host_index, secret, spread, share_first_host } = args.machines;
     let cluster =
         |(this_host, secret)| Cluster { hosts, this_host, spread, share_first_host, secret };
+    let binary = args.binary.map_or_else(std::env::current_exe, std::fs::canonicalize);
     let options = Options {
         workload: text,
         scale: args.scale,
-        binary: std::env::current_exe().context("cannot find this program's own file")?,
+        binary: binary.context("cannot find the program to run the members with")?,
         folder: args.dir,
         member_cores: args.member_cores,
         member_history_mib: args.member_history_mib,

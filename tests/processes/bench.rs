@@ -262,7 +262,7 @@ fn bad_files_are_refused() {
 fn free_port_ranges(count: usize, lane: u16) -> Vec<u16> {
     const WIDTH: u16 = 10;
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let first = 20_000 + lane * 6000 + (std::process::id() % 150) as u16 * 3 * WIDTH;
+    let first = 20_000 + lane * 4000 + (std::process::id() % 100) as u16 * 3 * WIDTH;
     let starts = (first..32_000).step_by(WIDTH.into());
     starts.filter(|&start| (start..start + WIDTH).all(is_free)).take(count).collect()
 }
@@ -299,4 +299,19 @@ fn three_hosts_share_a_run_with_every_survivable_fault() {
     assert!(merged["peak_member_rss_mib"].as_f64().unwrap() > 0.0);
     let without_clients = report(start(folder.path(), &["audit", "1", "2"]));
     assert!(without_clients["missed"].to_string().contains("only 0 of 2 heads"));
+}
+
+#[test]
+fn clients_beside_their_members_wait_for_each_others_inputs_and_are_audited_as_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = ["--spread", "clients", "--share-first-host"];
+    let merged = run_on_three_hosts(folder.path(), "stall", 2, &options);
+    assert_eq!(merged["violations"], json!([]));
+    assert_eq!(merged["missed"], json!([]));
+    let phase = &merged["phases"][0];
+    assert_eq!(phase["unsaved"], 0);
+    // Transfers due late in the pause spend what others, on any host, made early in it.
+    assert!(phase["send_delay_p99_ms"].as_f64().unwrap() > 1000.0, "{phase}");
+    let without_home = report(start(folder.path(), &["audit", "1", "2"]));
+    assert!(without_home["missed"].to_string().contains("only 0 of 2 heads"));
 }

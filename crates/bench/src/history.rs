@@ -16,7 +16,7 @@ pub const NEVER: u64 = u64::MAX;
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct History {
     pub run: Run,
-    /// The heads whose clients ran on this host.
+    /// The heads that this host funded and watched.
     pub heads: Vec<HeadHistory>,
     /// Each change of the ledger's tip: its time and the new height.
     pub tips: Vec<(u64, u64)>,
@@ -272,5 +272,12 @@ impl OnLedger {
 impl Trace {
     pub fn is_saved(&self) -> bool {
         self.saved_us != NEVER
+    }
+
+    /// Its `saved` answer, if it has one.
+    pub fn as_heard(&self, step: u32) -> Option<Heard> {
+        let (at_us, member) = (self.saved_us, self.saved_by);
+        let verdict = Verdict::Saved { snapshot: self.snapshot };
+        self.is_saved().then_some(Heard { at_us, step, member, verdict })
     }
 }

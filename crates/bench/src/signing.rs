@@ -1,16 +1,16 @@
 //! Turns a plan into transfers: ids and signatures ahead of time, bytes when each is sent.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use headwater_format::{
-    Address, Body, DepositId, EntryId, Output, SecretKey, Signature, Transfer, TransferId, Witness,
-    hash_bytes,
+    Address, Body, DepositId, EntryId, Hash, Output, SecretKey, Signature, Transfer, TransferId,
+    Witness, hash_bytes,
 };
 use rayon::prelude::*;
 
-use crate::plan::{Custody, Kind, Plan};
+use crate::plan::{Custody, Kind, Plan, Step};
 
-/// Ids are hashed in order, one batch while the one before is signed.
-const BATCH_STEPS: usize = 1 << 16;
+const BATCH_STEPS: usize = 1 << 14;
 
 /// The secrets and addresses of a plan's keys.
 pub struct KeyRing {
@@ -41,6 +41,15 @@ impl KeyRing {
     }
 }
 
+/// What a head's transfers depend on, besides its plan and its keys.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// The id of step 0.
+    pub funding: DepositId,
+    pub valid_from: u64,
+    pub valid_until: u64,
+}
+
 /// Keeps 96 bytes a transfer instead of its encoding, which is several times that.
 pub struct Signed {
     pub plan: Plan,
@@ -48,55 +57,90 @@ pub struct Signed {
     /// By step. Deposits after the first have none until they are made.
     pub ids: Vec<TransferId>,
     signatures: Vec<Signature>,
-    valid_heights: (u64, u64),
+    terms: Terms,
+}
+
+/// Room to build a transfer in, so that none needs memory of its own.
+pub struct Draft(Transfer);
+
+impl Default for Draft {
+    fn default() -> Self {
+        Self(Transfer { body: Body::new(Vec::new(), Vec::new()), witnesses: Vec::new() })
+    }
 }
 
 impl Signed {
-    /// `funding` is the id of step 0. Every transfer is valid between `valid_heights`.
-    pub fn new(plan: Plan, keys: KeyRing, funding: DepositId, valid_heights: (u64, u64)) -> Self {
-        let KeyRing { secrets, addresses } = keys;
-        let count = plan.steps.len();
-        let mut ids = Vec::with_capacity(count);
-        ids.push(funding);
-        let mut signed = Self { plan, addresses, ids, signatures: Vec::new(), valid_heights };
-        let mut signatures = vec![Signature::default(); count];
-        let (plan, secrets) = (&signed.plan, &secrets);
-        let mut ids = std::mem::take(&mut signed.ids);
-        rayon::scope(|scope| {
-            for (first, batch) in (0..).step_by(BATCH_STEPS).zip(signatures.chunks_mut(BATCH_STEPS))
-            {
-                for step in ids.len()..first + batch.len() {
-                    let is_deposit = plan.steps[step].kind == Kind::Deposit;
-                    let id = (!is_deposit).then(|| signed.body(step, &ids).id());
-                    ids.push(id.unwrap_or_default());
-                }
-                let batch_ids = ids[first..].to_vec();
-                scope.spawn(move |_| {
-                    let work = batch.par_iter_mut().zip(batch_ids).enumerate();
-                    work.for_each(|(offset, (signature, id))| {
-                        let key = &secrets[signer(plan, first + offset)];
-                        *signature = Witness::new(key, id).signature;
-                    });
-                });
+    /// Signs only what `is_sent_here`, given its kind and the member that it goes to.
+    pub fn new(
+        plan: Plan,
+        KeyRing { secrets, addresses }: KeyRing,
+        terms: Terms,
+        is_sent_here: impl Fn(Kind, usize) -> bool + Sync,
+    ) -> Self {
+        let ids = vec![terms.funding];
+        let mut signed = Self { plan, addresses, ids, signatures: Vec::new(), terms };
+        signed.hash_ids();
+        let (plan, ids) = (&signed.plan, &signed.ids);
+        let goes_by = |step: usize, line: u16| {
+            is_sent_here(plan.steps[step].kind, plan.lines[usize::from(line)].into())
+        };
+        let copies = plan.duplicates.iter().map(|copy| (copy.step as usize, copy.line));
+        let copied: HashSet<usize> =
+            copies.filter(|&(step, line)| goes_by(step, line)).map(|(step, _)| step).collect();
+        let sign = |(step, planned): (usize, &Step)| {
+            if !goes_by(step, planned.line) && !copied.contains(&step) {
+                return Signature::default();
             }
-        });
-        for step in signed.plan.steps_of(Kind::BadSignature) {
-            signatures[step].0[40] ^= 1;
+            let mut signature = Witness::new(&secrets[signer(plan, step)], ids[step]).signature;
+            signature.0[40] ^= u8::from(planned.kind == Kind::BadSignature);
+            signature
+        };
+        signed.signatures = plan.steps.par_iter().enumerate().map(sign).collect();
+        signed
+    }
+
+    /// An id covers its parents' ids. Few steps have a parent in their own batch, and only those
+    /// are hashed in order.
+    fn hash_ids(&mut self) {
+        let (count, mut draft) = (self.plan.steps.len(), Draft::default());
+        self.ids.reserve_exact(count - 1);
+        for first in (1..count).step_by(BATCH_STEPS) {
+            let early = |draft: &mut Draft, step| {
+                self.plan.parents(step).all(|parent| parent < first).then(|| self.id(step, draft))
+            };
+            let batch = (first..count.min(first + BATCH_STEPS)).into_par_iter();
+            let batch: Vec<_> = batch.with_min_len(256).map_init(Draft::default, early).collect();
+            for (step, id) in (first..).zip(batch) {
+                self.ids.push(id.unwrap_or_else(|| self.id(step, &mut draft)));
+            }
         }
-        Self { ids, signatures, ..signed }
+    }
+
+    /// Differs between hosts that planned different transfers.
+    pub fn fingerprint(&self) -> Hash {
+        Hash(self.ids.iter().fold([0; 32], |sum, id| std::array::from_fn(|at| sum[at] ^ id.0[at])))
     }
 
     /// Appends the bytes of `step`, which are the same every time.
-    pub fn encode(&self, step: usize, into: &mut Vec<u8>) {
+    pub fn encode(&self, step: usize, Draft(transfer): &mut Draft, into: &mut Vec<u8>) {
         let address = self.addresses[signer(&self.plan, step)];
         let key = address.account.unwrap_or(address.owner);
-        let witnesses = vec![Witness { key, signature: self.signatures[step] }];
-        let transfer = Transfer { body: self.body(step, &self.ids), witnesses };
+        transfer.witnesses.clear();
+        transfer.witnesses.push(Witness { key, signature: self.signatures[step] });
+        self.fill(step, &mut transfer.body);
         transfer.serialize(into).expect("writing to a Vec cannot fail");
     }
 
-    fn body(&self, step: usize, ids: &[TransferId]) -> Body {
-        let plan = &self.plan;
+    fn id(&self, step: usize, Draft(transfer): &mut Draft) -> TransferId {
+        if self.plan.steps[step].kind == Kind::Deposit {
+            return TransferId::default();
+        }
+        self.fill(step, &mut transfer.body);
+        transfer.body.id()
+    }
+
+    fn fill(&self, step: usize, body: &mut Body) {
+        let (plan, ids) = (&self.plan, &self.ids);
         let kind = plan.steps[step].kind;
         let entry_id = |&coin: &u32| {
             let maker = plan.coins[coin as usize].made_by as usize;
@@ -109,10 +153,12 @@ impl Signed {
         };
         let coins = plan.coins[plan.outputs(step)].iter();
         let outputs = coins.map(|coin| Output::new(coin.amount, self.addresses[coin.key as usize]));
-        let mut body =
-            Body::new(plan.inputs(step).iter().map(entry_id).collect(), outputs.collect());
+        body.outputs.clear();
+        body.outputs.extend(outputs);
+        body.inputs.clear();
+        body.inputs.extend(plan.inputs(step).iter().map(entry_id));
         (body.valid_from, body.valid_until) =
-            (Some(self.valid_heights.0), Some(self.valid_heights.1));
+            (Some(self.terms.valid_from), Some(self.terms.valid_until));
         let first = &mut body.outputs[0];
         if kind == Kind::Withdrawal {
             first.address.account = None;
@@ -121,7 +167,6 @@ impl Signed {
             // It may have drawn the same payees as the valid transfer, and needs an id of its own.
             first.reference = (step as u32).to_le_bytes().into();
         }
-        body
     }
 }
 

@@ -86,9 +86,11 @@ fn funding(
 fn known_saved_us(case: Case) -> Vec<u64> {
     let fetched = case.head.snapshots.iter().map(|snapshot| snapshot.fetched_us);
     let mut known_us: Vec<u64> = [0].into_iter().chain(fetched).collect();
-    for trace in &case.head.traces {
-        if let Some(at_us) = known_us.get_mut(trace.snapshot as usize) {
-            *at_us = trace.saved_us.min(*at_us);
+    let answers = case.head.traces.iter().map(|trace| (trace.snapshot, trace.saved_us));
+    let probes = case.head.probes.iter().map(|probe| (probe.told, probe.at_us));
+    for (snapshot, told_us) in answers.chain(probes) {
+        if let Some(at_us) = known_us.get_mut(snapshot as usize) {
+            *at_us = told_us.min(*at_us);
         }
     }
     let mut earliest_us = NEVER;

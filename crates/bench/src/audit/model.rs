@@ -3,9 +3,10 @@
 use foldhash::HashMap;
 use headwater_format::TransferId;
 use headwater_model::{Owner, Totals};
+use rayon::prelude::*;
 
 use super::{Breaches, Case};
-use crate::history::{Fate, Read};
+use crate::history::{Fate, HeadHistory, Read};
 use crate::plan::{Coin, Kind, Plan};
 
 pub(super) struct Model {
@@ -32,9 +33,7 @@ impl Model {
             credited_count: 0,
             unspent: vec![false; plan.coins.len()],
         };
-        // Keyed by half of each id, which at 40 million transfers saves a gigabyte.
-        let short = |id: &TransferId| -> [u8; 16] { std::array::from_fn(|index| id.0[index]) };
-        let steps: HashMap<_, u32> = head.ids.iter().map(short).zip(0..).collect();
+        let applied = applied_steps(head);
         let deposits = head.ledger.deposits.iter().filter_map(|deposit| match deposit.fate {
             Fate::Absorbed { number } => Some((number, deposit.step)),
             _ => None,
@@ -49,12 +48,10 @@ impl Model {
         {
             let header = &snapshot.certificate.header;
             model.credit(case, &deposits, number, header.deposits.count, breaches);
-            for id in &snapshot.ids {
-                match steps.get(&short(id)).map(|&step| step as usize) {
-                    Some(step) if head.ids[step] == *id => {
-                        model.apply(case, step, number, breaches)
-                    }
-                    _ => breaches.add(4, format_args!("snapshot {number} has {id}, never sent")),
+            for (id, step) in snapshot.ids.iter().zip(&applied[number as usize - 1]) {
+                match step {
+                    Some(step) => model.apply(case, *step as usize, number, breaches),
+                    None => breaches.add(4, format_args!("snapshot {number} has {id}, never sent")),
                 }
             }
             if !model.totals.are_those_of(header) {
@@ -134,6 +131,23 @@ impl Model {
             self.totals.add(owner_of(plan, coin), coin.amount);
         }
     }
+}
+
+/// For each id of each snapshot: its step, if it has one.
+fn applied_steps(head: &HeadHistory) -> Vec<Vec<Option<u32>>> {
+    const SHARDS: u8 = 16;
+    // Keyed by half of each id, which at 40 million transfers saves a gigabyte.
+    let short = |id: &TransferId| -> [u8; 16] { std::array::from_fn(|index| id.0[index]) };
+    let shard = |number: u8| -> HashMap<_, u32> {
+        let own = head.ids.iter().zip(0..).filter(|(id, _)| id.0[0] % SHARDS == number);
+        own.map(|(id, step)| (short(id), step)).collect()
+    };
+    let shards: Vec<_> = (0..SHARDS).into_par_iter().map(shard).collect();
+    let step = |id: &TransferId| {
+        let step = *shards[usize::from(id.0[0] % SHARDS)].get(&short(id))?;
+        (head.ids[step as usize] == *id).then_some(step)
+    };
+    head.snapshots.par_iter().map(|snapshot| snapshot.ids.iter().map(step).collect()).collect()
 }
 
 fn owner_of(plan: &Plan, coin: Coin) -> Owner<u32> {

@@ -6,7 +6,8 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use rand_distr::{LogNormal, Zipf};
+use rand_distr::LogNormal;
+use rand_distr::weighted::WeightedAliasIndex;
 
 use super::{Custody, Plan};
 use crate::workload::{HeadGroup, Traffic};
@@ -25,9 +26,16 @@ struct MemberDraws {
     keys: Range<u32>,
     payee_ranking: Vec<u32>,
     lines: Range<u16>,
-    holders: Zipf<f64>,
-    payers: Zipf<f64>,
-    payees: Zipf<f64>,
+    holders: Ranks,
+    payers: Ranks,
+    payees: Ranks,
+}
+
+/// Zipf's law as a table, which is several times quicker to draw from than its formula.
+type Ranks = WeightedAliasIndex<f64>;
+
+fn ranks(count: usize, skew: f64) -> anyhow::Result<Ranks> {
+    Ok(Ranks::new((1..=count).map(|rank| (rank as f64).powf(-skew)).collect())?)
 }
 
 impl Draws {
@@ -55,9 +63,9 @@ impl Draws {
                 keys,
                 payee_ranking,
                 lines: first_line(member)..first_line(member + 1),
-                holders: Zipf::new(count as f64, group.entry_skew)?,
-                payers: Zipf::new(count as f64, traffic.payer_skew)?,
-                payees: Zipf::new(count as f64, traffic.payee_skew)?,
+                holders: ranks(count, group.entry_skew)?,
+                payers: ranks(count, traffic.payer_skew)?,
+                payees: ranks(count, traffic.payee_skew)?,
             });
         }
         let weights = WeightedIndex::new(&group.weights)?;
@@ -97,21 +105,20 @@ impl Draws {
     /// The key of one of the head's first entries.
     pub fn holder(&mut self) -> u32 {
         let member = self.member();
-        self.members[member].keys.start + self.rank(member, |of| of.holders)
+        self.members[member].keys.start + self.rank(member, |of| &of.holders)
     }
 
     pub fn payer(&mut self, member: usize) -> u32 {
-        self.members[member].keys.start + self.rank(member, |of| of.payers)
+        self.members[member].keys.start + self.rank(member, |of| &of.payers)
     }
 
     pub fn payee(&mut self) -> u32 {
         let member = self.member();
-        let rank = self.rank(member, |of| of.payees);
+        let rank = self.rank(member, |of| &of.payees);
         self.members[member].payee_ranking[rank as usize]
     }
 
-    fn rank(&mut self, member: usize, skew: impl Fn(&MemberDraws) -> Zipf<f64>) -> u32 {
-        let of = &self.members[member];
-        (self.rng.sample(skew(of)) as u32).clamp(1, of.keys.len() as u32) - 1
+    fn rank(&mut self, member: usize, skew: impl Fn(&MemberDraws) -> &Ranks) -> u32 {
+        self.rng.sample(skew(&self.members[member])) as u32
     }
 }

@@ -8,10 +8,13 @@ use super::draws::Draws;
 const PAYER_DRAWS: usize = 64;
 /// How long a member that has nothing to spend is left alone.
 const DRY_SPELL_US: u64 = 10_000;
+const NEVER_MS: u32 = u32::MAX;
 
 pub(super) struct Purses {
     /// By key, oldest first: a coin, and the millisecond from which it may be spent.
     coins: Vec<VecDeque<(u32, u32)>>,
+    /// By key: that millisecond of its oldest coin. Most payers drawn are only looked up here.
+    first_ripe_ms: Vec<u32>,
     /// By member.
     sweeps: Vec<Sweep>,
 }
@@ -24,11 +27,16 @@ struct Sweep {
 
 impl Purses {
     pub fn new(keys: usize, members: usize) -> Self {
-        Self { coins: vec![VecDeque::new(); keys], sweeps: vec![Sweep::default(); members] }
+        let (coins, first_ripe_ms) = (vec![VecDeque::new(); keys], vec![NEVER_MS; keys]);
+        Self { coins, first_ripe_ms, sweeps: vec![Sweep::default(); members] }
     }
 
     pub fn put(&mut self, key: u32, coin: u32, ripe_us: u64) {
-        self.coins[key as usize].push_back((coin, ripe_us.div_ceil(1000) as u32));
+        let (coins, ripe_ms) = (&mut self.coins[key as usize], ripe_us.div_ceil(1000) as u32);
+        if coins.is_empty() {
+            self.first_ripe_ms[key as usize] = ripe_ms;
+        }
+        coins.push_back((coin, ripe_ms));
     }
 
     /// Takes up to `count` of the oldest ripe coins of one of `member`'s keys.
@@ -42,7 +50,9 @@ impl Purses {
         let key = self.payer(draws, member, now_us)?;
         let mut taken = Vec::with_capacity(count);
         while taken.len() < count && self.can_pay(key, now_us) {
-            taken.extend(self.coins[key as usize].pop_front().map(|(coin, _)| coin));
+            let coins = &mut self.coins[key as usize];
+            taken.extend(coins.pop_front().map(|(coin, _)| coin));
+            self.first_ripe_ms[key as usize] = coins.front().map_or(NEVER_MS, |oldest| oldest.1);
         }
         Some(taken)
     }
@@ -68,7 +78,6 @@ impl Purses {
     }
 
     fn can_pay(&self, key: u32, now_us: u64) -> bool {
-        let oldest = self.coins[key as usize].front();
-        oldest.is_some_and(|&(_, ripe_ms)| u64::from(ripe_ms) * 1000 <= now_us)
+        u64::from(self.first_ripe_ms[key as usize]) * 1000 <= now_us
     }
 }

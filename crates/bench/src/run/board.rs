@@ -1,7 +1,7 @@
 //! What one head's connections share: which transfers are saved, and who waits for them.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU64};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -10,13 +10,18 @@ use tokio::sync::Notify;
 use crate::history::{NEVER, Trace};
 use crate::signing::Signed;
 
+const WORD_STEPS: usize = u64::BITS as usize;
+
 pub struct Board {
     pub signed: Signed,
     /// The highest snapshot that any client has been told is saved.
     pub told: AtomicU64,
-    /// For showing progress.
-    pub saved_count: AtomicU64,
+    /// Of what this host's connections sent and heard.
     marks: Vec<Mark>,
+    /// A bit for each step that a client on any host was told is saved.
+    saved: Vec<AtomicU64>,
+    /// A bit for each key of `held`, which spares its lock for nearly every transfer.
+    awaited: Vec<AtomicU64>,
     /// The held steps, under the unsaved step that each waits for.
     held: Mutex<HashMap<u32, Vec<u32>>>,
     /// By line.
@@ -28,8 +33,6 @@ struct Mark {
     saved_us: AtomicU64,
     snapshot: AtomicU64,
     saved_by: AtomicU8,
-    /// Spares the lock on `held` for nearly every transfer.
-    is_awaited: AtomicBool,
 }
 
 #[derive(Default)]
@@ -39,6 +42,10 @@ pub struct Inbox {
     pub wake: Notify,
 }
 
+fn word_and_bit(step: usize) -> (usize, u64) {
+    (step / WORD_STEPS, 1 << (step % WORD_STEPS))
+}
+
 impl Board {
     pub fn new(signed: Signed) -> Self {
         let mark = |_| Mark {
@@ -46,12 +53,13 @@ impl Board {
             saved_us: NEVER.into(),
             snapshot: 0.into(),
             saved_by: 0.into(),
-            is_awaited: false.into(),
         };
         let marks = signed.plan.steps.iter().map(mark).collect();
+        let words = signed.plan.steps.len().div_ceil(WORD_STEPS);
+        let [saved, awaited] = [(); 2].map(|()| (0..words).map(|_| 0.into()).collect());
         let inboxes = signed.plan.lines.iter().map(|_| Inbox::default()).collect();
-        let (told, saved_count, held) = Default::default();
-        Self { signed, told, saved_count, marks, held, inboxes }
+        let (told, held) = Default::default();
+        Self { signed, told, marks, saved, awaited, held, inboxes }
     }
 
     pub fn is_sent(&self, step: usize) -> bool {
@@ -59,22 +67,48 @@ impl Board {
     }
 
     pub fn is_saved(&self, step: usize) -> bool {
-        self.marks[step].saved_us.load(SeqCst) != NEVER
+        let (word, bit) = word_and_bit(step);
+        self.saved[word].load(SeqCst) & bit != 0
+    }
+
+    /// Whether a copy of `step`, which is due, would overtake no hold.
+    pub fn is_free_to_copy(&self, step: usize) -> bool {
+        self.is_sent(step) || self.unsaved_parents(step).next().is_none()
     }
 
     pub fn mark_sent(&self, step: usize, now_us: u64) {
         self.marks[step].sent_us.store(now_us, Relaxed);
     }
 
-    /// Returns false, and changes nothing, if the step was saved before.
+    /// Returns false, and changes nothing, if this host has marked the step saved before.
     pub fn mark_saved(&self, step: usize, now_us: u64, snapshot: u64, member: u8) -> bool {
         let mark = &self.marks[step];
-        if mark.saved_us.compare_exchange(NEVER, now_us, SeqCst, SeqCst).is_err() {
+        if mark.saved_us.compare_exchange(NEVER, now_us, Relaxed, Relaxed).is_err() {
             return false;
         }
         mark.snapshot.store(snapshot, Relaxed);
         mark.saved_by.store(member, Relaxed);
-        if mark.is_awaited.load(SeqCst) {
+        let (word, bit) = word_and_bit(step);
+        self.add_saved(word, bit);
+        true
+    }
+
+    /// The bits of the saved steps, from step 0 on.
+    pub fn saved_words(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.saved.iter().map(|word| word.load(Relaxed))
+    }
+
+    pub fn saved_count(&self) -> u64 {
+        self.saved_words().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    /// Sets bits in one of the [`Self::saved_words`], and releases the steps that were held for them.
+    pub fn add_saved(&self, word: usize, bits: u64) {
+        let fresh = bits & !self.saved[word].fetch_or(bits, SeqCst);
+        let mut awaited = fresh & self.awaited[word].load(SeqCst);
+        while awaited != 0 {
+            let step = word * WORD_STEPS + awaited.trailing_zeros() as usize;
+            awaited &= awaited - 1;
             let waiting = self.held.lock().remove(&(step as u32));
             for held in waiting.into_iter().flatten() {
                 let inbox = &self.inboxes[usize::from(self.signed.plan.steps[held as usize].line)];
@@ -82,16 +116,13 @@ impl Board {
                 inbox.wake.notify_one();
             }
         }
-        true
     }
 
     /// If an input of `step` is not saved yet, returns true and later releases it to its line.
     pub fn hold(&self, step: usize) -> bool {
-        // Step 0 is a deposit, and is credited before anything is sent.
-        let mut unsaved = self.signed.plan.parents(step).filter(|&p| p != 0 && !self.is_saved(p));
-        unsaved.any(|parent| {
-            let mut held = self.held.lock();
-            self.marks[parent].is_awaited.store(true, SeqCst);
+        self.unsaved_parents(step).any(|parent| {
+            let (mut held, (word, bit)) = (self.held.lock(), word_and_bit(parent));
+            self.awaited[word].fetch_or(bit, SeqCst);
             let must_wait = !self.is_saved(parent);
             if must_wait {
                 held.entry(parent as u32).or_default().push(step as u32);
@@ -100,20 +131,24 @@ impl Board {
         })
     }
 
+    fn unsaved_parents(&self, step: usize) -> impl Iterator<Item = usize> {
+        // Step 0 is a deposit, and is credited before anything is sent.
+        self.signed.plan.parents(step).filter(|&parent| parent != 0 && !self.is_saved(parent))
+    }
+
     /// Dates all that has happened so far to the start of traffic.
     pub fn backdate(&self) {
         let times = self.marks.iter().flat_map(|mark| [&mark.sent_us, &mark.saved_us]);
         times.filter(|at_us| at_us.load(Relaxed) != NEVER).for_each(|at| at.store(0, Relaxed));
-        self.saved_count.store(0, Relaxed);
     }
 
-    pub fn into_traces(self) -> (Signed, Vec<Trace>) {
-        let trace = |mark: Mark| Trace {
-            sent_us: mark.sent_us.into_inner(),
-            saved_us: mark.saved_us.into_inner(),
-            snapshot: mark.snapshot.into_inner(),
-            saved_by: mark.saved_by.into_inner(),
-        };
-        (self.signed, self.marks.into_iter().map(trace).collect())
+    /// By step.
+    pub fn traces(&self) -> impl Iterator<Item = Trace> {
+        self.marks.iter().map(|mark| Trace {
+            sent_us: mark.sent_us.load(Relaxed),
+            saved_us: mark.saved_us.load(Relaxed),
+            snapshot: mark.snapshot.load(Relaxed),
+            saved_by: mark.saved_by.load(Relaxed),
+        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
@@ -13,28 +13,25 @@ use super::Stage;
 use super::board::Board;
 use super::clock::Clock;
 use super::ledger::patiently;
-use super::line::Line;
-use super::network::Entrances;
 use super::observer::Observer;
 use super::outbox::Outbox;
 use super::purse::{self, Grant, Purse};
-use crate::history::{DepositRecord, Fate, HeadHistory, Heard, NEVER, OnLedger};
+use super::relay::{Relay, Returns};
+use super::senders::{GRACE_US, Senders};
+use crate::history::{DepositRecord, Fate, HeadHistory, Heard, OnLedger, Trace};
 use crate::plan::Kind;
 use crate::workload::{Fault, FaultKind, micros};
 
-/// Wide transfers that one connection may have out while a head is loaded.
-const LOAD_WINDOW: usize = 8;
-const LOAD_RETRY_US: u64 = 2_000_000;
-/// After `duration_s`, for answers to the last transfers.
-const GRACE_US: u64 = 30_000_000;
+/// For a branch to send what its clients heard.
+const RETURNS_US: u64 = 120_000_000;
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Clients {
     head: usize,
     id: HeadId,
-    pub board: Arc<Board>,
-    /// By member.
-    clients: Vec<Entrances>,
+    pub senders: Senders,
+    /// The other hosts that run some of its clients.
+    branches: Vec<Relay>,
     purse: Purse,
     observer: Observer,
     /// By step.
@@ -47,14 +44,14 @@ pub struct Clients {
 impl Clients {
     pub async fn new(
         stage: &Stage,
-        head: usize,
-        board: Arc<Board>,
-        clients: Vec<Entrances>,
+        senders: Senders,
+        branches: Vec<Relay>,
         purse: Purse,
         observer: Observer,
         first_deposit: (TransferId, DepositRecord),
     ) -> Result<Self> {
-        let (plan, manifest) = (&board.signed.plan, &stage.devnet.plan().manifests[head]);
+        let head = senders.head;
+        let (plan, manifest) = (&senders.board.signed.plan, &stage.devnet.plan().manifests[head]);
         let steps: Vec<_> = plan.steps_of(Kind::Deposit).skip(1).collect();
         let values: Vec<_> = steps.iter().map(|&step| plan.sole_coin(step).amount).collect();
         let deposit_grants = steps.into_iter().zip(purse.grants(stage, &values).await?).collect();
@@ -66,8 +63,8 @@ impl Clients {
         Ok(Self {
             head,
             id,
-            board,
-            clients,
+            senders,
+            branches,
             purse,
             observer,
             deposit_grants,
@@ -77,48 +74,9 @@ impl Clients {
         })
     }
 
-    pub async fn send_load(&mut self, stage: &Stage, clock: Clock, give_up_us: u64) -> Result<()> {
-        let outboxes = Outbox::for_each_line(
-            &self.board,
-            |kind| kind == Kind::Load,
-            LOAD_RETRY_US,
-            LOAD_WINDOW,
-        );
-        self.heard = self.run_lines(stage, clock, outboxes, give_up_us, |_| give_up_us).await?;
-        self.heard.iter_mut().for_each(|heard| heard.at_us = 0);
-        self.board.backdate();
+    pub async fn send_load(&mut self, stage: &Stage, give_up_us: u64) -> Result<()> {
+        self.heard = self.senders.send_load(stage, give_up_us).await?;
         Ok(())
-    }
-
-    pub fn traffic(&self, stage: &Stage) -> Vec<Outbox> {
-        let retry_us = micros(stage.workload.traffic.retry_ms / 1e3);
-        let is_traffic = |kind| !matches!(kind, Kind::Load | Kind::Deposit);
-        let mut outboxes = Outbox::for_each_line(&self.board, is_traffic, retry_us, usize::MAX);
-        for copy in &self.board.signed.plan.duplicates {
-            outboxes[usize::from(copy.line)].schedule_duplicate(copy.due_us, copy.step);
-        }
-        outboxes
-    }
-
-    async fn run_lines(
-        &self,
-        stage: &Stage,
-        clock: Clock,
-        outboxes: Vec<Outbox>,
-        wind_up_us: u64,
-        give_up_us: impl Fn(usize) -> u64,
-    ) -> Result<Vec<Heard>> {
-        let spawn = |(index, outbox)| {
-            let member = usize::from(self.board.signed.plan.lines[index]);
-            let (board, nodes) = (self.board.clone(), self.clients[member].each.clone());
-            let give_up_us = give_up_us(member);
-            let line = Line { board, index, nodes, clock, wind_up_us, give_up_us };
-            stage.punctual.spawn(line.run(outbox))
-        };
-        let lines = try_join_all(outboxes.into_iter().enumerate().map(spawn)).await?;
-        let mut heard = lines.into_iter().collect::<Result<Vec<_>>>()?.concat();
-        heard.sort_by_key(|heard| heard.at_us);
-        Ok(heard)
     }
 
     /// Runs until the end checks are done. The history still lacks the ledger's payouts.
@@ -129,10 +87,12 @@ impl Clients {
         outboxes: Vec<Outbox>,
     ) -> Result<HeadHistory> {
         let end_us = micros(stage.workload.duration_s);
-        // A second more, for answers that were on their way when the member vanished.
-        let gone_us = |member| Some(stage.workload.vanishes_us(self.head, member)? + 1_000_000);
-        let give_up_us = |member| gone_us(member).unwrap_or(NEVER).min(end_us + GRACE_US);
-        let lines = self.run_lines(&stage, clock, outboxes, end_us, give_up_us);
+        let branches = std::mem::take(&mut self.branches).into_iter().map(|branch| {
+            let (board, give_up_us) = (self.senders.board.clone(), end_us + GRACE_US + RETURNS_US);
+            tokio::spawn(hear_out(branch, board, clock.instant(give_up_us)))
+        });
+        let branches = try_join_all(branches.collect::<Vec<_>>());
+        let lines = self.senders.send_traffic(&stage, clock, outboxes);
         let side_work = async {
             let closes = stage.workload.faults_of(self.head).filter(|f| f.kind.asks_to_close());
             let closes = join_all(closes.map(|fault| self.close(&stage, clock, fault)));
@@ -140,16 +100,24 @@ impl Clients {
             let deposits = join_all(deposits.map(|(&s, &g)| self.deposit(&stage, clock, s, g)));
             tokio::join!(self.observer.watch(clock), closes, deposits)
         };
-        let (heard, ()) = tokio::select! {
-            ended = async { tokio::join!(lines, clock.sleep_until(end_us)) } => ended,
+        let (heard, returns, ()) = tokio::select! {
+            ended = async { tokio::join!(lines, branches, clock.sleep_until(end_us)) } => ended,
             _ = side_work => unreachable!("the observer never stops"),
         };
         self.heard.extend(heard?);
-        self.conclude(&stage, clock).await
+        let mut traces: Vec<_> = self.senders.board.traces().collect();
+        for returns in returns? {
+            match returns {
+                Ok(returns) => returns.merge_into(&mut traces, &mut self.heard),
+                Err(error) => stage.fail(format!("head {}: {error:#}", self.head)),
+            }
+        }
+        self.heard.sort_by_key(|heard| heard.at_us);
+        self.conclude(&stage, clock, traces).await
     }
 
     async fn deposit(&self, stage: &Stage, clock: Clock, step: usize, grant: Grant) {
-        let (signed, refund) = (&self.board.signed, self.purse.address());
+        let (signed, refund) = (&self.senders.board.signed, self.purse.address());
         clock.sleep_until(signed.plan.steps[step].due_us).await;
         let coin = signed.plan.sole_coin(step);
         let entry = Entry { amount: coin.amount, address: signed.addresses[coin.key as usize] };
@@ -165,12 +133,13 @@ impl Clients {
 
     async fn close(&self, stage: &Stage, clock: Clock, fault: &Fault) {
         clock.sleep_until(fault.at_us()).await;
-        let mut members = (0..self.clients.len()).filter(|&member| fault.hits_member(member));
+        let mut members =
+            (0..self.senders.entrances.len()).filter(|&member| fault.hits_member(member));
         if fault.kind == FaultKind::StaleClose {
             return self.close_stale(stage, fault, members.next().unwrap_or(0)).await;
         }
         let ask = async |member: usize| {
-            let client = &self.clients[member].any;
+            let client = &self.senders.entrances[member].any;
             for attempt in 0.. {
                 let outcome = match fault.kind {
                     FaultKind::End => client.end(self.id).await,
@@ -221,7 +190,12 @@ impl Clients {
         }
     }
 
-    async fn conclude(self, stage: &Stage, clock: Clock) -> Result<HeadHistory> {
+    async fn conclude(
+        self,
+        stage: &Stage,
+        clock: Clock,
+        traces: Vec<Trace>,
+    ) -> Result<HeadHistory> {
         let Self { head, observer, .. } = &self;
         let view = self.last_view(stage).await?;
         let (height, on_ledger) = (view.tip.height, view.head.context("the ledger lost the head")?);
@@ -240,9 +214,9 @@ impl Clients {
         }
         seen.probes.sort_by_key(|probe| probe.at_us);
 
-        let Self { head, board, observer, heard, .. } = self;
+        let Self { head, senders, observer, heard, .. } = self;
         drop(observer);
-        let (mut signed, traces) = Arc::into_inner(board).context("a line is left")?.into_traces();
+        let mut signed = Arc::into_inner(senders.board).context("a line is left")?.signed;
         deposits.iter().for_each(|(id, record)| signed.ids[record.step] = *id);
         let deposits = deposits.into_iter().map(|(_, record)| record).collect();
         Ok(HeadHistory {
@@ -260,4 +234,9 @@ impl Clients {
             ledger: OnLedger { height, head: on_ledger, payouts: Vec::new(), deposits },
         })
     }
+}
+
+async fn hear_out(mut branch: Relay, board: Arc<Board>, deadline: Instant) -> Result<Returns> {
+    let returns = tokio::time::timeout_at(deadline.into(), branch.trade_news(&board)).await;
+    returns.with_context(|| format!("host {} did not say what its clients heard", branch.host))?
 }

@@ -1,7 +1,6 @@
 //! One host's part in a run, from starting its processes to its finished history.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -9,9 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use headwater_devnet::MemberId;
 use headwater_ledger_net::ConfigChange;
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::branch::Branch;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::milestones::{Milestone, Milestones};
@@ -36,27 +37,37 @@ pub struct Host<'a> {
     pub stage: Arc<Stage>,
     pub milestones: Milestones,
     pub all_hosts: BTreeSet<usize>,
-    pub client_hosts: BTreeSet<usize>,
     /// The proxies read it.
     pub clock: Arc<OnceLock<Clock>>,
     pub progress: Progress<'a>,
 }
 
-type Ready = (Clients, Vec<Outbox>);
+#[derive(Default)]
+struct Ready {
+    homes: Vec<(Clients, Vec<Outbox>)>,
+    branches: Vec<Branch>,
+}
 
 impl Host<'_> {
-    /// `plans` has one for each of the stage's `client_heads`.
-    pub async fn run(&self, plans: Vec<Plan>) -> Result<Vec<HeadHistory>> {
+    /// `plans` has one for each head that has its home or a branch here.
+    pub async fn run(&self, plans: Vec<(usize, Plan)>) -> Result<Vec<HeadHistory>> {
         let stage = &self.stage;
+        // Before the ledger starts, as branches call once that answers.
+        let has_branches =
+            |head| stage.is_home_of(head) && !stage.placement.branches(head).is_empty();
+        let listener = match plans.iter().any(|(head, _)| has_branches(*head)) {
+            true => Some(stage.meeting.listen().await?),
+            false => None,
+        };
         stage.devnet.start_ledger().await?;
         let is_rejoining = self.milestones.has_started().await?;
         let heads = if is_rejoining {
             let advice = "clients cannot rejoin it, so start all hosts again with empty folders";
             ensure!(plans.is_empty(), "this run has begun before: {advice}");
-            Vec::new()
+            Ready::default()
         } else {
             let set_up = tokio::select! {
-                heads = self.set_up(plans) => heads,
+                heads = self.set_up(plans, listener) => heads,
                 crash = self.first_crash() => Err(crash),
             };
             if set_up.is_err() && self.all_hosts.len() > 1 {
@@ -91,7 +102,11 @@ impl Host<'_> {
         }
     }
 
-    async fn set_up(&self, plans: Vec<Plan>) -> Result<Vec<Ready>> {
+    async fn set_up(
+        &self,
+        plans: Vec<(usize, Plan)>,
+        listener: Option<TcpListener>,
+    ) -> Result<Ready> {
         let (stage, milestones, began) = (&self.stage, &self.milestones, Instant::now());
         let say = |what: &str| (self.progress)(&format!("{what} ({:.1?})", began.elapsed()));
         let starter = Arc::clone(stage);
@@ -99,26 +114,39 @@ impl Host<'_> {
         milestones.reach(Milestone::Up).await?;
         say(&format!("started {} nodes", stage.devnet.members().count()));
 
-        let clients = async {
-            let heads = stage.client_heads.iter().zip(plans);
+        let (at_home, elsewhere): (Vec<_>, Vec<_>) =
+            plans.into_iter().partition(|(head, _)| stage.is_home_of(*head));
+        let homes = async {
+            let count = at_home.iter().map(|(head, _)| stage.placement.branches(*head).len()).sum();
+            let mut branches = match listener {
+                Some(listener) => stage.meeting.gather(listener, count).await?,
+                None => BTreeMap::new(),
+            };
             let funded =
-                each(heads, |(&head, plan)| setup::fund(stage.clone(), head, plan)).await?;
+                each(at_home, |(head, plan)| setup::fund(stage.clone(), head, plan)).await?;
             milestones.reach(Milestone::Funded).await?;
             // Loading is slow, and while blocks race a slow round would count as a long stall.
             milestones.wait_for(Milestone::Funded, &self.all_hosts).await?;
             say("heads are open and funded");
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             let turns = Arc::new(Semaphore::new(cores));
-            let load = |head| setup::load(stage.clone(), head, turns.clone());
-            let loaded = each(funded, load).await?;
+            let load = |head: setup::Funded| {
+                let branches = branches.remove(&head.head).unwrap_or_default();
+                setup::load(stage.clone(), head, branches, turns.clone())
+            };
             let with_traffic = |clients: Clients| {
-                let outboxes = clients.traffic(stage);
+                let outboxes = clients.senders.schedule_traffic(stage);
                 (clients, outboxes)
             };
-            let ready = loaded.into_iter().map(with_traffic).collect();
+            Ok(each(funded, load).await?.into_iter().map(with_traffic).collect())
+        };
+        let clients = async {
+            let branches =
+                each(elsewhere, |(head, plan)| Branch::set_up(stage.clone(), head, plan));
+            let (homes, branches) = tokio::try_join!(homes, branches)?;
             milestones.reach(Milestone::Loaded).await?;
             say("heads are loaded, and traffic is signed");
-            Ok(ready)
+            Ok(Ready { homes, branches })
         };
         Ok(tokio::try_join!(clients, self.lead_set_up())?.0)
     }
@@ -198,25 +226,33 @@ impl Host<'_> {
         tasks
     }
 
-    async fn traffic(&self, heads: Vec<Ready>, clock: Clock) -> Result<Vec<HeadHistory>> {
+    async fn traffic(
+        &self,
+        Ready { homes, branches }: Ready,
+        clock: Clock,
+    ) -> Result<Vec<HeadHistory>> {
         let stage = &self.stage;
-        let boards: Vec<_> = heads.iter().map(|(head, _)| Arc::downgrade(&head.board)).collect();
+        let boards: Vec<_> =
+            homes.iter().map(|(it, _)| Arc::downgrade(&it.senders.board)).collect();
+        let saved =
+            || boards.iter().filter_map(|it| Some(it.upgrade()?.saved_count())).sum::<u64>();
+        let loaded = saved();
         let end_us = micros(stage.workload.duration_s);
         let tell = async {
             let ticks =
                 (clock.now_us() / PROGRESS_INTERVAL_US + 1..).map(|n| n * PROGRESS_INTERVAL_US);
             for at_us in ticks.take_while(|&at_us| at_us + 1_000_000 < end_us) {
                 clock.sleep_until(at_us).await;
-                let boards = boards.iter().filter_map(|board| board.upgrade());
-                let saved: u64 = boards.map(|board| board.saved_count.load(Relaxed)).sum();
+                let saved = saved().saturating_sub(loaded);
                 let (at_s, height) = (at_us / 1_000_000, stage.height());
                 (self.progress)(&format!("{at_s:4} s: {saved} saved, ledger at block {height}"));
             }
             clock.sleep_until(end_us).await;
             Ok(())
         };
-        let run = each(heads, |(head, outboxes)| head.run(stage.clone(), clock, outboxes));
-        Ok(tokio::try_join!(run, tell)?.0)
+        let homes = each(homes, |(head, outboxes)| head.run(stage.clone(), clock, outboxes));
+        let branches = each(branches, |branch| branch.run(stage.clone(), clock));
+        Ok(tokio::try_join!(homes, branches, tell)?.0)
     }
 
     async fn finish(&self, mut histories: Vec<HeadHistory>) -> Result<Vec<HeadHistory>> {
@@ -240,7 +276,8 @@ impl Host<'_> {
             // Other hosts' clients may still be reading from this one's members or ledger.
             let wait = async {
                 self.milestones.reach(Milestone::Done).await?;
-                self.milestones.wait_for(Milestone::Done, &self.client_hosts).await
+                let homes = stage.placement.homes.iter().copied().collect();
+                self.milestones.wait_for(Milestone::Done, &homes).await
             };
             if let Err(error) = wait.await {
                 (self.progress)(&format!("not waiting for the other hosts: {error:#}"));
@@ -252,7 +289,7 @@ impl Host<'_> {
 }
 
 /// Runs `work` on all the items at once, each in a task of its own.
-async fn each<I: IntoIterator, T, F>(items: I, work: impl Fn(I::Item) -> F) -> Result<Vec<T>>
+async fn each<I: IntoIterator, T, F>(items: I, mut work: impl FnMut(I::Item) -> F) -> Result<Vec<T>>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
@@ -279,7 +316,7 @@ async fn measure(stage: Arc<Stage>, clock: Clock) -> Result<()> {
         record.usage.push(usage);
         record.peak_member_rss_mib = meter.peak_rss_mib;
         let driver_us = usage::cpu_us(std::process::id()).unwrap_or(0);
-        let totals = [meter.total_cpu_us(), meter.total_written_bytes(), driver_us];
+        let totals = [meter.total_cpu_us(), meter.total_written_bytes(&stage.devnet), driver_us];
         let start = *at_start.get_or_insert(totals);
         if at_us <= traffic_us {
             [record.member_cpu_us, record.member_disk_bytes, record.driver_cpu_us] =

@@ -17,7 +17,11 @@ use super::board::{Board, Inbox};
 use super::clock::{Clock, PreciseTimer};
 use super::outbox::Outbox;
 use crate::history::Heard;
+use crate::signing::Draft;
 
+/// Transfers that fall due this soon after others wait for it, and go in one frame. That is counted
+/// in their waits, and at high rates it saves most of the driver's system calls.
+const LEAST_GAP_US: u64 = 200;
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 /// A host that is gone answers nothing, and its replacement should not be kept waiting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
@@ -82,7 +86,7 @@ impl Line {
                 if outbox.has_queued() {
                     desk.has_queued.notify_one();
                 }
-                next_us
+                next_us.max(now_us + LEAST_GAP_US)
             };
             let limit_us = if now_us < self.wind_up_us { self.wind_up_us } else { self.give_up_us };
             let deadline = self.clock.instant(next_us.min(limit_us).min(self.give_up_us));
@@ -177,7 +181,7 @@ impl Line {
     }
 
     async fn write(&self, desk: &Desk, mut sender: StreamSender) -> Result<Infallible, Error> {
-        let mut bytes = Vec::new();
+        let (mut bytes, mut draft) = (Vec::new(), Draft::default());
         loop {
             let steps = desk.outbox.lock().take_batch(self.clock.now_us());
             if steps.is_empty() {
@@ -187,7 +191,7 @@ impl Line {
             bytes.clear();
             let encode = |&step: &u32| {
                 let start = bytes.len();
-                self.board.signed.encode(step as usize, &mut bytes);
+                self.board.signed.encode(step as usize, &mut draft, &mut bytes);
                 (u64::from(step), start..bytes.len())
             };
             let spans: Vec<_> = steps.iter().map(encode).collect();

@@ -1,6 +1,7 @@
 //! Runs a workload against real processes, and records what happened.
 
 mod board;
+mod branch;
 mod clients;
 mod clock;
 mod host;
@@ -14,6 +15,8 @@ mod outbox;
 mod placement;
 mod proxy;
 mod purse;
+mod relay;
+mod senders;
 mod setup;
 mod stage;
 mod usage;
@@ -25,19 +28,22 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use headwater_devnet::Devnet;
 use rayon::prelude::*;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use placement::{Cluster, Host, Spread};
 
 use crate::history::{History, Run};
 use crate::plan::Plan;
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{FaultKind, HeadGroup, Workload};
 use milestones::Milestones;
 use placement::Placement;
 use stage::Stage;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+/// Keeps a thread that sends about a third busy.
+const RATE_PER_THREAD: f64 = 75_000.0;
+const HEADS_PER_THREAD: usize = 4;
 
 pub type Progress<'a> = &'a (dyn Fn(&str) + Sync);
 
@@ -78,9 +84,23 @@ pub fn run(options: &Options, progress: Progress) -> Result<History> {
         }
     };
     // Declared after the folder, so that the processes end before it is removed.
-    let (punctual, runtime) = (Runtime::new()?, Runtime::new()?);
+    let (punctual, runtime) = (punctual_runtime(&workload, &placement, host)?, Runtime::new()?);
     let driver = Driver { options, placement, run, folder, progress };
     runtime.block_on(driver.drive(workload, punctual.handle()))
+}
+
+/// Each thread too many would be woken to look for work, on cores that members need.
+fn punctual_runtime(workload: &Workload, at: &Placement, host: usize) -> Result<Runtime> {
+    let sent_here = |(head, group): (usize, &HeadGroup)| {
+        let here = group.weights.iter().enumerate().filter(|it| at.sender(head, it.0) == host);
+        group.rate_scale * here.map(|it| it.1).sum::<f64>() / group.weights.iter().sum::<f64>()
+    };
+    let rate = workload.top_rate() * workload.groups().enumerate().map(sent_here).sum::<f64>();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let needed =
+        (rate / RATE_PER_THREAD).ceil() as usize + workload.head_count() / HEADS_PER_THREAD;
+    let threads = if network::has_proxies(workload) { cores } else { needed.clamp(1, cores) };
+    Ok(Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
 }
 
 struct Driver<'a> {
@@ -94,11 +114,13 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn drive(self, workload: Workload, punctual: &Handle) -> Result<History> {
         let Self { options, placement, run, folder, progress } = self;
-        let is_ours = |head: &usize| placement.clients[*head] == run.host;
-        let client_heads: Vec<_> = (0..workload.head_count()).filter(is_ours).collect();
-        let plans = client_heads.par_iter().map(|&head| Plan::new(&workload, head));
+        let is_ours = |&head: &usize| {
+            placement.homes[head] == run.host || placement.branches(head).contains(&run.host)
+        };
+        let heads: Vec<_> = (0..workload.head_count()).filter(is_ours).collect();
+        let plans = heads.par_iter().map(|&head| Ok((head, Plan::new(&workload, head)?)));
         let plans = plans.collect::<Result<Vec<_>>>()?;
-        let steps: usize = plans.iter().map(|plan| plan.steps.len()).sum();
+        let steps: usize = plans.iter().map(|(_, plan)| plan.steps.len()).sum();
         progress(&format!(
             "{}: planned {steps} transfers for {} heads",
             workload.name,
@@ -111,6 +133,7 @@ impl Driver<'_> {
             let _runtime = punctual.enter();
             network::route(&mut plan, &workload, &clock)?
         };
+        let meeting = network::meeting(&plan, &placement);
         let devnet = Devnet::lay_out(&options.binary, folder, plan)?;
         let ledger = devnet.ledger_client().clone();
         let admin = devnet.ledger_admin()?;
@@ -122,7 +145,9 @@ impl Driver<'_> {
             workload,
             ledger,
             admin,
-            client_heads,
+            this_host: run.host,
+            placement,
+            meeting,
             fences,
             tips: Default::default(),
             meter: Default::default(),
@@ -130,9 +155,8 @@ impl Driver<'_> {
             record: Default::default(),
         });
         note_departures(&stage, run.host);
-        let (all_hosts, client_hosts) =
-            ((0..run.hosts).collect(), placement.clients.into_iter().collect());
-        let host = host::Host { stage, milestones, all_hosts, client_hosts, clock, progress };
+        let all_hosts = (0..run.hosts).collect();
+        let host = host::Host { stage, milestones, all_hosts, clock, progress };
         let mut terminate = signal(SignalKind::terminate())?;
         let heads = tokio::select! {
             heads = host.run(plans) => heads?,

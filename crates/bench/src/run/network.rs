@@ -11,10 +11,11 @@ use headwater_devnet::{
 };
 use headwater_format::{decode, hash_of};
 
-use super::Options;
 use super::clock::Clock;
 use super::placement::{LEDGER_HOST, Placement};
 use super::proxy::{Cuts, Path};
+use super::relay::Meeting;
+use super::{Options, Stage};
 use crate::workload::{FaultKind, Workload};
 
 /// The ways in to one member.
@@ -47,7 +48,7 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
     let Some(cluster) = &options.cluster else { return Plan::new(spec) };
 
     // Hosts that differ in their files or settings get different keys, and cannot meet.
-    let run = (&cluster.secret, &options.workload, options.scale.to_bits(), &at.members);
+    let run = (&cluster.secret, &options.workload, options.scale.to_bits(), at);
     spec.seed = Some(decode(&hash_of("bench seed", &run).0[..8])?);
     // The certificate must also name the address of a proxy.
     let loopback = [Ipv4Addr::LOCALHOST.to_string()];
@@ -71,7 +72,7 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
         let ports = [&mut machine.peer_port, &mut machine.api_port].into_iter();
         ports.chain(&mut machine.group_port).try_for_each(|port| shift(port, host))?;
         // All machines of a group alike, as one client reaches them.
-        machine.tls = tls.clone().filter(|_| host != at.clients[head] || workload.has_groups(head));
+        machine.tls = tls.clone().filter(|_| host != at.homes[head] || workload.has_groups(head));
     }
     Ok(plan)
 }
@@ -117,6 +118,14 @@ pub fn route(
     Ok(fences)
 }
 
+pub fn has_proxies(workload: &Workload) -> bool {
+    let sites = 0..workload.network.rtt_ms.len();
+    let is_delayed =
+        |from| sites.clone().any(|to| workload.network.added_rtt_ms(from, to).is_some());
+    sites.clone().any(is_delayed)
+        || workload.faults.iter().any(|it| it.kind == FaultKind::Partition)
+}
+
 /// Makes all who dial the machine pass through `path`, whichever host they are on.
 fn guard_ports(plan: &mut Plan, id: MachineId, path: &Path) -> Result<()> {
     let MemberPlan { peer_port, api_port, group_port, .. } = *plan.machine(id);
@@ -129,8 +138,24 @@ fn guard_ports(plan: &mut Plan, id: MachineId, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The first host's port for branches comes after all its others.
+pub fn meeting(plan: &Plan, at: &Placement) -> Meeting {
+    let host_of = |it: &MemberPlan| at.members[it.id.head][it.id.member][it.machine];
+    let machines = plan.all_machines().filter(|machine| host_of(machine) == LEDGER_HOST);
+    let ports = machines.map(|machine| machine.group_port.unwrap_or(machine.api_port));
+    let port = ports.fold(plan.ledger_port, u16::max).saturating_add(1);
+    let password = hash_of("bench relay", &plan.admin_token);
+    Meeting { host: plan.ledger_host.clone(), port, password }
+}
+
+/// By member.
+pub fn entrances(stage: &Stage, head: usize) -> Result<Vec<Entrances>> {
+    let (_runtime, Stage { devnet, workload, .. }) = (stage.punctual.enter(), stage);
+    devnet.plan().head(head).iter().map(|it| entrances_to(devnet, it.id, workload)).collect()
+}
+
 /// Puts proxies between a member and its clients, if their site has a delay of its own.
-pub fn entrances(devnet: &Devnet, id: MemberId, workload: &Workload) -> Result<Entrances> {
+fn entrances_to(devnet: &Devnet, id: MemberId, workload: &Workload) -> Result<Entrances> {
     let path = Path::between(workload, (id.member, id.member), None);
     let url = |machine: &MemberPlan| -> Result<String> {
         let url = machine.api_url();

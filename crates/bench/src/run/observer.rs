@@ -16,13 +16,16 @@ use headwater_format::{Certificate, Page};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::Stage;
 use super::board::Board;
 use super::clock::Clock;
-use crate::history::{Probe, Read, Sighting, Snapshot};
+use crate::history::{NEVER, Probe, Read, Sighting, Snapshot};
 use crate::plan::Custody;
 
 /// Small fetches disturb a member less than large ones.
 const FETCH_INTERVAL: Duration = Duration::from_millis(50);
+const STRIPE_SNAPSHOTS: u64 = 64;
+const STRIPES_AT_ONCE: usize = 12;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// With more heads than this on a host, each is watched less often.
 const HEADS_AT_FULL_RATE: usize = 10;
@@ -38,6 +41,8 @@ pub struct Observer {
     vanishes_us: Vec<u64>,
     signed: Vec<AtomicU64>,
     slowdown: u32,
+    /// Otherwise snapshots are fetched after the traffic, whose waits that would lengthen.
+    may_lose_history: bool,
     pub seen: Mutex<Seen>,
 }
 
@@ -50,15 +55,16 @@ pub struct Seen {
 }
 
 impl Observer {
-    pub fn new(
-        board: Arc<Board>,
-        clients: Vec<Client>,
-        vanishes_us: Vec<u64>,
-        heads: usize,
-    ) -> Self {
+    pub fn new(stage: &Stage, head: usize, board: Arc<Board>, clients: Vec<Client>) -> Self {
+        let (workload, members) = (&stage.workload, 0..clients.len());
+        let vanishes_us =
+            members.map(|it| workload.vanishes_us(head, it).unwrap_or(NEVER)).collect();
         let signed = clients.iter().map(|_| 0.into()).collect();
+        let heads = (0..workload.head_count()).filter(|&head| stage.is_home_of(head)).count();
         let slowdown = heads.div_ceil(HEADS_AT_FULL_RATE).clamp(1, 10) as u32;
-        Self { board, clients, vanishes_us, signed, slowdown, seen: Mutex::default() }
+        let may_lose_history = workload.faults_of(head).next().is_some();
+        let seen = Mutex::default();
+        Self { board, clients, vanishes_us, signed, slowdown, may_lose_history, seen }
     }
 
     fn present(&self, now_us: u64) -> Vec<usize> {
@@ -74,11 +80,17 @@ impl Observer {
         self.seen.lock().snapshots.len() as u64
     }
 
-    /// Runs until dropped. Snapshots are fetched now because members may vanish.
+    /// Runs until dropped.
     pub async fn watch(&self, clock: Clock) {
         let fetching = async {
+            if !self.may_lose_history {
+                return;
+            }
             loop {
                 let told = self.board.told.load(Relaxed);
+                if told > self.fetched() + STRIPE_SNAPSHOTS {
+                    self.fetch_in_stripes(told, clock).await;
+                }
                 if !self.fetch(clock).await || self.fetched() >= told {
                     tokio::time::sleep(FETCH_INTERVAL * self.slowdown).await;
                 }
@@ -99,31 +111,57 @@ impl Observer {
 
     /// Returns whether it got anything.
     async fn fetch(&self, clock: Clock) -> bool {
-        let Some(member) = self.anyone(clock) else { return false };
-        let after = Some(self.fetched());
-        let query = SnapshotsQuery { after, limit: Some(MAX_LIMIT), wait_ms: None };
-        let reply = timeout(CALL_PATIENCE, self.clients[member].history(query)).await;
-        let (mut seen, fetched_us) = (self.seen.lock(), clock.now_us());
-        let rounds = match reply {
+        let snapshots = self.fetch_some(self.fetched(), MAX_LIMIT, clock).await;
+        let got_some = !snapshots.is_empty();
+        self.seen.lock().snapshots.extend(snapshots);
+        got_some
+    }
+
+    async fn fetch_some(&self, after: u64, limit: usize, clock: Clock) -> Vec<Snapshot> {
+        let Some(member) = self.anyone(clock) else { return Vec::new() };
+        let query = SnapshotsQuery { after: Some(after), limit: Some(limit), wait_ms: None };
+        let rounds = match timeout(CALL_PATIENCE, self.clients[member].history(query)).await {
             Ok(Ok(history)) => history.rounds,
             Ok(Err(error)) => {
-                seen.last_error = Some(format!("member {member}: {error}"));
-                return false;
+                self.seen.lock().last_error = Some(format!("member {member}: {error}"));
+                Vec::new()
             }
-            Err(_) => return false,
+            Err(_) => Vec::new(),
         };
-        let got_some = !rounds.is_empty();
-        for SavedRound { header, certificate, transfers } in rounds {
+        let snapshot = |SavedRound { header, certificate, transfers }| {
             let (signatures, unpaid) =
                 certificate.map(|c| (c.signatures, c.unpaid)).unwrap_or_default();
             let certificate = Certificate { header, signatures, unpaid };
-            seen.snapshots.push(Snapshot { certificate, ids: transfers, fetched_us });
+            Snapshot { certificate, ids: transfers, fetched_us: clock.now_us() }
+        };
+        rounds.into_iter().map(snapshot).collect()
+    }
+
+    /// Fetches from several members at once, up to `last` or the first reply that brings nothing.
+    async fn fetch_in_stripes(&self, last: u64, clock: Clock) {
+        let stripe = async |after: u64| {
+            let (count, mut snapshots) = (STRIPE_SNAPSHOTS.min(last - after) as usize, Vec::new());
+            while snapshots.len() < count {
+                let (next, left) = (after + snapshots.len() as u64, count - snapshots.len());
+                let more = self.fetch_some(next, left, clock).await;
+                if more.is_empty() {
+                    return None;
+                }
+                snapshots.extend(more);
+            }
+            Some(snapshots)
+        };
+        let starts = (self.fetched()..last).step_by(STRIPE_SNAPSHOTS as usize);
+        let stripes: Vec<_> = starts.map(stripe).collect();
+        let mut stripes = futures_util::stream::iter(stripes).buffered(STRIPES_AT_ONCE);
+        while let Some(Some(snapshots)) = stripes.next().await {
+            self.seen.lock().snapshots.extend(snapshots);
         }
-        got_some
     }
 
     /// Fetches up to `number`, and to all that clients were told of, if any member has them.
     pub async fn catch_up(&self, number: u64, clock: Clock) {
+        self.fetch_in_stripes(self.board.told.load(Relaxed), clock).await;
         let mut last_gain = Instant::now();
         while self.fetched() < number.max(self.board.told.load(Relaxed)) {
             if self.fetch(clock).await {

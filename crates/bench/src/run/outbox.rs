@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
 use headwater_format::{Answer, Refusal, Rejection};
+use rayon::prelude::*;
 
 use super::board::Board;
 use crate::history::{Heard, NEVER, Verdict};
@@ -21,12 +22,13 @@ type Agenda = BinaryHeap<Reverse<(u64, u32)>>;
 
 pub struct Outbox {
     board: Arc<Board>,
-    member: u8,
+    pub line: usize,
+    pub member: u8,
     first_retry_us: u64,
     /// The most transfers that may be out without an answer.
     window: usize,
-    /// Steps not yet due, in the order that they will be.
-    schedule: VecDeque<u32>,
+    /// Steps not yet due, with their times, in order.
+    schedule: VecDeque<(u64, u32)>,
     duplicates: Agenda,
     /// Steps that are due, and wait for an input.
     held: usize,
@@ -53,23 +55,29 @@ enum Stage {
 }
 
 impl Outbox {
-    /// Each has the `wanted` steps of its line to send.
-    pub fn for_each_line(
+    /// One for each line to a member that `is_served`, with the `wanted` steps of that line.
+    pub fn for_lines(
         board: &Arc<Board>,
+        is_served: impl Fn(usize) -> bool,
         wanted: fn(Kind) -> bool,
         first_retry_us: u64,
         window: usize,
     ) -> Vec<Self> {
         let plan = &board.signed.plan;
-        let mut schedules = vec![Vec::new(); plan.lines.len()];
+        let schedule = |&member: &u8| is_served(member.into()).then(Vec::new);
+        let mut schedules: Vec<_> = plan.lines.iter().map(schedule).collect();
         for (index, step) in (0..).zip(&plan.steps).filter(|(_, step)| wanted(step.kind)) {
-            schedules[usize::from(step.line)].push(index);
+            if let Some(schedule) = &mut schedules[usize::from(step.line)] {
+                schedule.push((step.due_us, index));
+            }
         }
-        let outbox = |(mut steps, &member): (Vec<u32>, &u8)| {
-            steps.sort_by_key(|&step| plan.steps[step as usize].due_us);
-            Self {
+        let outbox = |(line, steps): (usize, Option<Vec<(u64, u32)>>)| {
+            let mut steps = steps?;
+            steps.sort();
+            Some(Self {
                 board: Arc::clone(board),
-                member,
+                line,
+                member: plan.lines[line],
                 first_retry_us,
                 window,
                 schedule: steps.into(),
@@ -80,13 +88,15 @@ impl Outbox {
                 resends: Agenda::new(),
                 is_winding_up: false,
                 heard: Vec::new(),
-            }
+            })
         };
-        schedules.into_iter().zip(&plan.lines).map(outbox).collect()
+        schedules.into_par_iter().enumerate().filter_map(outbox).collect()
     }
 
-    pub fn schedule_duplicate(&mut self, due_us: u64, step: u32) {
-        self.duplicates.push(Reverse((due_us, step)));
+    pub fn schedule_duplicates(&mut self) {
+        let all = self.board.signed.plan.duplicates.iter();
+        let own = all.filter(|copy| usize::from(copy.line) == self.line);
+        self.duplicates.extend(own.map(|copy| Reverse((copy.due_us, copy.step))));
     }
 
     /// From now on, waits only for what a member may have taken, so that an overloaded head can
@@ -105,15 +115,14 @@ impl Outbox {
             self.held -= released.len();
             released.into_iter().for_each(|step| self.begin(step, now_us));
         }
-        while let Some(&step) = self.schedule.front().filter(|&&step| self.due_us(step) <= now_us) {
-            self.schedule.pop_front();
+        while let Some((_, step)) = self.schedule.pop_front_if(|next| next.0 <= now_us) {
             self.begin(step, now_us);
         }
         while let Some(step) = pop_due(&mut self.duplicates, now_us) {
-            if self.board.is_sent(step as usize) {
+            if self.board.is_free_to_copy(step as usize) {
                 self.enqueue(step);
             } else {
-                self.schedule_duplicate(now_us + DUPLICATE_DELAY_US, step);
+                self.duplicates.push(Reverse((now_us + DUPLICATE_DELAY_US, step)));
             }
         }
         while let Some(&Reverse((at_us, step))) = self.resends.peek() {
@@ -130,16 +139,15 @@ impl Outbox {
             self.resends.pop();
         }
         let agendas = [&self.duplicates, &self.resends].into_iter().filter_map(Agenda::peek);
-        let next_due_us = self.schedule.front().map(|&step| self.due_us(step));
+        let next_due_us = self.schedule.front().map(|next| next.0);
         // What is queued now gets its resend time only once it is sent.
         let recheck_us = self.has_queued().then_some(now_us + self.first_retry_us);
         agendas.map(|next| next.0.0).chain(next_due_us).chain(recheck_us).min().unwrap_or(NEVER)
     }
 
     fn begin(&mut self, mut step: u32, now_us: u64) {
-        let board = Arc::clone(&self.board);
-        let steps = &board.signed.plan.steps;
-        if steps[step as usize].kind == Kind::Chained {
+        let board = &self.board;
+        if board.signed.plan.steps[step as usize].kind == Kind::Chained {
             // Its parent takes it along, if that is held or has just done so.
             if !board.is_sent(step as usize - 1) || board.is_sent(step as usize) {
                 return;
@@ -149,10 +157,10 @@ impl Outbox {
             return;
         }
         loop {
-            board.mark_sent(step as usize, now_us);
+            self.board.mark_sent(step as usize, now_us);
             self.enqueue(step);
             step += 1;
-            let next = steps.get(step as usize);
+            let next = self.board.signed.plan.steps.get(step as usize);
             if !next.is_some_and(|next| next.kind == Kind::Chained && next.due_us <= now_us) {
                 return;
             }
@@ -200,7 +208,7 @@ impl Outbox {
 
     /// Returns whether a resend was set for a new time.
     pub fn take_answers(&mut self, answers: Vec<(u64, Answer)>, now_us: u64) -> bool {
-        let (mut newest, mut saved_count, mut will_resend) = (0, 0, false);
+        let (mut newest, mut will_resend) = (0, false);
         for (tag, answer) in answers {
             let Some(planned) = self.board.signed.plan.steps.get(tag as usize) else { continue };
             let (step, member) = (tag as u32, self.member);
@@ -209,14 +217,12 @@ impl Outbox {
             if let Verdict::Saved { snapshot } = verdict {
                 newest = newest.max(snapshot);
                 if self.board.mark_saved(tag as usize, now_us, snapshot, member) {
-                    saved_count += 1;
                     continue;
                 }
             }
             self.heard.push(Heard { at_us: now_us, step, member, verdict });
         }
         self.board.told.fetch_max(newest, Relaxed);
-        self.board.saved_count.fetch_add(saved_count, Relaxed);
         will_resend
     }
 
@@ -267,10 +273,6 @@ impl Outbox {
 
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
-    }
-
-    fn due_us(&self, step: u32) -> u64 {
-        self.board.signed.plan.steps[step as usize].due_us
     }
 }
 

@@ -1,6 +1,7 @@
 //! Which host runs what. Every host works this out alike from the workload and the host list.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
@@ -38,16 +39,20 @@ pub struct Host {
 pub enum Spread {
     /// Members' machines are dealt out in turn. All clients run on the first host.
     Members,
+    /// As with `members`, but each member's clients run beside it.
+    Clients,
     /// Each head runs on one host, with its clients, unless it is a load for several.
     Heads,
 }
 
-#[derive(Debug)]
+#[derive(Debug, borsh::BorshSerialize)]
 pub struct Placement {
     /// The host of each machine, by head and member.
     pub members: Vec<Vec<Vec<usize>>>,
-    /// The host of each head's clients.
-    pub clients: Vec<usize>,
+    /// The host that funds, watches and audits each head.
+    pub homes: Vec<usize>,
+    /// Otherwise a head's home runs all its clients.
+    has_clients_beside_members: bool,
 }
 
 impl FromStr for Host {
@@ -67,8 +72,11 @@ impl Placement {
     pub fn new(workload: &Workload, cluster: Option<&Cluster>) -> Result<Self> {
         let on_first_host = |group: &HeadGroup| vec![vec![0; group.machines]; group.members];
         let mut members: Vec<_> = workload.groups().map(on_first_host).collect();
-        let mut clients = vec![0; members.len()];
-        let Some(cluster) = cluster else { return Ok(Self { members, clients }) };
+        let mut homes = vec![LEDGER_HOST; members.len()];
+        let has_clients_beside_members = cluster.is_some_and(|it| it.spread == Spread::Clients);
+        let Some(cluster) = cluster else {
+            return Ok(Self { members, homes, has_clients_beside_members });
+        };
         let count = cluster.hosts.len();
         ensure!(cluster.this_host < count, "--host-index must be below {count}");
         let repeats = |index: &usize| cluster.hosts[..*index].contains(&cluster.hosts[*index]);
@@ -76,14 +84,14 @@ impl Placement {
             anyhow::bail!("host {index} is listed twice; give each a port range, as NAME:PORT");
         }
         let workers = usize::from(!cluster.share_first_host && count > 1)..count;
-        if cluster.spread == Spread::Members {
+        if cluster.spread != Spread::Heads {
             members
                 .iter_mut()
                 .flatten()
                 .flatten()
                 .zip(workers.cycle())
                 .for_each(|(at, host)| *at = host);
-            return Ok(Self { members, clients });
+            return Ok(Self { members, homes, has_clients_beside_members });
         }
         // The heaviest head goes to the lightest host. Of equal heads, earlier ones get a host first.
         let member_weight = |group: &HeadGroup| {
@@ -109,9 +117,23 @@ impl Placement {
                 .flatten()
                 .zip(hosts.iter().cycle())
                 .for_each(|(at, host)| *at = *host);
-            clients[head] = hosts[hosts.len() - 1];
+            homes[head] = hosts[hosts.len() - 1];
         }
-        Ok(Self { members, clients })
+        Ok(Self { members, homes, has_clients_beside_members })
+    }
+
+    /// The host that sends the traffic of a member's clients.
+    pub fn sender(&self, head: usize, member: usize) -> usize {
+        match self.has_clients_beside_members {
+            true => self.members[head][member][0],
+            false => self.homes[head],
+        }
+    }
+
+    /// The hosts besides its home that run some of a head's clients.
+    pub fn branches(&self, head: usize) -> BTreeSet<usize> {
+        let senders = (0..self.members[head].len()).map(|member| self.sender(head, member));
+        senders.filter(|&host| host != self.homes[head]).collect()
     }
 }
 
@@ -130,7 +152,7 @@ mod tests {
             secret: String::new(),
         };
         let placement = Placement::new(&Workload::parse(text, 1.0).unwrap(), Some(&cluster));
-        let Placement { members, clients } = placement.unwrap();
+        let Placement { members, homes: clients, .. } = placement.unwrap();
         let members_at = |host| members.iter().flatten().filter(|&at| *at == [host]).count();
         assert_eq!(members_at(LEDGER_HOST), 0);
         assert_eq!(clients[..4], [5, 10, 15, 20]);

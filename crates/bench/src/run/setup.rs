@@ -4,23 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use headwater_client::api::Condition;
-use headwater_devnet::MemberPlan;
 use headwater_format::{Entry, TransferId};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::board::Board;
 use super::clients::Clients;
-use super::clock::Clock;
 use super::ledger::patiently;
 use super::network::Entrances;
 use super::observer::Observer;
 use super::purse::{self, Purse};
+use super::relay::Relay;
+use super::senders::Senders;
 use super::{Stage, network};
-use crate::history::{DepositRecord, Fate, NEVER};
+use crate::history::{DepositRecord, Fate};
 use crate::plan::{Kind, Plan};
-use crate::signing::{KeyRing, Signed};
+use crate::signing::{KeyRing, Signed, Terms};
 use crate::workload::micros;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,7 +33,7 @@ const SET_UP_ALLOWANCE_S: f64 = 7200.0;
 
 /// A head whose first deposit is credited.
 pub struct Funded {
-    head: usize,
+    pub head: usize,
     plan: Plan,
     keys: KeyRing,
     clients: Vec<Entrances>,
@@ -43,14 +44,8 @@ pub struct Funded {
 
 pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> {
     let members = stage.devnet.plan().head(head);
-    let funds: Vec<_> = members.iter().map(|member| member.funds_key.clone()).collect();
-    let (keys, plan) = spawn_blocking(move || (KeyRing::new(&plan, &funds), plan)).await?;
-    let clients = {
-        let _runtime = stage.punctual.enter();
-        let client =
-            |member: &MemberPlan| network::entrances(&stage.devnet, member.id, &stage.workload);
-        members.iter().map(client).collect::<Result<Vec<_>>>()?
-    };
+    let (keys, plan) = key_ring(&stage, head, plan).await?;
+    let clients = network::entrances(&stage, head)?;
     let machines = members.iter().flat_map(|member| stage.devnet.plan().machines(member.id));
     for (machine, client) in machines.zip(clients.iter().flat_map(|member| &member.each)) {
         let is_saving = async || {
@@ -81,25 +76,54 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
     Ok(Funded { head, plan, keys, clients, purse, deposit: (transfer.id(), record), valid_from })
 }
 
-/// Signs all of the head's transfers, and sends those that make its first entries. That
-/// takes one of the `turns`, as members need far more memory while they load than afterwards.
-pub async fn load(stage: Arc<Stage>, funded: Funded, turns: Arc<Semaphore>) -> Result<Clients> {
+pub async fn key_ring(stage: &Stage, head: usize, plan: Plan) -> Result<(KeyRing, Plan)> {
+    let members = stage.devnet.plan().head(head);
+    let funds: Vec<_> = members.iter().map(|member| member.funds_key.clone()).collect();
+    Ok(spawn_blocking(move || (KeyRing::new(&plan, &funds), plan)).await?)
+}
+
+/// Signs what this host will send to the head.
+pub async fn sign(
+    stage: &Arc<Stage>,
+    head: usize,
+    plan: Plan,
+    keys: KeyRing,
+    terms: Terms,
+) -> Result<Arc<Board>> {
+    let stage = Arc::clone(stage);
+    let is_sent_here = move |kind, member| match kind {
+        Kind::Load => stage.is_home_of(head),
+        _ => stage.sends_to(head, member),
+    };
+    let sign = move || Board::new(Signed::new(plan, keys, terms, is_sent_here));
+    Ok(Arc::new(spawn_blocking(sign).await?))
+}
+
+/// Signs the head's transfers, and sends those that make its first entries. That takes one of the
+/// `turns`, as members need far more memory while they load than afterwards.
+pub async fn load(
+    stage: Arc<Stage>,
+    funded: Funded,
+    mut branches: Vec<Relay>,
+    turns: Arc<Semaphore>,
+) -> Result<Clients> {
     let _turn = turns.acquire().await?;
-    let Funded { head, plan, keys, clients, purse, deposit, valid_from } = funded;
+    let Funded { head, plan, keys, clients: entrances, purse, deposit, valid_from } = funded;
     let workload = &stage.workload;
     let valid_blocks = (workload.duration_s + SET_UP_ALLOWANCE_S) / workload.ledger.block_s;
     let valid_until = patiently(|| stage.ledger.info()).await?.height + valid_blocks as u64;
-    let sign = move || Board::new(Signed::new(plan, keys, deposit.0, (valid_from, valid_until)));
-    let board = Arc::new(spawn_blocking(sign).await?);
+    let terms = Terms { funding: deposit.0, valid_from, valid_until };
+    try_join_all(branches.iter_mut().map(|branch| branch.send_terms(terms))).await?;
+    let board = sign(&stage, head, plan, keys, terms).await?;
+    let fingerprint = board.signed.fingerprint();
+    try_join_all(branches.iter_mut().map(|branch| branch.await_ready(fingerprint))).await?;
 
-    let vanishes_us = (0..clients.len()).map(|m| workload.vanishes_us(head, m).unwrap_or(NEVER));
-    let heads = stage.client_heads.len();
-    let readers = clients.iter().map(|member| member.any.clone()).collect();
-    let observer = Observer::new(board.clone(), readers, vanishes_us.collect(), heads);
-    let mut loaded = Clients::new(&stage, head, board, clients, purse, observer, deposit).await?;
-    let give_up_us = micros(PATIENCE.as_secs_f64());
-    loaded.send_load(&stage, Clock::starting_now(), give_up_us).await?;
-    let board = &loaded.board;
+    let readers = entrances.iter().map(|member| member.any.clone()).collect();
+    let observer = Observer::new(&stage, head, board.clone(), readers);
+    let senders = Senders { head, board, entrances };
+    let mut loaded = Clients::new(&stage, senders, branches, purse, observer, deposit).await?;
+    loaded.send_load(&stage, micros(PATIENCE.as_secs_f64())).await?;
+    let board = &loaded.senders.board;
     let unsaved = board.signed.plan.steps_of(Kind::Load).filter(|&s| !board.is_saved(s)).count();
     ensure!(unsaved == 0, "{unsaved} of the transfers that make the first entries were not saved");
     Ok(loaded)

@@ -10,7 +10,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::members::Afflictions;
+use super::placement::Placement;
 use super::proxy::Cuts;
+use super::relay::{Meeting, Relay};
 use super::usage::Meter;
 use crate::history::HostRecord;
 use crate::workload::Workload;
@@ -20,8 +22,9 @@ pub struct Stage {
     pub devnet: Devnet,
     pub ledger: LedgerClient,
     pub admin: LedgerAdmin,
-    /// The heads whose clients run here.
-    pub client_heads: Vec<usize>,
+    pub this_host: usize,
+    pub placement: Placement,
+    pub meeting: Meeting,
     /// Runs only connections and proxies, so that the driver's other work never delays them.
     pub punctual: Handle,
     /// The time and height of each tip since traffic was announced.
@@ -34,6 +37,18 @@ pub struct Stage {
 }
 
 impl Stage {
+    pub fn is_home_of(&self, head: usize) -> bool {
+        self.placement.homes[head] == self.this_host
+    }
+
+    pub fn sends_to(&self, head: usize, member: usize) -> bool {
+        self.placement.sender(head, member) == self.this_host
+    }
+
+    pub async fn join_home(&self, head: usize) -> anyhow::Result<Relay> {
+        self.meeting.join(head, self.this_host, self.placement.homes[head]).await
+    }
+
     pub fn note(&self, text: String) {
         self.record.lock().notes.push(text);
     }

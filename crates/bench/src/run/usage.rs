@@ -51,8 +51,11 @@ impl Meter {
         self.cpu_us.values().sum()
     }
 
-    pub fn total_written_bytes(&self) -> u64 {
-        self.written_bytes.values().sum()
+    /// At the device if there is one. The count for a process takes a whole cached folio for
+    /// each sync, and leaves out the file system's own writes.
+    pub fn total_written_bytes(&self, devnet: &Devnet) -> u64 {
+        let at_device = devnet.machines().next().and_then(|_| device_written_bytes(devnet.root()));
+        at_device.unwrap_or_else(|| self.written_bytes.values().sum())
     }
 }
 
@@ -64,6 +67,17 @@ pub async fn uploads(devnet: &Devnet) -> BTreeMap<MachineId, u64> {
     };
     let ids: Vec<_> = devnet.machines().map(|(id, _)| id).collect();
     join_all(ids.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// All that has been written to the block device that holds `folder`, by anyone.
+fn device_written_bytes(folder: &Path) -> Option<u64> {
+    const FIELDS_BEFORE_SECTORS_WRITTEN: usize = 6;
+    const SECTOR_BYTES: u64 = 512;
+    let device = folder.metadata().ok()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let stat = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).ok()?;
+    let sectors: u64 = stat.split_whitespace().nth(FIELDS_BEFORE_SECTORS_WRITTEN)?.parse().ok()?;
+    Some(sectors * SECTOR_BYTES)
 }
 
 /// The bytes that the process has had the system send to its disk.

@@ -2,14 +2,14 @@
 
 use futures_util::{SinkExt, StreamExt};
 use headwater_client::api::ClientFrame;
-use headwater_format::{Answer, SecretKey, TransferId, encode};
+use headwater_format::{Answer, SecretKey, encode};
 use tokio::net::TcpListener;
 use tokio_tungstenite::tungstenite::Message;
 
 use super::*;
 use crate::audit::Waits;
 use crate::plan::{Kind, Plan};
-use crate::signing::{KeyRing, Signed};
+use crate::signing::{KeyRing, Signed, Terms};
 use crate::workload::Workload;
 
 async fn save_everything(listener: TcpListener) {
@@ -45,11 +45,11 @@ async fn the_driver_alone() {
         let plan = Plan::new(&workload, 0).unwrap();
         let planned = began.elapsed();
         let keys = KeyRing::new(&plan, &[(); 16].map(|()| SecretKey::generate()));
-        let board = Arc::new(Board::new(Signed::new(plan, keys, TransferId::default(), (0, 1))));
+        let board = Arc::new(Board::new(Signed::new(plan, keys, Terms::default(), |_, _| true)));
         println!("planned in {planned:.1?}, signed in {:.1?}", began.elapsed() - planned);
 
         board.signed.plan.steps_of(Kind::Load).for_each(|step| _ = board.mark_saved(step, 0, 1, 0));
-        let outboxes = Outbox::for_each_line(&board, Kind::is_offered, 1_000_000, usize::MAX);
+        let outboxes = Outbox::for_lines(&board, |_| true, Kind::is_offered, 1_000_000, usize::MAX);
         let clock = Clock::starting_at(crate::run::clock::unix_ms() + 500);
         let cpu_us = || crate::run::usage::cpu_us(std::process::id()).unwrap() as f64;
         let cpu_before_us = cpu_us();
@@ -62,10 +62,9 @@ async fn the_driver_alone() {
         futures_util::future::try_join_all(lines).await.unwrap();
         let cores = (cpu_us() - cpu_before_us) / 1e6 / SECONDS;
 
-        let (signed, traces) = Arc::into_inner(board).unwrap().into_traces();
         let mut waits = Waits::default();
         for (step, trace) in
-            signed.plan.steps.iter().zip(traces).filter(|(s, _)| s.kind.is_offered())
+            board.signed.plan.steps.iter().zip(board.traces()).filter(|(s, _)| s.kind.is_offered())
         {
             assert!(trace.is_saved());
             waits.record(trace.saved_us - step.due_us);
