@@ -10,6 +10,7 @@ mod history;
 mod hosting;
 mod joining;
 mod links;
+mod payment_files;
 mod reconcile;
 mod restarts;
 mod room;

@@ -1,5 +1,7 @@
 //! The engine for one run of a command, which pays named payments from one account.
 
+mod survey;
+
 use std::fs::File;
 use std::path::Path;
 use std::time::Duration;

@@ -33,7 +33,7 @@ pub struct PayerArgs {
     #[arg(long, value_name = "ADDRESS")]
     from: Option<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
-    #[arg(long)]
+    #[arg(long, value_parser = id)]
     id: Option<String>,
     /// When a payment with an id was first tried. Needed only if members have dropped old history.
     #[arg(long, value_name = "TIME")]
@@ -70,7 +70,16 @@ pub fn amount(text: &str) -> Result<u64, String> {
     amount.ok_or_else(|| format!("an amount is a whole number from 1 to {}", u64::MAX))
 }
 
+/// A script's unset variable would give all its payments one id, and only the first would be made.
+fn id(text: &str) -> Result<String, &'static str> {
+    if text.trim().is_empty() { Err("an id cannot be empty") } else { Ok(text.into()) }
+}
+
 impl PayerArgs {
+    pub fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
     fn key_file(&self) -> Result<&Path> {
         self.key.as_deref().context("this needs a key: set --key or HEADWATER_KEY_FILE")
     }

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use headwater_client::{Client, Journal};
 use headwater_files::read_text_up_to;
-use headwater_format::{self as format, Address, TransferId};
+use headwater_format::{self as format, Address, HeadId, TransferId};
+use headwater_wallet::{Command, engine::Request};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
-use super::sheet::{self, Row, Sheet};
+use super::review::{Due, review};
+use super::sheet::{self, Reading, Row, total};
 use crate::commands::client::{PayerArgs, saved_by, why_unpaid};
 use crate::output::Output;
 
@@ -43,69 +45,108 @@ impl Row {
     }
 }
 
-pub fn read(path: &Path, out: Output) -> Result<Vec<Row>> {
-    let sheet = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?);
-    let Sheet { rows, ignored } =
-        sheet.with_context(|| format!("nothing was paid: {}", path.display()))?;
-    if !ignored.is_empty() {
-        out.progress(format_args!("ignoring the columns {ignored:?}"));
-    }
-    Ok(rows)
+pub fn read(path: &Path, reading: &Reading) -> Result<Vec<Row>> {
+    let rows = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading);
+    rows.with_context(|| format!("nothing was paid: {}", path.display()))
 }
 
-fn total<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
-    rows.into_iter().map(|row| u128::from(row.amount)).sum()
-}
-
-pub fn show(rows: &[Row], out: Output) {
+/// `due` is None if no member was asked.
+pub fn show(rows: &[Row], due: Option<Due>, out: Output) {
     let row = |Row { id, to, amount, reference, .. }: &Row| json!({ "id": id, "to": to, "amount": amount.to_string(), "reference": reference });
     let (count, total) = (rows.len(), total(rows));
-    let report =
-        json!({ "total": total.to_string(), "payments": rows.iter().map(row).collect::<Vec<_>>() });
+    let report = json!({
+        "total": total.to_string(),
+        "due": due.map(|it| it.amount.to_string()),
+        "available": due.map(|it| it.available.to_string()),
+        "payments": rows.iter().map(row).collect::<Vec<_>>(),
+    });
+    let verdict = match due {
+        Some(Due { amount, available }) => {
+            format!("It is good: {amount} is still to pay, and the account has {available}")
+        }
+        None => "To see whether the account can pay them, give --key and --token-file".into(),
+    };
     out.result(
         &report,
-        format_args!("the file is good: {count} payments, of {total} in all. Nothing was paid"),
+        format_args!(
+            "the file has {count} payments, of {total} in all. {verdict}. Nothing was paid"
+        ),
     );
 }
 
-pub async fn pay(rows: &[Row], payer: &PayerArgs, client: &Client, out: Output) -> Result<()> {
-    let head = client.manifest().await?.head_id();
-    let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
-    let (mut journaled, mut fresh, mut requests) = (Vec::new(), Vec::new(), Vec::new());
-    for row in rows {
-        let to =
-            row.to.in_head(head).with_context(|| format!("nothing was paid: line {}", row.line))?;
-        if Journal::has(&folder, &row.id)? {
-            journaled.push(row);
-        } else {
-            fresh.push(row);
-            requests.push(payer.request(&row.id, from, row.output(to)));
-        }
-    }
-    out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
+/// A file's rows, as orders to one account in one head.
+pub struct Batch<'a> {
+    rows: &'a [Row],
+    payer: &'a PayerArgs,
+    client: &'a Client,
+    head: HeadId,
+    /// A run for that id alone may have left no mark in history.
+    journaled: Vec<&'a Row>,
+    fresh: Vec<&'a Row>,
+    /// One for each fresh row.
+    requests: Vec<Request>,
+}
 
-    let mut outcomes = Vec::new();
-    // A run for that id alone may have left no mark in history.
-    for row in journaled {
-        let paid = payer.with_id(&row.id).pay(client, row.to, |to| row.output(to), out).await;
-        let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
-        outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
-    }
-    let (mut shown_at, done) = (Instant::now(), outcomes.len());
-    let progress = |count| {
-        if shown_at.elapsed() >= PROGRESS_INTERVAL {
-            shown_at = Instant::now();
-            out.progress(format_args!("{} of {} done", done + count, rows.len()));
+impl<'a> Batch<'a> {
+    pub async fn new(rows: &'a [Row], payer: &'a PayerArgs, client: &'a Client) -> Result<Self> {
+        let head = client.manifest().await?.head_id();
+        let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
+        let (mut journaled, mut fresh, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+        for row in rows {
+            let to = row
+                .to
+                .in_head(head)
+                .with_context(|| format!("nothing was paid: line {}", row.line))?;
+            if Journal::has(&folder, &row.id)? {
+                journaled.push(row);
+            } else {
+                fresh.push(row);
+                requests.push(payer.request(&row.id, from, row.output(to)));
+            }
         }
-    };
-    let patience = payer.head_patience();
-    let command = payer.engine(client, head, tokio::time::Instant::now() + patience, out).await?;
-    let replies = command.run(requests, patience, |_| Ok(()), progress).await;
-    for (row, reply) in fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
-        outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
+        Ok(Self { rows, payer, client, head, journaled, fresh, requests })
     }
-    outcomes.sort_by_key(|outcome| outcome.line);
-    report(rows, &outcomes, out)
+
+    async fn engine(&self, out: Output) -> Result<Command> {
+        let deadline = tokio::time::Instant::now() + self.payer.head_patience();
+        self.payer.engine(self.client, self.head, deadline, out).await
+    }
+
+    /// Fails unless every row that is not paid yet can and should be.
+    pub async fn review(&self, allows_repeats: bool, out: Output) -> Result<Due> {
+        let (command, ids) = (self.engine(out).await?, self.rows.iter().map(|row| &*row.id));
+        let survey = command.survey(&self.requests, ids, self.payer.head_patience()).await;
+        let due = survey.and_then(|it| {
+            let repeats = if allows_repeats { &[] } else { &it.repeats[..] };
+            review(&self.fresh, &it.replies, repeats, it.available)
+        });
+        due.context("this run paid nothing")
+    }
+
+    pub async fn pay(self, out: Output) -> Result<()> {
+        let Self { rows, payer, client, .. } = self;
+        out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
+        let mut outcomes = Vec::new();
+        for row in &self.journaled {
+            let paid = payer.with_id(&row.id).pay(client, row.to, |to| row.output(to), out).await;
+            let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
+            outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
+        }
+        let (mut shown_at, done) = (Instant::now(), outcomes.len());
+        let progress = |count| {
+            if shown_at.elapsed() >= PROGRESS_INTERVAL {
+                shown_at = Instant::now();
+                out.progress(format_args!("{} of {} done", done + count, rows.len()));
+            }
+        };
+        let command = self.engine(out).await?;
+        let replies = command.run(self.requests, payer.head_patience(), |_| Ok(()), progress).await;
+        for (row, reply) in self.fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
+            outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
+        }
+        outcomes.sort_by_key(|outcome| outcome.line);
+        report(rows, &outcomes, out)
+    }
 }
 
 const RUN_AGAIN: &str = "some may be paid: run the same command again, which cannot pay twice";

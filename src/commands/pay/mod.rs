@@ -1,5 +1,7 @@
 mod batch;
+mod review;
 mod sheet;
+mod spreadsheet;
 
 use std::path::PathBuf;
 
@@ -27,9 +29,14 @@ pub struct Args {
     /// Instead, pay each row of this file once. Its columns are id, to, amount and optionally reference.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "reference", "id"])]
     csv: Option<PathBuf>,
-    /// Only read that file, and show its total.
+    /// Pay nobody. Read that file, and with a key and a token, see that the account can pay all of it.
     #[arg(long, requires = "csv", conflicts_with_all = ["to", "amount"])]
     check: bool,
+    /// Also pay rows with the payee, amount and reference of an earlier payment that had another id.
+    #[arg(long, requires = "csv", conflicts_with = "to")]
+    allow_repeats: bool,
+    #[command(flatten)]
+    reading: sheet::Reading,
     #[command(flatten)]
     payer: PayerArgs,
     #[command(flatten)]
@@ -37,14 +44,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let Args { to, amount, reference, csv, check, payer, node } = args;
+    let Args { to, amount, reference, csv, check, allow_repeats, reading, payer, node } = args;
     if let Some(path) = csv {
-        let rows = batch::read(&path, out)?;
-        if check {
-            batch::show(&rows, out);
+        let rows = batch::read(&path, &reading)?;
+        if check && !(payer.has_key() && node.is_given()) {
+            batch::show(&rows, None, out);
             return Ok(());
         }
-        return super::block_on(batch::pay(&rows, &payer, &node.client()?, out));
+        let client = node.client()?;
+        return super::block_on(async {
+            let batch = batch::Batch::new(&rows, &payer, &client).await?;
+            let due = batch.review(allow_repeats, out).await?;
+            if check {
+                batch::show(&rows, Some(due), out);
+                return Ok(());
+            }
+            batch.pay(out).await
+        });
     }
     let (to, amount) = to.zip(amount).context("give an address and an amount")?;
     let reference = reference.unwrap_or_default().into_bytes();

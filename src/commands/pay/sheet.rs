@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use headwater_format::HeadAddress;
 
-use super::reference;
+use super::{reference, spreadsheet};
 use crate::commands::client;
 
 pub const MAX_ROWS: usize = 100_000;
@@ -24,13 +24,28 @@ pub struct Row {
     pub reference: String,
 }
 
-pub struct Sheet {
-    pub rows: Vec<Row>,
-    /// The names of its other columns.
-    pub ignored: Vec<String>,
+pub fn total<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
+    rows.into_iter().map(|row| u128::from(row.amount)).sum()
 }
 
-pub fn read(text: &str) -> Result<Sheet> {
+/// What the user vouches for.
+#[derive(Default, clap::Args)]
+pub struct Reading {
+    /// Other columns of that file, which have no bearing on its payments.
+    #[arg(
+        long,
+        value_name = "NAME,…",
+        value_delimiter = ',',
+        requires = "csv",
+        conflicts_with = "to"
+    )]
+    ignore_columns: Vec<String>,
+    /// Take ids that a spreadsheet would rewrite, such as 0041. Only for a file that none ever saves.
+    #[arg(long, requires = "csv", conflicts_with = "to")]
+    literal_ids: bool,
+}
+
+pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let lines = || {
         text.split_inclusive('\n')
@@ -57,7 +72,7 @@ pub fn read(text: &str) -> Result<Sheet> {
     {
         bail!("line {} looks like a payment, but stands above the header", index + 1);
     }
-    read_table(&text[at..], separator, above)
+    read_table(&text[at..], separator, above, reading)
 }
 
 fn records(text: &str, separator: u8) -> impl Iterator<Item = Option<StringRecord>> {
@@ -67,7 +82,7 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = Option<StringRecor
 }
 
 /// `text` starts with the header, which has `above` lines above it.
-fn read_table(text: &str, separator: u8, above: usize) -> Result<Sheet> {
+fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Result<Vec<Row>> {
     let mut records = records(text, separator).map(|record| record.context("it is not CSV"));
     let names = records.next().context("it is empty")??;
     let header = Header::of(&names).context("it has no header")?;
@@ -75,6 +90,17 @@ fn read_table(text: &str, separator: u8, above: usize) -> Result<Sheet> {
         let count = names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count();
         ensure!(count <= 1, "line {}: two columns are named {name}", above + 1);
     }
+    // A column such as `currency`, `from` or `paid` changes what its row means.
+    let known = || COLUMNS.into_iter().chain(reading.ignore_columns.iter().map(|it| it.trim()));
+    let is_unknown =
+        |name: &&str| !name.is_empty() && !known().any(|it| name.eq_ignore_ascii_case(it));
+    let unknown: Vec<_> = names.iter().filter(is_unknown).collect();
+    ensure!(
+        unknown.is_empty(),
+        "line {}: the columns {unknown:?} would be ignored. Remove them, or if they have no \
+         bearing on the payments, name them in --ignore-columns",
+        above + 1
+    );
     let (mut rows, mut lines_of_ids) = (Vec::new(), HashMap::new());
     for record in records {
         let record = record?;
@@ -87,6 +113,18 @@ fn read_table(text: &str, separator: u8, above: usize) -> Result<Sheet> {
             text[position.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
         let line = above + position.line() as usize + empty_lines;
         let row = header.row(line, &record).with_context(|| format!("line {line}"))?;
+        if let Some((_, cell)) =
+            names.iter().zip(&record).find(|it| it.0.is_empty() && !it.1.is_empty())
+        {
+            bail!("line {line}: {cell:?} is in a column with no name: name it, or remove it");
+        }
+        ensure!(
+            reading.literal_ids || !spreadsheet::would_rewrite(&row.id),
+            "line {line}: a spreadsheet would save the id {:?} as another, and the row would then \
+             be paid again. Use ids such as pay-0041. If this file may be partly paid, or no \
+             spreadsheet ever saves it, keep its ids and add --literal-ids",
+            row.id
+        );
         if let Some(first) = lines_of_ids.insert(row.id.clone(), line) {
             bail!(
                 "line {line}: the id {:?} is on line {first} too: give each payment its own",
@@ -97,9 +135,7 @@ fn read_table(text: &str, separator: u8, above: usize) -> Result<Sheet> {
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "it has no payments under its header");
-    let is_ignored =
-        |name: &&str| !name.is_empty() && !COLUMNS.iter().any(|it| name.eq_ignore_ascii_case(it));
-    Ok(Sheet { rows, ignored: names.iter().filter(is_ignored).map(Into::into).collect() })
+    Ok(rows)
 }
 
 struct Header {
@@ -184,7 +220,8 @@ mod tests {
     /// `@` stands for an address.
     fn read_with_address(text: &str) -> Result<Vec<(usize, String, u64, String)>> {
         let address = Address::owner_only(SecretKey::from_seed([1; 32]).public());
-        let rows = read(&text.replace('@', &address.to_string()))?.rows;
+        let reading = Reading { ignore_columns: vec!["name".into()], literal_ids: false };
+        let rows = read(&text.replace('@', &address.to_string()), &reading)?;
         Ok(rows.into_iter().map(|row| (row.line, row.id, row.amount, row.reference)).collect())
     }
 
@@ -226,6 +263,7 @@ mod tests {
             ("a,@,5,", "on line 2 too"),
             (",,5,", "no id"),
             ("1.23457E+11,@,5,", "rounded"),
+            ("0041,@,5,", "--literal-ids"),
             ("b,hw1x,5,", "address"),
             ("b,@,5,\"rent\nc,@,5,", "not closed"),
         ] {
@@ -234,9 +272,15 @@ mod tests {
             let error = format!("{error:#}");
             assert!(error.starts_with("line 4: ") && error.contains(complaint), "{row}: {error}");
         }
-        for (text, complaint) in
-            [("a,@,5\n", "header row"), ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks")]
-        {
+        for (text, complaint) in [
+            ("a,@,5\n", "header row"),
+            ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks"),
+            (
+                "id,to,amount,Currency,name,from\na,@,5,EUR,,",
+                r#"line 1: the columns ["Currency", "from"]"#,
+            ),
+            ("id,to,amount,\na,@,5,\nb,@,5,paid", "line 3: \"paid\" is in a column with no name"),
+        ] {
             assert!(read_with_address(text).unwrap_err().to_string().contains(complaint));
         }
     }

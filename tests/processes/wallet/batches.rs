@@ -115,6 +115,6 @@ async fn a_file_of_ten_thousand_is_paid_once_although_its_command_is_killed() {
     assert_eq!(run(&folder, &format!("{pay} --journal {at}/empty")), done);
 
     write(&format!("owner;{payee};{DEPOSIT};\r\nlate;{payee};5;"));
-    assert_fails(&folder, &pay, "1 are not known to be paid");
-    assert_eq!(paid().await, 21_505);
+    assert_fails(&folder, &pay, "2 payments of 1000005 in all are still to pay");
+    assert_eq!(paid().await, 21_500);
 }

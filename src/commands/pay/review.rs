@@ -1,0 +1,49 @@
+//! Whether a file can be paid whole, and is not an earlier one under new ids.
+
+use anyhow::{Result, bail, ensure};
+use headwater_format::TransferId;
+use headwater_wallet::engine::{Refusal, Reply};
+
+use super::sheet::{Row, total};
+use crate::commands::client::{saved_by, why_unpaid};
+
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub amount: u128,
+    pub available: u128,
+}
+
+/// There is a reply for each of `rows`, and `repeats` has indexes into them.
+pub fn review(
+    rows: &[&Row],
+    replies: &[Reply],
+    repeats: &[(usize, TransferId)],
+    available: u128,
+) -> Result<Due> {
+    let mut unpaid = Vec::new();
+    for (row, reply) in rows.iter().zip(replies) {
+        if *reply == Err(Refusal::NotFound) {
+            unpaid.push(*row);
+        } else if saved_by(reply).is_none() {
+            bail!("line {}: {}", row.line, why_unpaid(&row.id, reply));
+        }
+    }
+    if let Some((first, transfer)) = repeats.first() {
+        bail!(
+            "{} of its {} unpaid rows repeat the payee, amount and reference of a payment with \
+             another id: the first is line {}, as in transfer {transfer}. If their ids have \
+             changed, put the old ones back. If they are new payments, add --allow-repeats",
+            repeats.len(),
+            unpaid.len(),
+            rows[*first].line
+        );
+    }
+    let (count, amount) = (unpaid.len(), total(unpaid));
+    ensure!(
+        amount <= available,
+        "{count} payments of {amount} in all are still to pay, and the account has {available}: \
+         pay in {} more, or take rows out",
+        amount - available
+    );
+    Ok(Due { amount, available })
+}

@@ -1,0 +1,56 @@
+//! Which texts a spreadsheet takes for a value, and so saves in its own spelling.
+
+use std::sync::LazyLock;
+
+use regex::bytes::RegexSet;
+
+const MONTH: &str = "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?\
+                     |sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)";
+/// A day, a short year or a year that a spreadsheet's calendar has.
+const DATE_PART: &str = r"(\d\d?|19\d\d|[2-9]\d\d\d)";
+/// Longer numbers are shown, and saved, with an exponent.
+const MOST_DIGITS: usize = 11;
+
+static VALUES: LazyLock<RegexSet> = LazyLock::new(|| {
+    let (month, part, gap) = (MONTH, DATE_PART, "[-/., ]*");
+    let forms: [&str; 8] = [
+        // A formula, or the sign that text follows.
+        "[-+=@'].*",
+        // A number, a sum of money, a date or a time, as any country writes it.
+        r"[$(.,]*\d[-\d .,:/%$()]*",
+        r"[\d.,]+e[-+]?\d+",
+        r"[-\d/.: ]*\d [ap]m?",
+        r"\d+-\d+-\d+t[\d:.]+",
+        &format!("({part}{gap})?{month}{gap}{part}([-/., ]+{part})?"),
+        &format!("{part}{gap}{month}"),
+        "true|false",
+    ];
+    RegexSet::new(forms.map(|form| format!("(?i-u)^({form})$"))).expect("the forms are valid")
+});
+
+/// It errs towards yes, as spreadsheets differ by make and by country.
+pub fn would_rewrite(text: &str) -> bool {
+    let is_plain_number = text.len() <= MOST_DIGITS
+        && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
+    !is_plain_number && VALUES.is_match(text.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_dates_and_formulas_are_rewritten_and_names_are_not() {
+        let rewritten = "0041|+41|-41|41.0|1.10|1,000|123456789012|12e345|1E5|50%|$5|(5)|2027-01|1-2\
+                         |3/4/27|2027-01-31T10:00|10:30|1 pm|march-1|MAR1|1-Mar|1-mar-27|Sept 2027\
+                         |March 1, 2027|true|=A1|'0041|@a";
+        for text in rewritten.split('|') {
+            assert!(would_rewrite(text), "{text}");
+        }
+        let kept = "0|41|12345678901|pay-0041|march-0001|march|marchetti-1|E001|a-1|1a|INV/2027/1\
+                    |wage 7|2027-03-alice|550e8400-e29b-41d4-a716-446655440000";
+        for text in kept.split('|') {
+            assert!(!would_rewrite(text), "{text}");
+        }
+    }
+}

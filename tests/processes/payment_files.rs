@@ -1,0 +1,90 @@
+//! A file of payments is paid whole or not begun, and never again under other ids.
+
+use std::path::PathBuf;
+
+use serde_json::Value;
+
+use crate::support::*;
+
+/// Member 0 pays member 1.
+struct Payroll {
+    net: Net,
+    folder: PathBuf,
+    payer: String,
+}
+
+impl Payroll {
+    async fn new() -> Self {
+        let net = Net::funded(spec(2)).await;
+        let url = net.plan().member(member(0)).api_url();
+        let payer = format!("--url {url} --token-file token --key funds.key");
+        Self { folder: net.folder(member(0)), net, payer }
+    }
+
+    fn run(&self, rows: &[(&str, u64)], options: &str) -> Result<Value, String> {
+        let payee = self.net.address(member(1));
+        let rows: String =
+            rows.iter().map(|(id, amount)| format!("{id},{payee},{amount}\n")).collect();
+        std::fs::write(self.folder.join("file.csv"), format!("id,to,amount\n{rows}")).unwrap();
+        try_run(&self.folder, format!("pay --csv file.csv {} {options}", self.payer).as_str())
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, rows: &[(&str, u64)], options: &str, with: &str) {
+        for check in ["--check", ""] {
+            let error = self.run(rows, &format!("{options} {check}")).unwrap_err();
+            assert!(error.contains(with), "{error}");
+        }
+    }
+
+    async fn paid(&self) -> u64 {
+        self.net.balance(member(1)).await.unwrap() - DEPOSIT
+    }
+}
+
+#[tokio::test]
+async fn rows_are_not_paid_again_once_their_ids_have_changed() {
+    let payroll = Payroll::new().await;
+    let (first, edited) = ([("0041", 100), ("0042", 200)], [("41", 100), ("42", 200), ("43", 5)]);
+    payroll.assert_refused(&first, "", "line 2: a spreadsheet would save the id \"0041\"");
+    payroll.run(&first, "--literal-ids").unwrap();
+    for journal in ["", "--journal empty"] {
+        payroll.assert_refused(&edited, journal, "2 of its 3 unpaid rows repeat");
+    }
+    assert_eq!(payroll.paid().await, 300);
+
+    // A row that is added beside its like is no repeat.
+    payroll.run(&[first[0], first[1], ("0043", 100)], "--literal-ids").unwrap();
+    assert_eq!(payroll.paid().await, 400);
+    payroll.run(&edited, "--allow-repeats").unwrap();
+    payroll.run(&edited, "").unwrap();
+    assert_eq!(payroll.paid().await, 705);
+}
+
+#[tokio::test]
+async fn a_file_is_good_only_if_all_that_is_unpaid_can_be_paid() {
+    let payroll = Payroll::new().await;
+    let (a, b) = (("a", 600_000), ("b", 400_000));
+    payroll.assert_refused(&[a, b, ("c", 1)], "", "the account has 1000000: pay in 1 more");
+    assert_eq!(payroll.run(&[a, b], "--check").unwrap()["due"], "1000000");
+    assert_eq!(payroll.paid().await, 0);
+
+    payroll.run(&[a], "").unwrap();
+    payroll.assert_refused(&[b, ("a", 7)], "", "line 3: nothing was paid: the id a belongs to");
+    let checked = payroll.run(&[a, b], "--check").unwrap();
+    assert_eq!((text(&checked["due"]), text(&checked["available"])), ("400000", "400000"));
+    for _ in 0..2 {
+        assert_eq!(payroll.run(&[a, b], "").unwrap()["paid"], 2);
+    }
+    assert_eq!(payroll.paid().await, DEPOSIT);
+}
+
+#[test]
+fn an_empty_id_is_wrong_usage() {
+    for id in ["", " "] {
+        let mut command = std::process::Command::new(BINARY);
+        let output = command.args(["withdraw", "5", "--key", "none", "--id", id]).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("an id cannot be empty"));
+    }
+}
