@@ -184,12 +184,11 @@ impl Header {
 
     /// Turns this header into the start of the next: its version, number, links and time.
     ///
-    /// A round with a version 1 seal may have been signed before an upgrade, so it must give the
-    /// same header again. That cannot be so after a version 2 header, and there is no way back.
-    pub fn begin_round(&mut self, inputs: &RoundInputs) {
+    /// It has version 2 unless it `stays_v1`. After a version 2 header there is no way back.
+    pub fn begin_round(&mut self, inputs: &RoundInputs, stays_v1: bool) {
         self.previous = self.hash();
         (self.number, self.inputs) = (inputs.number, inputs.digest());
-        if self.is_v1() && inputs.parts.iter().all(|part| part.seal.salt.is_some()) {
+        if self.is_v1() && !stays_v1 {
             let (manifest, record) = (self.manifest_hash(), Hash::default());
             self.version = HeaderVersion::V2 { manifest, record, time_fall: None };
         }

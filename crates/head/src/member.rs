@@ -67,6 +67,8 @@ macro_rules! read_sources {
 // After the macros, which they use.
 mod events;
 mod grouped;
+#[cfg(test)]
+mod mixed_seals;
 mod stages;
 #[cfg(test)]
 mod tests;

@@ -60,7 +60,7 @@ impl Model {
         let seals = inputs.parts.iter().map(|part| &part.seal);
         self.height =
             seals.clone().map(|seal| seal.final_height).min().unwrap_or(0).max(self.height);
-        self.is_version_1 &= seals.clone().any(|seal| seal.salt.is_none());
+        self.is_version_1 &= seals.clone().all(|seal| seal.salt.is_none());
         inputs.events.iter().for_each(|event| self.take_in(event));
         let (mut results, lanes) = (RoundResults::default(), inputs.parts.len());
         for lane in (0..lanes).map(|turn| (inputs.number as usize + turn) % lanes) {

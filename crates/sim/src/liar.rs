@@ -48,10 +48,12 @@ pub enum Lie {
     FalseBlame,
     /// Gives each machine its own version of each seal, for two nodes of one group to sign both.
     TwoLeaders,
+    /// Seals in version 1, to keep a new head at that version.
+    OldSeals,
 }
 
 impl Lie {
-    /// Those that need no group to tell them to.
+    /// Those that can be told to any member, at any time.
     pub const ALL: [Self; 15] = [
         Self::HideCertificates,
         Self::WithholdHolds,
@@ -97,6 +99,7 @@ impl Lie {
             Self::InStateTransfer => "lie: in state transfer",
             Self::FalseTwin => "lie: false twin",
             Self::TwoLeaders => "lie: another seal for each machine",
+            Self::OldSeals => "lie: version 1 seal",
             Self::Babble => "lie: garbled message",
             Self::UnsealedTail => "lie: unsealed tail",
             Self::WithholdProposals => "lie: proposal withheld",
@@ -220,6 +223,9 @@ impl World {
                 let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
                 (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
                 vec![self.seal_as(node, seal)]
+            }
+            (Lie::OldSeals, Message::Seal { seal, .. }) => {
+                vec![self.seal_as(node, Seal { salt: None, ..seal })]
             }
             (Lie::TwoLeaders, Message::Seal { mut seal, .. }) => {
                 seal.clock_ms ^= to as u64;
@@ -368,7 +374,7 @@ impl World {
         let (head, member) = (self.nodes[signer].head, self.nodes[signer].member);
         let plot = &mut self.heads[head].plot;
         plot.signatures.entry((number, hash)).or_default().insert(member, signature);
-        if ![Lie::TwoLanes, Lie::TwoLeaders, Lie::InflatedHeight, Lie::InRecovery]
+        if ![Lie::TwoLanes, Lie::TwoLeaders, Lie::InflatedHeight, Lie::InRecovery, Lie::OldSeals]
             .iter()
             .any(|lie| plot.tells(*lie))
         {

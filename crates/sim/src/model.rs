@@ -41,6 +41,8 @@ impl Snapshot {
 
     fn after(&self, round: &Round) -> Verdict<Self> {
         let (header, number) = (round.header.clone(), round.header.number);
+        let is_old = round.inputs.parts.iter().all(|part| part.seal.salt.is_none());
+        require!(P1, is_old || !header.is_v1(), "header {number} leaves its payers open to change");
         let mut credited = self.credited.clone();
         for event in &round.inputs.events {
             let EventKind::Absorbed { number, id, .. } = &event.kind else { continue };

@@ -5,6 +5,7 @@ use headwater_head::Request;
 use headwater_ledger::Flood;
 
 use crate::dice::Dice;
+use crate::schemes::Scheme;
 use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, Verdict, World};
 
 pub struct Outcome {
@@ -16,16 +17,27 @@ pub struct Outcome {
 /// From here on, each world has groups.
 pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
 
+/// From here on, the liars of each world follow a scheme instead.
+pub const FIRST_SCHEME_SEED: u64 = 2_000_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
-    let setup = if seed >= FIRST_GROUP_SEED { setup.with_groups(&mut dice) } else { setup };
+    let scheme = (seed >= FIRST_SCHEME_SEED).then(|| dice.one_of(&Scheme::ALL));
+    let setup = match scheme {
+        Some(scheme) => scheme.fit(setup, &mut dice),
+        None if seed >= FIRST_GROUP_SEED => setup.with_groups(&mut dice),
+        None => setup,
+    };
     if setup.trace {
         println!("seed {seed}: {setup:#?}");
     }
     match World::new(setup, dice.any()) {
         Ok(mut world) => {
-            let verdict = world.live().and_then(|()| world.end());
+            let verdict = match scheme {
+                Some(scheme) => world.suffer(scheme),
+                None => world.live().and_then(|()| world.end()),
+            };
             Outcome { verdict, fingerprint: world.fingerprint(), paths: world.paths }
         }
         Err(violation) => {
@@ -53,7 +65,7 @@ enum Trouble {
 }
 
 impl World {
-    fn live(&mut self) -> Verdict {
+    pub(crate) fn live(&mut self) -> Verdict {
         let troubles = self.draw_troubles();
         self.fund();
         if self.dice.percent(15) {

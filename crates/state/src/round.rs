@@ -1,9 +1,10 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Entry, Hash, HeadEvent, Invalid, Part, Round, RoundInputs, RoundResults, check_spend,
-    lane_order, next_ledger_height, record_hash,
+    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Part, Round, RoundInputs, RoundResults,
+    check_spend, lane_order, next_ledger_height, record_hash,
 };
+use headwater_mutants::mutant;
 
 use crate::checked::{Checked, Sound, recall_checks};
 use crate::records::Charge;
@@ -20,8 +21,34 @@ impl State {
     pub fn execute(
         &mut self,
         parts: Vec<Part>,
+        events: Vec<HeadEvent>,
+        checked: &[&Checked],
+    ) -> Round {
+        // Only a round that all sealed before an upgrade can have been signed before it.
+        let is_old = |part: &Part| part.seal.salt.is_none();
+        let stays_v1 =
+            parts.iter().all(is_old) || (mutant("one-old-seal") && parts.iter().any(is_old));
+        self.run(parts, events, checked, stays_v1)
+    }
+
+    /// As [`Self::execute`], for a round that is logged or certified with `header`. It keeps that
+    /// one's version, as release 0.5 gave version 1 to a round with a single such seal.
+    pub fn execute_again(
+        &mut self,
+        parts: Vec<Part>,
+        events: Vec<HeadEvent>,
+        checked: &[&Checked],
+        header: &Header,
+    ) -> Round {
+        self.run(parts, events, checked, header.is_v1())
+    }
+
+    fn run(
+        &mut self,
+        parts: Vec<Part>,
         mut events: Vec<HeadEvent>,
         checked: &[&Checked],
+        stays_v1: bool,
     ) -> Round {
         let transfers: usize = parts.iter().flat_map(|part| &part.chunks).map(Chunk::count).sum();
         assert_eq!(transfers, checked.len(), "each transfer of a round needs its own check");
@@ -34,7 +61,7 @@ impl State {
 
         let header = &mut self.header;
         let was_version_1 = header.is_v1();
-        header.begin_round(&inputs);
+        header.begin_round(&inputs, stays_v1);
         if was_version_1 && !header.is_v1() {
             self.schedule.leave_version_1();
         }
@@ -49,8 +76,7 @@ impl State {
         Round { header: self.header.clone(), inputs, results }
     }
 
-    /// Runs a round again without checking its signatures; see [`recall_checks`]. The caller
-    /// compares the header with the one it expects.
+    /// As [`Self::execute`], without checking the round's signatures; see [`recall_checks`].
     pub fn replay(&mut self, inputs: RoundInputs) -> Round {
         let checked = recall_checks(&inputs);
         self.execute(inputs.parts, inputs.events, &checked.iter().collect::<Vec<_>>())

@@ -31,7 +31,7 @@ impl Chain {
         let mut headers = vec![header.clone()];
         while header.number < last {
             let number = header.number + 1;
-            header.begin_round(&RoundInputs { number, ..round(true) });
+            header.begin_round(&RoundInputs { number, ..round(true) }, false);
             header.set_applied(Vec::new(), Hash::default);
             headers.push(header.clone());
         }

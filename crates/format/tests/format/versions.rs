@@ -9,18 +9,16 @@ fn next(header: &Header, mut inputs: RoundInputs, clock_ms: u64) -> Header {
     inputs.number = header.number + 1;
     inputs.parts.iter_mut().for_each(|part| part.seal.clock_ms = clock_ms);
     let mut next = header.clone();
-    next.begin_round(&inputs);
+    next.begin_round(&inputs, inputs.parts.iter().all(|part| part.seal.salt.is_none()));
     next
 }
 
 #[test]
-fn one_version_1_seal_keeps_a_round_at_version_1_but_cannot_bring_it_back() {
-    let mut mixed = round(true);
-    mixed.parts[1].seal.salt = None;
+fn a_header_can_stay_at_version_1_but_cannot_go_back_to_it() {
     assert!(Header::first(&manifest()).is_v1());
-    assert!(next(&header(), mixed.clone(), 0).is_v1());
+    assert!(next(&header(), round(false), 0).is_v1());
     let upgraded = next(&header(), round(true), 0);
-    assert!(!upgraded.is_v1() && !next(&upgraded, mixed, 0).is_v1());
+    assert!(!upgraded.is_v1() && !next(&upgraded, round(false), 0).is_v1());
     assert_eq!((upgraded.previous, upgraded.manifest_hash().0), (header().hash(), header().head.0));
 }
 

@@ -95,7 +95,7 @@ impl Executor {
         checked: &[&Checked],
         out: &mut Outbox,
     ) -> (Executed, LogPosition) {
-        let executed = self.run(parts, events, checked);
+        let executed = self.run(|state| state.execute(parts, events, checked));
         let logged_at = out.append(Record::Round(executed.round.clone()));
         (executed, logged_at)
     }
@@ -110,16 +110,17 @@ impl Executor {
         expected: &Header,
         out: &mut Outbox,
     ) -> Option<(Executed, LogPosition)> {
-        let executed = Some(self.run(parts, events, checked));
+        let executed =
+            Some(self.run(|state| state.execute_again(parts, events, checked, expected)));
         let executed = executed.filter(|it| it.round.header == *expected)?;
         let logged_at = out.append(Record::Round(executed.round.clone()));
         Some((executed, logged_at))
     }
 
-    fn run(&mut self, parts: Vec<Part>, events: Vec<HeadEvent>, checked: &[&Checked]) -> Executed {
+    fn run(&mut self, execute: impl FnOnce(&mut State) -> Round) -> Executed {
         let Slot::Ready(state) = &mut self.slot else { panic!("rounds run on a loaded state") };
-        let round: Round = state.execute(parts, events, checked);
-        self.checkpoints.on_executed(checked.len());
+        let round = execute(state);
+        self.checkpoints.on_executed(round.results.ids.len());
         Executed::new(Arc::new(round), state)
     }
 

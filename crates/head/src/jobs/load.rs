@@ -164,7 +164,7 @@ fn replay(
             let (checked, round) = read?;
             let RoundInputs { number, parts, events, .. } = round.inputs.clone();
             let checked: Vec<_> = checked.iter().collect();
-            if state.execute(parts, events, &checked).header != round.header {
+            if state.execute_again(parts, events, &checked, &round.header).header != round.header {
                 return Err(io::Error::other(format!("round {number} of the log does not replay")));
             }
             after_each(state, round);

@@ -13,6 +13,7 @@ mod mass_close;
 mod mutants;
 mod restarts;
 mod rivals;
+mod schemes;
 mod script;
 mod seeds;
 mod sole_honest;

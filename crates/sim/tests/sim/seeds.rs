@@ -1,5 +1,6 @@
 //! Random worlds, from fixed seeds.
 
+use std::ops::Range;
 use std::thread::available_parallelism;
 
 use headwater_sim::{FIRST_GROUP_SEED, Sweep, simulate, sweep};
@@ -56,7 +57,11 @@ fn assert_clean(found: &Sweep) {
 /// A world with groups takes about `cost` times as long as one without.
 fn assert_seeds_pass_and_reach(first: u64, cost: u64, paths: &[&str]) {
     let cores = available_parallelism().map_or(1, |cores| cores.get() as u64);
-    let found = sweep(first..first + LEAST_SEEDS.max(SEEDS_PER_CORE * cores) / cost, None, 10);
+    assert_pass_and_reach(first..first + LEAST_SEEDS.max(SEEDS_PER_CORE * cores) / cost, paths);
+}
+
+pub fn assert_pass_and_reach(seeds: Range<u64>, paths: &[&str]) {
+    let found = sweep(seeds, None, 10);
     assert_clean(&found);
     let missed: Vec<_> = paths.iter().filter(|path| !found.paths.contains_key(**path)).collect();
     assert!(missed.is_empty(), "never reached: {missed:?}");

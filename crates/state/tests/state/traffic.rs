@@ -47,7 +47,7 @@ impl Traffic {
         let height = header.ledger_height + self.rng.random_range(0..2);
         let mut inputs = empty_round(header, height);
         if inputs.number <= self.last_of_version_1 {
-            inputs.parts[0].seal.salt = None;
+            inputs.parts.iter_mut().for_each(|part| part.seal.salt = None);
         }
         if height > header.ledger_height {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());

@@ -1,0 +1,51 @@
+//! Release 0.5 gave version 1 to a round with a single such seal. Those rounds still open.
+
+use headwater_format::{Manifest, Round, SecretKey, decode};
+use headwater_state::State;
+use headwater_store::{FakeDisk, Record, StoreConfig};
+
+use super::*;
+use crate::config::tests::two_members;
+
+/// Run by that release: nine random rounds in which the first member's seals have version 1, and
+/// then three with no such seal.
+const STORED: &[u8] = include_bytes!("mixed-seals.bin");
+const NOW: Now = Now { mono_us: 0, wall_ms: 0 };
+
+fn stored() -> (Manifest, Vec<Arc<Round>>) {
+    decode(STORED).unwrap()
+}
+
+/// A member that has loaded a log with these rounds.
+fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> Member {
+    let disk = Arc::new(FakeDisk::new(0));
+    let opened = headwater_store::open(disk, manifest.head_id(), StoreConfig::default());
+    let (mut log, archive, summary) = opened.unwrap();
+    rounds.iter().for_each(|round| log.append(&[Record::Round(round.clone())]).unwrap());
+    let config = Config { manifest, head_key: SecretKey::from_seed([101; 32]), ..two_members().0 };
+    let mut member = Member::new(config, summary, NOW);
+    for effect in member.poll(NOW) {
+        if let Effect::Run(job) = effect {
+            member.handle(NOW, Event::Done(job.run(&archive)));
+        }
+    }
+    member
+}
+
+#[test]
+fn such_a_round_has_version_2_when_it_first_runs() {
+    let (manifest, rounds) = stored();
+    assert!(rounds[0].header.is_v1());
+    assert!(!State::new(&manifest, 0).replay(rounds[0].inputs.clone()).header.is_v1());
+}
+
+#[test]
+fn logged_and_fetched_rounds_keep_their_version() {
+    let (manifest, rounds) = stored();
+    for logged in [1, 5, rounds.len()] {
+        let mut member = started_on(manifest.clone(), &rounds[..logged]);
+        assert_eq!(member.executor.header(), Some(&rounds[logged - 1].header));
+        member.take_logged(NOW, rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
+        assert_eq!(member.executor.header(), rounds.last().map(|last| &last.header));
+    }
+}

@@ -1,0 +1,27 @@
+//! Random worlds whose liars follow a scheme.
+
+use std::ops::Range;
+
+use headwater_mutants::with_mutant;
+use headwater_sim::{FIRST_SCHEME_SEED, simulate};
+
+use crate::seeds::assert_pass_and_reach;
+
+const PATHS: &[&str] =
+    &["answer: rejected, expired", "answer: refused, stalled", "lie: version 1 seal"];
+const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 240;
+
+fn assert_schemes_catch(rule: &'static str) {
+    let fails = |seed| !matches!(with_mutant(rule, || simulate(seed).verdict), Some(Ok(())));
+    assert!(SEEDS.into_iter().any(fails), "no scheme notices the loss of the rule {rule}");
+}
+
+#[test]
+fn no_scheme_breaks_a_promise() {
+    assert_pass_and_reach(SEEDS, PATHS);
+}
+
+#[test]
+fn one_member_cannot_keep_a_head_at_version_1() {
+    assert_schemes_catch("one-old-seal");
+}
