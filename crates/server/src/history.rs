@@ -113,7 +113,7 @@ impl App {
 }
 
 /// Reads rounds up to a hole in history. Only a hole at the start is an error.
-pub fn until_hole<T>(
+fn until_hole<T>(
     numbers: impl Iterator<Item = u64>,
     read: impl Fn(u64) -> std::result::Result<T, HistoryError>,
 ) -> impl Iterator<Item = std::result::Result<T, HistoryError>> {

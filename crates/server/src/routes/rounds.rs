@@ -7,7 +7,7 @@ use headwater_format::{encode, encoded_len};
 use super::snapshots::await_range;
 use crate::app::{Routes, Shared};
 use crate::extract::{self, Query};
-use crate::history::{numbers, until_hole};
+use crate::history::numbers;
 use crate::problem::Result;
 
 /// A reply ends at the first certificate past this size.
@@ -22,8 +22,12 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
     let (after, saved) = await_range(&app, query).await?;
     app.read_history(move |archive| {
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
-        for round in until_hole(numbers(after, saved), |number| archive.applied_round(number)) {
-            let round = round?;
+        for number in numbers(after, saved) {
+            // Without a certificate there is nothing to give yet, so a hole is then an error.
+            let round = match archive.applied_round(number) {
+                Err(_) if certified > 0 => break,
+                read => read?,
+            };
             let is_certified = round.certificate.is_some();
             bytes += encoded_len(&round);
             rounds.push(round);
