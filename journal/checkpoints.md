@@ -52,6 +52,10 @@ for the restart's sake: 435 bytes, where it was 270. Those figures are worked ou
 
 The log's limit now refuses nothing. It only makes the writer stop waiting for its turns.
 
+A state that grows as fast as the log puts the next checkpoint off, until the interval reaches its cap. The log then outgrows its limit, by
+no more than two intervals, which a test in the simulator asserts. Counting the interval from the last checkpoint's entries would end that, but
+the schedule is part of what stored headers commit to.
+
 `headwater bench workloads/large-state.toml`: 4 members on that machine and its one disk, 30,000 transfers/s, one run each.
 
 | Run | Audit | Saved a second | Refused | p50, ms | p99, ms |

@@ -136,8 +136,12 @@ impl Archive {
         ];
         steps.into_iter().collect::<io::Result<()>>()?;
         self.prune(checkpoint);
-        let bytes = self.catalog().log_bytes();
-        Ok(Usage { bytes, limit_bytes: self.shared.config.history_bytes })
+        Ok(Usage { bytes: self.log_bytes(), limit_bytes: self.shared.config.history_bytes })
+    }
+
+    /// With its indexes, and without spare segments.
+    pub fn log_bytes(&self) -> u64 {
+        self.catalog().log_bytes()
     }
 
     /// What the limit leaves for parts that the object store has too.

@@ -11,9 +11,14 @@ fn log_start(world: &World, node: usize) -> u64 {
     world.nodes[node].archive().expect("the node is up").rounds().start
 }
 
-fn bytes_outside_history(disk: &FakeDisk) -> u64 {
-    let names = disk.list().unwrap().into_iter().filter(|name| !name.starts_with("history/"));
+fn bytes_of(disk: &FakeDisk, counts: impl Fn(&String) -> bool) -> u64 {
+    let names = disk.list().unwrap().into_iter().filter(counts);
     names.map(|name| disk.open(&name).unwrap().size().unwrap()).sum()
+}
+
+/// The segments that hold the log, and their indexes.
+fn log_bytes(world: &World, node: usize) -> u64 {
+    world.nodes[node].archive().expect("the node is up").log_bytes()
 }
 
 fn checkpoint(world: &World) -> u64 {
@@ -279,25 +284,59 @@ fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -
     let mut world = funded()?;
     let mut peaks = Vec::new();
     for _ in 0..5 {
-        let (mut bytes, mut rounds_to_replay) = (0, 0);
+        let (mut in_use, mut on_disk, mut rounds_to_replay) = (0, 0, 0);
         for _ in 0..300 {
             world.use_head(0);
             world.run_errand(0, Errand::Pay);
             world.run_us(60_000)?;
-            bytes = bytes.max(bytes_outside_history(&world.nodes[0].disk));
+            let disk = &world.nodes[0].disk;
+            let checkpoints = bytes_of(disk, |name| name.starts_with("checkpoint-"));
+            in_use = in_use.max(log_bytes(&world, 0) + checkpoints);
+            on_disk = on_disk.max(bytes_of(disk, |name| !name.starts_with("history/")));
             rounds_to_replay = rounds_to_replay.max(world.saved() - checkpoint(&world));
         }
         assert_eq!(world.status_of(0)?.open_transfers, 0);
         world.restart(0)?;
-        peaks.push((bytes, rounds_to_replay));
+        peaks.push((in_use, rounds_to_replay, on_disk));
     }
     assert!(log_start(&world, 0) > world.saved() * 3 / 4);
-    // With its spare segments and the checkpoints.
-    let (bytes, rounds) = (world.setup.store.history_bytes * 3 / 4, peaks[0].1);
-    assert!(peaks.iter().all(|peak| peak.0 <= bytes && peak.1 <= 2 * rounds), "{peaks:?}");
-    // A lap's peak depends on where parts end.
-    assert!(peaks[4].0 <= peaks[0].0.max(peaks[1].0) * 3 / 2, "{peaks:?}");
+    let ((in_use, rounds, _), on_disk) = (peaks[0], world.setup.store.history_bytes * 3 / 4);
+    let is_flat = |it: &(u64, u64, u64)| it.0 <= in_use * 5 / 4 && it.1 <= 2 * rounds;
+    assert!(peaks.iter().all(|peak| is_flat(peak) && peak.2 <= on_disk), "{peaks:?}");
     world.exit(0)
+}
+
+/// A state that grows as fast as the log puts checkpoints off, and the log cannot be cut without one.
+#[test]
+fn a_log_outgrows_its_limit_only_with_the_state_and_comes_back() -> Verdict {
+    /// Two checkpoints' worth of log, each of half as many typical transfers as there are entries.
+    const BYTES_PER_ENTRY: u64 = 2 * 480 / 2;
+    let mut setup = Setup { members: 2, ..Setup::default() };
+    setup.terms.max_entries = 100_000;
+    let (limit, mut world) = (setup.store.history_bytes, World::funded(setup, 1)?);
+    let entries = |world: &World| world.heads[0].model.last_saved().entries.len() as u64;
+    let mut most = 0;
+    while entries(&world) < 8_000 {
+        let split = bulky_chain(&mut world).remove(0);
+        let ticket = world.submit(0, vec![split])[0];
+        world.await_outcome(ticket)?;
+        world.run_us(100_000)?;
+        most = most.max(log_bytes(&world, 0));
+        assert!(most <= limit.max(BYTES_PER_ENTRY * entries(&world)), "{most} bytes");
+    }
+    assert!(most > limit, "{most} bytes are no overshoot");
+    for _ in 0..60 {
+        let chain = bulky_chain(&mut world);
+        let ticket = world.submit(0, chain).pop().unwrap();
+        world.await_outcome(ticket)?;
+        world.run_us(100_000)?;
+        let bytes = log_bytes(&world, 0);
+        assert!(bytes <= BYTES_PER_ENTRY * entries(&world), "{bytes} bytes");
+        if bytes <= limit {
+            return world.exit(0);
+        }
+    }
+    panic!("the log is never cut back to its limit");
 }
 
 #[test]
