@@ -65,6 +65,27 @@ The store crate never talks to it. It lists what it wants, and checks what comes
 The index stays on the disk, or every miss would cost a request for each of its files.
 `object_store` was the only client tried. It is given its key directly, so it asks no environment and no metadata service.
 
+### When the store is not what it was
+
+Version 0.5.0 read each part back before it left the disk, and never looked again. Tests with a mount that came and went, with cut objects
+and with a group each lost parts under a clean status. The choices below were reasoned, and then tested with real processes.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A marker of its own for each data folder | One id for the store | Mates would race to write it, and not every provider has conditional writes. |
+| A store with no marker is adopted only on evidence: it lists this member's parts | Adopting any while no part has left the disk | That takes a bare mount point in a head's first hours. |
+| Only a group's node with `keep_days` gets its own folder | Remembering who uploaded what | Mates cut the very same parts, so both would have "stored" one object. |
+| The same | A folder for every node; or a claim from each, and deleting below the lowest | The first triples what a default group stores. With the second, a mate that has no store blocks deletion for good. |
+| A damaged object's sound blocks come back as a damaged local part | A second path of repair | Filling in and mending then do the rest. |
+| Behind a part that nobody has, a new disk restores nothing | Taking older parts on their certificates | Only the header above ties a part to this member's chain, and a round can be signed anew. Those snapshots get the final answer `history_gone`. |
+
+### Whose clock expires history
+
+It went by header times, capped by the local clock. Half of the members can hold header time back and then let it go, and a limit of 30 days then
+deleted parts that were 8 s old. A part's age is now that of its file. Putting the time into its name would have given mates and peers different
+names for the same bytes. A copy makes a file younger, which only delays deletion. Header time still decides how far back a new disk is
+filled in, as nothing else can, but that deletes nothing.
+
 ## With three members on eight cores
 
 Sixteen members are in the manual. Before those runs:

@@ -47,7 +47,7 @@ where
 pub fn check(path: &Path) -> Result<Setup> {
     let setup = Setup::load(path)?;
     clients(&setup.config)?;
-    Bucket::new(&setup.config.history, setup.manifest.head_id(), setup.member)?;
+    Bucket::new(&setup.config, setup.manifest.head_id(), setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
 }
@@ -78,7 +78,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     {
         tracing::warn!("{warning}");
     }
-    let bucket = Bucket::new(&config.history, manifest.head_id(), member)?;
+    let bucket = Bucket::new(&config, manifest.head_id(), member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     server.reload_tokens_from(&path)?;
     server.watch_certificates(config.dependencies());

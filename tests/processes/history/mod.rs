@@ -1,12 +1,14 @@
 //! History on real members: lost disks, object stores, and a limit on its age.
 
+mod stores;
+
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
-use headwater_client::api::{Condition, ErrorCode, PaymentsQuery, Status};
-use headwater_devnet::{Plan, Ports, Process, wait_for};
+use anyhow::{Context, ensure};
+use headwater_client::api::{Condition, ErrorCode, HistoryStatus, PaymentsQuery, Status};
+use headwater_devnet::{Plan, Ports, Process, Spec, wait_for};
 use headwater_files::{Readers, write_new};
 use headwater_format::{Address, Answer, Body, EntryId, Output, PublicKey, Transfer, encode};
 
@@ -25,12 +27,20 @@ struct Pair {
 impl Pair {
     /// `table` is member 0's `[history]`.
     async fn start(table: impl FnOnce(&Path) -> String) -> Self {
-        let mut spec = spec(2);
+        let mut table = Some(table);
+        Self::start_in(spec(2), |folder, _| table.take().unwrap()(folder)).await
+    }
+
+    /// `table` gets each machine of member 0, and its folder.
+    async fn start_in(mut spec: Spec, mut table: impl FnMut(&Path, usize) -> String) -> Self {
         (spec.history_mib, spec.terms.checkpoint_transfers) = (Some(16), 200);
         let net = Net::lay_out(Plan::new(spec).unwrap());
-        let config = net.folder(member(0)).join("node.toml");
-        let text = std::fs::read_to_string(&config).unwrap();
-        std::fs::write(config, format!("{text}\n{}", table(&net.folder(member(0))))).unwrap();
+        for machine in net.plan().machines(member(0)) {
+            let folder = net.machine_folder(machine.machine_id());
+            let text = std::fs::read_to_string(folder.join("node.toml")).unwrap();
+            let text = format!("{text}\n{}", table(&folder, machine.machine));
+            std::fs::write(folder.join("node.toml"), text).unwrap();
+        }
         net.start_ledger().await.unwrap();
         net.start_members().unwrap();
         net.fund().await;
@@ -110,8 +120,15 @@ impl Pair {
         wait_for(Some(self.net.member(member(index))), ask).await.unwrap();
     }
 
-    /// Member 0 loses its disk, and member 1 its history, so only the store has the first transfer.
     async fn assert_restored_from_store(&mut self) {
+        self.store_all_that_the_logs_lack().await;
+        self.lose_all_but_the_store();
+        for index in [0, 1] {
+            self.assert_remembers(index).await;
+        }
+    }
+
+    async fn store_all_that_the_logs_lack(&mut self) {
         self.outgrow_the_logs().await;
         self.trade_until(|pair| pair.has_first(0, ".stored") && !pair.has_first(0, ".part")).await;
         self.assert_remembers(0).await;
@@ -121,14 +138,15 @@ impl Pair {
             stored.iter().any(|path| name(path) > &*format!("{written:012}"))
         })
         .await;
+    }
+
+    /// Member 0 loses its disk, and member 1 its history, so only the store has the first transfer.
+    fn lose_all_but_the_store(&self) {
         let net = &self.net;
         net.members().for_each(|(_, process)| process.kill());
         std::fs::remove_dir_all(net.data_folder(member(0))).unwrap();
         std::fs::remove_dir_all(net.data_folder(member(1)).join("history")).unwrap();
         net.members().for_each(|(_, process)| process.start().unwrap());
-        for index in [0, 1] {
-            self.assert_remembers(index).await;
-        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! One member's place in an object store. Every call ends in time, and none is trusted.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::RefCell, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
@@ -15,6 +15,7 @@ use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, Retry
 use tokio::time::timeout;
 
 use super::config::{HistoryConfig, S3Config};
+use crate::Config;
 
 /// A call may take this long, and as long again for each mebibyte.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,10 +28,22 @@ enum Kind {
     S3(Arc<dyn ObjectStore>),
 }
 
-#[derive(Clone)]
 pub struct Bucket {
-    kind: Kind,
-    prefix: Path,
+    config: HistoryConfig,
+    kind: RefCell<Kind>,
+    /// The member's, which the nodes of a group share.
+    shared: Path,
+    /// The one that this node writes to, and then any other that it reads.
+    folders: Vec<Path>,
+}
+
+/// An object with the name of a part.
+pub struct Listed {
+    pub part: PartName,
+    pub has_its_size: bool,
+    /// It is in the folder that this node writes to.
+    pub is_own: bool,
+    pub written_ms: u64,
 }
 
 /// Gives the library a client with this project's rules for TLS and redirects.
@@ -65,6 +78,7 @@ fn s3(config: &S3Config) -> Result<Kind> {
         .with_access_key_id(id)
         .with_secret_access_key(secret)
         .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+        .with_disable_bulk_delete(true)
         .with_http_connector(Connector(client));
     Ok(Kind::S3(Arc::new(store.build().context("`history.s3`")?)))
 }
@@ -79,14 +93,32 @@ fn patience(bytes: u64) -> Duration {
 
 impl Bucket {
     /// Touches neither the network nor the folder.
-    pub fn new(config: &HistoryConfig, head: HeadId, member: usize) -> Result<Option<Self>> {
+    pub fn new(node: &Config, head: HeadId, member: usize) -> Result<Option<Self>> {
+        let config = node.history.clone();
         let kind = config.s3.as_ref().map(s3).transpose()?;
-        let prefix = Path::from(format!("{head}/member-{member}"));
-        Ok(kind.or(config.folder.clone().map(Kind::Folder)).map(|kind| Self { kind, prefix }))
+        let Some(kind) = kind.or(config.folder.clone().map(Kind::Folder)) else { return Ok(None) };
+        let shared = Path::from(format!("{head}/member-{member}"));
+        let own = node.group.as_ref().map(|group| format!("{shared}-{}", group.name));
+        let mut folders: Vec<_> = [shared.clone()].into_iter().chain(own.map(Path::from)).collect();
+        // Mates can write the very same parts, so a node that deletes keeps its own apart.
+        if config.keep_days.is_some() {
+            folders.reverse();
+        }
+        Ok(Some(Self { config, kind: RefCell::new(kind), shared, folders }))
+    }
+
+    pub fn keep_ms(&self) -> Option<u64> {
+        self.config.keep_ms()
+    }
+
+    /// Reads the access key's file again. After an error the old key stays.
+    pub fn reload_key(&self) -> Result<()> {
+        self.config.s3.iter().try_for_each(|config| s3(config).map(|it| _ = self.kind.replace(it)))
     }
 
     async fn store(&self) -> Result<Arc<dyn ObjectStore>> {
-        match self.kind.clone() {
+        let kind = self.kind.borrow().clone();
+        match kind {
             Kind::S3(store) => Ok(store),
             Kind::Folder(path) => {
                 let opened = tokio::task::spawn_blocking(|| LocalFileSystem::new_with_prefix(path));
@@ -95,20 +127,56 @@ impl Bucket {
         }
     }
 
-    fn path(&self, name: impl ToString) -> Path {
-        self.prefix.clone().join(name.to_string())
+    fn own_path(&self, name: impl ToString) -> Path {
+        self.folders[0].clone().join(name.to_string())
+    }
+
+    pub fn marker_path(&self, name: &str) -> Path {
+        self.shared.clone().join(name)
     }
 
     pub async fn put(&self, name: impl ToString, bytes: Vec<u8>) -> Result<()> {
-        let (path, patience) = (self.path(name), patience(bytes.len() as u64));
+        self.write(self.own_path(name), bytes).await
+    }
+
+    pub async fn put_marker(&self, name: &str) -> Result<()> {
+        self.write(self.marker_path(name), Vec::new()).await
+    }
+
+    pub async fn has_marker(&self, name: &str) -> Result<bool> {
+        Ok(self.read(self.marker_path(name), None, 0).await?.is_some())
+    }
+
+    /// None if there is no such part.
+    pub async fn get(&self, part: PartName, bytes: Range<u64>) -> Result<Option<Vec<u8>>> {
+        let length = bytes.end - bytes.start;
+        let range = Some(bytes).filter(|_| length < part.bytes());
+        for folder in &self.folders {
+            let path = folder.clone().join(part.to_string());
+            if let Some(found) = self.read(path, range.clone(), length).await? {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn get_whole(&self, part: PartName) -> Result<Option<Vec<u8>>> {
+        self.get(part, 0..part.bytes()).await
+    }
+
+    async fn write(&self, path: Path, bytes: Vec<u8>) -> Result<()> {
+        let patience = patience(bytes.len() as u64);
         within(patience, async { Ok(_ = self.store().await?.put(&path, bytes.into()).await?) })
             .await
     }
 
-    /// None if there is no such part. It reads no more than it asked for.
-    pub async fn get(&self, part: PartName, bytes: Range<u64>) -> Result<Option<Vec<u8>>> {
-        let (path, length) = (self.path(part), bytes.end - bytes.start);
-        let range = Some(bytes).filter(|_| length < part.bytes());
+    /// It stops reading once it has more than `length`.
+    async fn read(
+        &self,
+        path: Path,
+        range: Option<Range<u64>>,
+        length: u64,
+    ) -> Result<Option<Vec<u8>>> {
         within(patience(length), async {
             let options = GetOptions::new().with_range(range);
             let mut chunks = match self.store().await?.get_opts(&path, options).await {
@@ -126,22 +194,30 @@ impl Bucket {
         .await
     }
 
-    /// Sorted.
-    pub async fn list(&self) -> Result<Vec<PartName>> {
-        let store = within(PATIENCE, self.store()).await?;
-        let (mut objects, mut parts) = (store.list(Some(&self.prefix)), Vec::new());
-        while let Some(object) =
-            within(LISTING_PATIENCE, async { Ok(objects.try_next().await?) }).await?
-        {
-            parts.extend(object.location.filename().and_then(PartName::parse));
+    pub async fn list(&self) -> Result<Vec<Listed>> {
+        let (store, mut listed) = (within(PATIENCE, self.store()).await?, Vec::new());
+        for folder in &self.folders {
+            let mut objects = store.list(Some(folder));
+            while let Some(object) =
+                within(LISTING_PATIENCE, async { Ok(objects.try_next().await?) }).await?
+            {
+                listed.extend(object.location.filename().and_then(PartName::parse).map(|part| {
+                    Listed {
+                        part,
+                        has_its_size: object.size == part.bytes(),
+                        is_own: *folder == self.folders[0],
+                        written_ms: object.last_modified.timestamp_millis().max(0) as u64,
+                    }
+                }));
+            }
         }
-        parts.sort();
-        Ok(parts)
+        Ok(listed)
     }
 
+    /// Only from the folder that this node writes to.
     pub async fn delete(&self, part: PartName) -> Result<()> {
         within(PATIENCE, async {
-            match self.store().await?.delete(&self.path(part)).await {
+            match self.store().await?.delete(&self.own_path(part)).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(()),
                 deleted => Ok(deleted?),
             }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 const DAY_MS: f64 = 24.0 * 3_600_000.0;
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Debug, Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HistoryConfig {
     pub keep_days: Option<f64>,
@@ -15,7 +15,7 @@ pub struct HistoryConfig {
     pub s3: Option<S3Config>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct S3Config {
     pub endpoint: String,

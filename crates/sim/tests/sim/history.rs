@@ -26,6 +26,38 @@ pub fn long_past(setup: Setup) -> Verdict<(World, Vec<(Transfer, Answer)>)> {
     Ok((world, paid))
 }
 
+#[test]
+fn members_that_hold_header_time_back_get_no_history_deleted() -> Verdict {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    let mut world = World::funded(Setup { members: 4, liars: 2, ..Setup::default() }, 1)?;
+    let header_ms = |world: &World| world.heads[0].model.last_saved().header.time_ms;
+    let now_ms = header_ms(&world);
+    // Forty days pass, which the liars do not admit.
+    let later_ms = now_ms + 40 * DAY_MS;
+    let jump = |node| Fault::ClockJump { node, by_ms: 40 * DAY_MS as i64 };
+    world.nodes[0].disk.set_clock_ms(later_ms);
+    [0, 1].into_iter().try_for_each(|node| world.inject(jump(node)))?;
+    let trade_for_parts = |world: &mut World| {
+        let last = world.saved();
+        while world.nodes[0].archive().unwrap().rounds().start <= last + 40 {
+            world.trade(4)?;
+        }
+        Ok(())
+    };
+    trade_for_parts(&mut world)?;
+    assert!(header_ms(&world) < now_ms + DAY_MS, "the liars hold time back");
+    [2, 3].into_iter().try_for_each(|node| world.inject(jump(node)))?;
+    trade_for_parts(&mut world)?;
+
+    let archive = world.nodes[0].archive().unwrap().clone();
+    archive.expire_history(header_ms(&world), 30 * DAY_MS);
+    assert_eq!(archive.history_from(), 1);
+    world.require_whole_history(0)?;
+    archive.expire_history(later_ms + 30 * DAY_MS, 30 * DAY_MS);
+    assert!(archive.history_from() > 1);
+    Ok(())
+}
+
 fn has_hole(world: &World, node: usize) -> bool {
     world.nodes[node].archive().is_some_and(|archive| archive.newest_hole().is_some())
 }

@@ -31,6 +31,7 @@ struct Medium {
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
     capacity_bytes: Option<u64>,
+    clock_ms: u64,
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +41,7 @@ struct Content {
     lost: Unsynced,
     unsynced: Unsynced,
     handles: usize,
+    written_ms: u64,
 }
 
 /// A creation, a rename or a removal, each of which is atomic.
@@ -188,6 +190,7 @@ impl FakeDisk {
             fail_from_write: None,
             fail_next_sync: false,
             capacity_bytes: None,
+            clock_ms: 0,
         })))
     }
 
@@ -257,6 +260,11 @@ impl FakeDisk {
     /// A write that would take the files past this size fails. None lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// The time of every write from now on.
+    pub fn set_clock_ms(&self, clock_ms: u64) {
+        self.0.lock().clock_ms = clock_ms;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -343,6 +351,11 @@ impl Disk for FakeDisk {
         Ok(medium.capacity_bytes.map_or(u64::MAX, free))
     }
 
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        let medium = self.0.lock();
+        Ok(medium.contents[&medium.inode(name)?].written_ms)
+    }
+
     fn secret(&self) -> u64 {
         self.0.lock().rng.random()
     }
@@ -371,7 +384,9 @@ impl FakeFile {
             if medium.capacity_bytes.is_some_and(overflows) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            medium.contents.entry(self.inode).or_default().unsynced.0.push(change);
+            let content = medium.contents.entry(self.inode).or_default();
+            content.unsynced.0.push(change);
+            content.written_ms = medium.clock_ms;
             Ok(())
         })
     }

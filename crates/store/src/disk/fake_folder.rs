@@ -57,6 +57,10 @@ impl Disk for FakeFolder {
         self.disk.free_bytes()
     }
 
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        self.disk.written_ms(&self.path(name))
+    }
+
     fn secret(&self) -> u64 {
         self.disk.secret()
     }

@@ -27,6 +27,8 @@ pub trait Disk: Send + Sync {
     /// A directory inside this one. It is made with its first file.
     fn folder(&self, name: &str) -> Arc<dyn Disk>;
     fn free_bytes(&self) -> io::Result<u64>;
+    /// When that file was last written, by this machine's clock.
+    fn written_ms(&self, name: &str) -> io::Result<u64>;
     /// A number that nobody outside this machine can guess.
     fn secret(&self) -> u64;
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::real::{RealFile, list_names};
+use super::real::{RealFile, list_names, written_ms};
 use super::{Disk, DiskFile};
 
 /// Takes no lock, and refuses every change.
@@ -55,6 +55,10 @@ impl Disk for ReadOnlyDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(0)
+    }
+
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        written_ms(&self.path.join(name))
     }
 
     fn secret(&self) -> u64 {

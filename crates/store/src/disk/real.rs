@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use headwater_files::Readers;
 
@@ -71,6 +72,11 @@ pub(super) fn list_names(path: &Path, is_inner: bool) -> io::Result<Vec<String>>
     Ok(names)
 }
 
+pub(super) fn written_ms(path: &Path) -> io::Result<u64> {
+    let since = fs::metadata(path)?.modified()?.duration_since(UNIX_EPOCH);
+    Ok(since.map_or(0, |since| since.as_millis() as u64))
+}
+
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         list_names(&self.path, self.is_inner)
@@ -109,6 +115,10 @@ impl Disk for RealDisk {
         let space =
             rustix::fs::statvfs(&self.path).or_else(|_| rustix::fs::fstatvfs(&self.lock))?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        written_ms(&self.path.join(name))
     }
 
     fn secret(&self) -> u64 {

@@ -77,6 +77,10 @@ impl Disk for SlowDisk {
         self.inner.free_bytes()
     }
 
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        self.inner.written_ms(name)
+    }
+
     fn secret(&self) -> u64 {
         self.inner.secret()
     }

@@ -6,7 +6,8 @@ use headwater_api::HistoryStatus;
 
 use super::HistoryError;
 use super::holdings::intersection;
-use crate::Archive;
+use super::part::{PartName, STORED_SUFFIX};
+use crate::{Archive, is_damage};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
@@ -34,20 +35,32 @@ impl Archive {
         time_ms.map_or_else(|error| error, |time_ms| HistoryError::Gone { first, time_ms })
     }
 
-    /// Drops the parts that are all older than `keep_ms`, by this machine's clock and by the head's.
+    /// Drops the parts that this disk has had for over `keep_ms`, if the head's clock agrees. That
+    /// clock alone is not enough, as half of the members can hold it back.
     ///
-    /// One part that starts before then always stays, so every start finds the same limit again.
+    /// One part that starts before the limit always stays. So every start finds the same limit
+    /// again, and a new disk is filled in only that far back.
     pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
         let history = self.history();
         *history.keep_ms.lock() = Some(keep_ms);
-        let mut holdings = history.holdings.lock();
+        let holdings = history.holdings.lock();
         let newest_ms = holdings.parts_from(0).next_back().map_or(0, |part| part.first_ms());
         let limit_ms = now_ms.min(newest_ms).saturating_sub(keep_ms);
         let old: Vec<_> =
             holdings.parts_from(0).take_while(|it| it.first_ms() < limit_ms).collect();
-        let Some(first) = old.last().map(|oldest_kept| oldest_kept.rounds().start) else { return };
-        holdings.expire_before(first);
         drop(holdings);
+        let is_recent = |part: &&PartName| {
+            let written_ms = history.disk.written_ms(&part.to_string());
+            let written_ms =
+                written_ms.or_else(|_| history.disk.written_ms(&part.with(STORED_SUFFIX)));
+            match written_ms {
+                Ok(written_ms) => written_ms.saturating_add(keep_ms) > now_ms,
+                Err(error) => !is_damage(&error),
+            }
+        };
+        let oldest_kept = old.iter().find(is_recent).or(old.last());
+        let Some(first) = oldest_kept.map(|part| part.rounds().start) else { return };
+        history.holdings.lock().expire_before(first);
         old.into_iter()
             .filter(|it| it.rounds().end <= first)
             .for_each(|it| history.remove_part(it));

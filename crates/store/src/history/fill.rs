@@ -180,8 +180,7 @@ impl Archive {
         let secret = history.index().secret();
         rounds.iter().zip(&ids).for_each(|(round, ids)| post(secret, round, ids, &mut postings));
         self.shared.config.require_room(&*history.disk)?;
-        files::write_in_steps(&*history.disk.create(draft)?, 0, bytes)?;
-        history.disk.rename(draft, &part.to_string())?;
+        history.write_whole(draft, &part.to_string(), bytes)?;
         history.disk.sync_directory()?;
         self.publish_part(part, "draft-adopted-index", postings).map(|()| Filled::Some)
     }

@@ -95,6 +95,15 @@ impl Holdings {
         is_sound
     }
 
+    /// The object store does not have it after all.
+    pub fn note_unstored(&mut self, part: PartName) {
+        self.stored.set(part, false);
+        if !self.local.has(part) {
+            self.note_damage(part, part.rounds());
+            self.unfetchable.remove(part.rounds());
+        }
+    }
+
     pub fn remove(&mut self, part: PartName) {
         self.withdraw(part, part.rounds());
         self.parts.remove(&part);

@@ -17,6 +17,7 @@ mod remote;
 mod repair;
 mod run;
 mod share;
+mod stored;
 mod write;
 
 use std::collections::BTreeMap;
@@ -88,6 +89,7 @@ pub(crate) struct History {
     /// The next block to check.
     scrubbing: Mutex<Option<(PartName, usize)>>,
     remote: Mutex<remote::Remote>,
+    store_marker: Mutex<Option<String>>,
     /// The operator's limit on history's age.
     keep_ms: Mutex<Option<u64>>,
     /// By task.
@@ -118,12 +120,19 @@ impl History {
             filling: Mutex::default(),
             scrubbing: Mutex::default(),
             remote: Mutex::default(),
+            store_marker: Mutex::new(names.iter().find(|it| stored::is_marker(it)).cloned()),
             keep_ms: Mutex::default(),
             troubles: Mutex::default(),
             disk,
         };
         leftovers.iter().filter(|_| is_synced).for_each(|name| history.discard(name));
         Ok(history)
+    }
+
+    /// The name lasts once the folder is synced.
+    fn write_whole(&self, draft: &str, name: &str, bytes: &[u8]) -> io::Result<()> {
+        files::write_in_steps(&*self.disk.create(draft)?, 0, bytes)?;
+        self.disk.rename(draft, name)
     }
 
     /// If this fails, the next start finds the file again.

@@ -61,6 +61,15 @@ impl PartName {
         self.bytes
     }
 
+    /// Whether these are the very bytes of this part.
+    pub fn is_name_of(&self, bytes: &[u8]) -> bool {
+        self.table_in(bytes).is_some()
+    }
+
+    pub(super) fn table_in(&self, bytes: &[u8]) -> Option<Table> {
+        check_part(bytes).ok().filter(|table| table.is_of(*self))
+    }
+
     pub(super) fn first_ms(&self) -> u64 {
         self.first_ms
     }
@@ -242,7 +251,7 @@ pub fn encode_part(rounds: &[AppliedRound]) -> io::Result<(PartName, Vec<u8>)> {
 }
 
 /// The table of a whole part, once every byte of it has passed its hash.
-pub(super) fn check_part(bytes: &[u8]) -> io::Result<Table> {
+fn check_part(bytes: &[u8]) -> io::Result<Table> {
     if !bytes.starts_with(MAGIC) {
         return Err(damaged("it is damaged, or from a newer headwater"));
     }

@@ -7,8 +7,8 @@ use std::{io, num::NonZero, ops::Range, sync::Arc};
 use lru::LruCache;
 
 use super::History;
-use super::part::{PartName, STORED_SUFFIX, Table, check_part};
-use crate::{Archive, files};
+use super::part::{PartName, STORED_SUFFIX, Table};
+use crate::Archive;
 
 /// Fetched together: about a mebibyte.
 const GROUP_BLOCKS: usize = 16;
@@ -167,12 +167,13 @@ impl Archive {
     /// Takes what the object store gave back for `part`. False unless that is the very part. Only
     /// here does a part leave the disk.
     pub fn on_read_back(&self, part: PartName, bytes: &[u8]) -> io::Result<bool> {
-        let Some(table) = check_part(bytes).ok().filter(|table| table.is_of(part)) else {
-            return Ok(false);
-        };
+        let Some(table) = part.table_in(bytes) else { return Ok(false) };
         let (history, room, draft) = (self.history(), self.room_for_parts(), "draft-stored");
-        files::write_in_steps(&*history.disk.create(draft)?, 0, &table.encode())?;
-        history.disk.rename(draft, &part.with(STORED_SUFFIX))?;
+        let name = part.with(STORED_SUFFIX);
+        // The file's age will be the part's.
+        if history.disk.open(&name).and_then(|file| Table::read(&*file, part)).is_err() {
+            history.write_whole(draft, &name, &table.encode())?;
+        }
         history.disk.sync_directory()?;
         // The index could only be made from the store, which may be away by then.
         let is_indexed = history.index().covers(&part.rounds());

@@ -139,6 +139,44 @@ fn history_expires_only_when_both_clocks_agree() {
 }
 
 #[test]
+fn a_part_stays_until_this_disk_has_had_it_for_long_enough() {
+    let (head, written_ms, keep_ms) = (Head::busy(), 1_000_000, 300);
+    head.disk.set_clock_ms(written_ms);
+    let past = Past::new(head, 600);
+    let (archive, parts) = (&past.head.archive, files(&past.head, ".part"));
+    archive.expire_history(written_ms + keep_ms - 1, keep_ms);
+    assert_eq!((archive.history_from(), files(&past.head, ".part")), (1, parts));
+    past.assert_whole(archive);
+    archive.expire_history(written_ms + keep_ms, keep_ms);
+    assert!(archive.history_from() > 1);
+}
+
+#[test]
+fn a_part_that_the_store_has_lost_is_made_whole_and_stored_again() {
+    let past = Past::new(Head::busy(), 200);
+    let damages: [fn(&mut Vec<u8>); 3] = [Vec::clear, |it| it[40] ^= 1, |it| _ = it.pop()];
+    for (number, damage) in damages.into_iter().enumerate() {
+        let own = past.head.copy();
+        let mut bucket = upload(&own.archive);
+        let (part, mut bytes) = bucket.pop_first().unwrap();
+        assert!(own.archive.on_examined(part, &bytes).unwrap());
+        damage(&mut bytes);
+        assert!(!own.archive.on_examined(part, &bytes).unwrap());
+        assert!(!own.archive.has_stored(&part.rounds()));
+        // All blocks are sound if only the table is cut.
+        assert_eq!(own.archive.wanted_history(), (number < 2).then(|| part.rounds()));
+        download(&own.archive, &bucket);
+        for _ in 0..2 {
+            fill(&past.head.archive, &own.archive);
+            download(&own.archive, &bucket);
+        }
+        own.keep_up();
+        upload(&own.archive);
+        assert!(own.archive.has_stored(&part.rounds()) && !own.archive.lacks_any(&part.rounds()));
+    }
+}
+
+#[test]
 fn a_full_disk_is_forecast_stops_the_log_in_time_and_loses_nothing() {
     let mut past = Past::new(Head::busy(), 200);
     let (now_ms, used) = (past.head.state.header().time_ms, past.head.disk.used_bytes());

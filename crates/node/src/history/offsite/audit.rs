@@ -1,0 +1,113 @@
+//! Compares the store with what this member believes it has, and deletes what is of no more use.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use headwater_files::pretty_json;
+use headwater_store::PartName;
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::{LOOK_AROUND, Offsite};
+use crate::clock;
+
+const BETWEEN_AUDITS: Duration = Duration::from_secs(24 * 3600);
+/// With a limit on history's age, so that objects outlive it by little.
+const AUDITS_PER_LIMIT: u64 = 100;
+
+#[derive(Default)]
+pub struct Findings {
+    /// None for at once.
+    pub next_audit: Option<Instant>,
+    /// Stored parts that the store did not show or give.
+    pub suspects: BTreeSet<PartName>,
+    /// Objects to delete once others hold their rounds.
+    pub damaged: BTreeSet<PartName>,
+    /// Parts that the store has lost, until their rounds are at hand again.
+    lost: Vec<PartName>,
+}
+
+impl Offsite {
+    pub(super) async fn keep_auditing(&self) {
+        self.repeat("keeping history", async || {
+            if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
+                self.audit().await?;
+            }
+            let suspect = self.findings.borrow().suspects.first().copied();
+            match suspect {
+                Some(part) => self.examine(part).await?,
+                None => self.delete_replaced().await?,
+            }
+            self.report_lost();
+            Ok(suspect.is_some())
+        })
+        .await;
+    }
+
+    async fn audit(&self) -> Result<()> {
+        self.require_own_store().await?;
+        // In this order, as parts are stored meanwhile.
+        let (stored, listed) = (self.archive.stored_parts(), self.bucket.list().await?);
+        let (whole, cut): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.has_its_size);
+        let whole: BTreeSet<_> = whole.into_iter().map(|it| it.part).collect();
+        let missing = stored.into_iter().map(|(part, _)| part).filter(|it| !whole.contains(it));
+        self.findings.borrow_mut().suspects.extend(missing);
+        self.findings.borrow_mut().damaged.extend(cut.into_iter().map(|it| it.part));
+
+        // With it, the folder is an archive.
+        self.bucket.put("manifest.json", pretty_json(&self.manifest).into()).await?;
+        let mut gap = BETWEEN_AUDITS;
+        if let Some(keep_ms) = self.bucket.keep_ms() {
+            gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
+            let first = self.archive.expired_before();
+            let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
+            // A new disk has only the head's clock to go by, so the object must be old too.
+            for object in listed.iter().filter(|it| it.is_own && it.written_ms <= limit_ms) {
+                if object.part.rounds().end <= first {
+                    self.bucket.delete(object.part).await?;
+                }
+            }
+        }
+        self.findings.borrow_mut().next_audit = Some(Instant::now() + gap);
+        Ok(())
+    }
+
+    async fn examine(&self, part: PartName) -> Result<()> {
+        let found = self.get_from_own_store(part).await?;
+        let (exists, remains) = (found.is_some(), found.unwrap_or_default());
+        let is_kept = self.on_disk(move |archive| archive.on_examined(part, &remains)).await?;
+        let mut findings = self.findings.borrow_mut();
+        findings.suspects.remove(&part);
+        if !is_kept {
+            warn!(
+                "{part} is gone or damaged there: the object store gets it again if anyone has it"
+            );
+            findings.lost.push(part);
+            findings.damaged.extend(exists.then_some(part));
+        }
+        Ok(())
+    }
+
+    async fn delete_replaced(&self) -> Result<()> {
+        let damaged = self.findings.borrow().damaged.clone();
+        for part in damaged.into_iter().filter(|part| self.archive.has_stored(&part.rounds())) {
+            // The sound part may have taken its place.
+            if self.get_from_own_store(part).await?.is_some_and(|it| !part.is_name_of(&it)) {
+                self.bucket.delete(part).await?;
+            }
+            self.findings.borrow_mut().damaged.remove(&part);
+        }
+        Ok(())
+    }
+
+    fn report_lost(&self) {
+        let lost = &mut self.findings.borrow_mut().lost;
+        lost.retain(|part| self.archive.lacks_any(&part.rounds()));
+        let count = lost.len();
+        let error = lost.first().map(|first| {
+            anyhow!("nobody has sent {count} parts that it has lost, among them {first}")
+        });
+        self.report("giving history back", error.as_ref());
+    }
+}

@@ -1,0 +1,59 @@
+//! Tells this member's store from a bare mount point, or from another bucket.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use headwater_store::PartName;
+
+use super::Offsite;
+
+impl Offsite {
+    /// None if the very store that this member relies on lacks the part.
+    pub(super) async fn get_from_own_store(&self, part: PartName) -> Result<Option<Vec<u8>>> {
+        // A mount may come or go at any time.
+        self.require_own_store().await?;
+        let found = self.bucket.get_whole(part).await.with_context(|| part.to_string())?;
+        self.require_own_store().await.map(|()| found)
+    }
+
+    pub(super) async fn require_own_store(&self) -> Result<()> {
+        let _alone = self.marking.lock().await;
+        let known = self.archive.store_marker();
+        if let Some(name) = &known
+            && self.bucket.has_marker(name).await?
+        {
+            return Ok(());
+        }
+        let may_adopt = self.may_adopt(known.is_some()).await?;
+        // A new name, so that the store that is given up no longer passes.
+        let name = known.clone().filter(|_| !may_adopt);
+        let name = name.unwrap_or_else(|| self.archive.draw_store_marker());
+        let path = self.bucket.marker_path(&name);
+        if may_adopt {
+            self.bucket.put_marker(&name).await?;
+            self.findings.borrow_mut().next_audit = None;
+        }
+        if known.as_ref() != Some(&name) {
+            self.on_disk(move |archive| archive.set_store_marker(&name)).await?;
+        }
+        ensure!(
+            may_adopt,
+            "it is not the store that this member's history went to, so nothing leaves the disk. \
+             Mount that one, or copy all of it here. If it is lost, make an empty object {path}"
+        );
+        Ok(())
+    }
+
+    /// Whether a store with no marker shows that it is this member's, or is the first that it meets.
+    async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
+        let listed: BTreeSet<_> = self.bucket.list().await?.iter().map(|it| it.part).collect();
+        let stored = self.archive.stored_parts().into_iter();
+        let (there, missing): (Vec<_>, Vec<_>) =
+            stored.filter(|(_, has_left)| *has_left).partition(|(part, _)| listed.contains(part));
+        Ok(match knows_another {
+            true => missing.is_empty() && !listed.is_empty(),
+            // A folder from before there were markers may rely on a store all the same.
+            false => missing.is_empty() || !there.is_empty(),
+        })
+    }
+}

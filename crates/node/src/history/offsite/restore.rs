@@ -1,0 +1,87 @@
+//! Fills holes in history with whole parts from the store.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use headwater_store::{Filled, PartName};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::Offsite;
+
+/// For the download of a header that a part is checked against.
+const HEADER_WAIT: Duration = Duration::from_millis(200);
+const HEADER_TRIES: usize = 25;
+/// A store may be mounted, or be given an object, late. So a listing lasts only this long, or as
+/// many times longer than it took.
+const LISTING_LIFE: Duration = Duration::from_secs(10);
+const LISTING_LIFE_FACTOR: u32 = 1000;
+
+struct Listing {
+    /// Those that may be sound.
+    parts: Vec<PartName>,
+    expires: Instant,
+}
+
+impl Offsite {
+    pub(super) async fn keep_restoring(&self) {
+        let mut listing = None;
+        self.repeat("restoring", async || {
+            let Some(hole) = self.archive.newest_hole() else {
+                listing = None;
+                self.archive.object_store_cannot_give(0..0, false);
+                return Ok(false);
+            };
+            let restored = self.restore_newest(hole, &mut listing).await;
+            restored.inspect_err(|_| self.archive.object_store_cannot_give(0..u64::MAX, false))
+        })
+        .await;
+    }
+
+    /// False if the store has nothing for the end of the hole.
+    async fn restore_newest(&self, hole: Range<u64>, kept: &mut Option<Listing>) -> Result<bool> {
+        let mut listing = match kept.take().filter(|it| it.expires > Instant::now()) {
+            Some(listing) => listing,
+            None => self.list_whole().await?,
+        };
+        let newest = listing.parts.iter().filter(|part| part.rounds().start < hole.end);
+        let newest = newest.copied().max_by_key(|part| part.rounds().end);
+        let stored_until = newest.map_or(0, |part| part.rounds().end);
+        match newest.filter(|_| stored_until >= hole.end) {
+            Some(part) => {
+                if let Some(why) = self.restore(part).await.with_context(|| part.to_string())? {
+                    warn!(%part, why, "the object store's part is of no use, and is passed over");
+                    listing.parts.retain(|other| *other != part);
+                    self.findings.borrow_mut().damaged.insert(part);
+                }
+            }
+            None => {
+                self.require_own_store().await?;
+                self.archive.object_store_cannot_give(stored_until..hole.end, true);
+            }
+        }
+        *kept = Some(listing);
+        Ok(stored_until >= hole.end)
+    }
+
+    async fn list_whole(&self) -> Result<Listing> {
+        let began = Instant::now();
+        let whole = self.bucket.list().await?.into_iter().filter(|it| it.has_its_size);
+        let life = LISTING_LIFE.max(began.elapsed() * LISTING_LIFE_FACTOR);
+        Ok(Listing { parts: whole.map(|it| it.part).collect(), expires: began + life })
+    }
+
+    /// Some reason if the object is not that part of this member's history.
+    async fn restore(&self, part: PartName) -> Result<Option<String>> {
+        let bytes = Arc::new(self.bucket.get_whole(part).await?.context("it is gone")?);
+        for _ in 0..HEADER_TRIES {
+            let (manifest, bytes) = (self.manifest.clone(), bytes.clone());
+            match self.on_disk(move |archive| archive.adopt_part(&manifest, part, &bytes)).await? {
+                Filled::False(why) => return Ok(Some(why)),
+                Filled::Later => sleep(HEADER_WAIT).await,
+                Filled::Some | Filled::Nothing => return Ok(None),
+            }
+        }
+        bail!("this member has no header to check it against")
+    }
+}

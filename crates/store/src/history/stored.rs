@@ -1,0 +1,108 @@
+//! What this member relies on its object store for, and what to do when the store has lost it.
+
+use std::{io, ops::Range};
+
+use rangemap::RangeSet;
+
+use super::History;
+use super::holdings::covers;
+use super::part::{PartName, STORED_SUFFIX};
+use crate::Archive;
+
+/// An empty file of such a name, here and in the store, says that the two belong together.
+const MARKER_PREFIX: &str = "store-";
+
+pub fn is_marker(name: &str) -> bool {
+    name.starts_with(MARKER_PREFIX)
+}
+
+impl Archive {
+    /// The name of the object by which this data folder knows its store.
+    pub fn store_marker(&self) -> Option<String> {
+        self.history().store_marker.lock().clone()
+    }
+
+    /// One that no store has yet.
+    pub fn draw_store_marker(&self) -> String {
+        format!("{MARKER_PREFIX}{:016x}", self.history().disk.secret())
+    }
+
+    pub fn set_store_marker(&self, name: &str) -> io::Result<()> {
+        let history = self.history();
+        let mut marker = history.store_marker.lock();
+        match &*marker {
+            Some(old) => history.disk.rename(old, name)?,
+            None => _ = history.disk.create(name)?,
+        }
+        *marker = Some(name.into());
+        history.disk.sync_directory()
+    }
+
+    /// Oldest first, each with whether it has left the disk.
+    pub fn stored_parts(&self) -> Vec<(PartName, bool)> {
+        let holdings = self.history().holdings.lock();
+        let stored = holdings.stored().from(PartName::before(0));
+        stored.map(|part| (part, !holdings.local().has(part))).collect()
+    }
+
+    /// Whether each of these rounds is in a stored part.
+    pub fn has_stored(&self, rounds: &Range<u64>) -> bool {
+        let holdings = self.history().holdings.lock();
+        let before = holdings.stored().from(PartName::before(0)).map(|part| part.rounds());
+        let before = before.take_while(|it| it.start < rounds.end);
+        covers(&before.filter(|it| it.end > rounds.start).collect::<RangeSet<_>>(), rounds)
+    }
+
+    /// Whether any of these rounds is neither at hand nor past the operator's limit.
+    pub fn lacks_any(&self, rounds: &Range<u64>) -> bool {
+        !covers(&self.history().holdings.lock().at_hand(), rounds)
+    }
+
+    /// Takes all that the store has under the name of a part, which may be nothing. False if the
+    /// store has lost that part. Its sound blocks then come back to the disk, the others are filled
+    /// in, and it is stored again.
+    pub fn on_examined(&self, part: PartName, remains: &[u8]) -> io::Result<bool> {
+        let history = self.history();
+        let is_whole = part.is_name_of(remains);
+        let mut holdings = history.holdings.lock();
+        if is_whole {
+            holdings.note_fetch(part.rounds(), true);
+        }
+        let (is_stored, is_local) = (holdings.stored().has(part), holdings.local().has(part));
+        drop(holdings);
+        if is_whole || !is_stored {
+            return Ok(true);
+        }
+        if !is_local {
+            self.shared.config.require_room(&*history.disk)?;
+            history.salvage(part, remains)?;
+        }
+        history.holdings.lock().note_unstored(part);
+        history.close_part(part);
+        history.discard(&part.with(STORED_SUFFIX));
+        Ok(false)
+    }
+}
+
+impl History {
+    /// Makes a local part of the remains, if any block of them is sound.
+    fn salvage(&self, part: PartName, remains: &[u8]) -> io::Result<()> {
+        let Some(opened) = self.open_part(part)? else { return Ok(()) };
+        let table = &opened.table;
+        let range =
+            |block| table.bytes_of(block).start as usize..table.bytes_of(block).end as usize;
+        let sound = |block| remains.get(range(block)).filter(|it| table.check(block, it).is_ok());
+        let lost: Vec<_> = (0..table.blocks()).filter(|block| sound(*block).is_none()).collect();
+        if lost.len() == table.blocks() {
+            return Ok(());
+        }
+        let or_zeros = |block| sound(block).map_or_else(|| vec![0; range(block).len()], Vec::from);
+        let blocks: Vec<_> = (0..table.blocks()).map(or_zeros).collect();
+        self.write_whole("draft-salvaged", &part.to_string(), &table.assemble(&blocks))?;
+        self.disk.sync_directory()?;
+        let mut holdings = self.holdings.lock();
+        holdings.add_local(part);
+        lost.into_iter().for_each(|block| holdings.note_damage(part, table.rounds_of(block, part)));
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! Stores that go away, come late, lose objects, or are shared by a group.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::{Arc, Mutex};
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::IntoResponse;
+use headwater_devnet::Signal;
+
+use super::*;
+
+impl Pair {
+    async fn until(&self, is_so: impl Fn() -> bool) {
+        let check = || async { is_so().then_some(()).context("it is not so yet") };
+        wait_for(Some(self.net.member(member(0))), check).await.unwrap();
+    }
+
+    fn restart(&self) {
+        self.net.member(member(0)).kill();
+        self.net.member(member(0)).start().unwrap();
+    }
+
+    /// The names of member 0's parts that have left its disk.
+    fn left(&self) -> Vec<String> {
+        let stored = files_in(&self.net.data_folder(member(0)).join("history"), ".stored");
+        let parts = stored.iter().map(|path| path.with_extension("part"));
+        let mut left: Vec<_> = parts.filter(|it| !it.exists()).map(|it| name(&it).into()).collect();
+        left.sort();
+        left
+    }
+
+    async fn wait_for_trouble(&self, what: &str) {
+        wait_for_history(&self.net, 0, |it| it.troubles.iter().any(|it| it.contains(what))).await;
+    }
+}
+
+/// Leaves an empty folder in the store's place, and returns what puts the store back.
+fn unmount(net: &Net) -> impl FnOnce() + use<> {
+    let [store, away] = ["store", "away"].map(|name| net.folder(member(0)).join(name));
+    fs::rename(&store, &away).and_then(|()| fs::create_dir(&store)).unwrap();
+    move || fs::remove_dir_all(&store).and_then(|()| fs::rename(away, store)).unwrap()
+}
+
+#[tokio::test]
+async fn nothing_leaves_the_disk_for_a_bare_mount_point_or_another_store() {
+    let mut pair = Pair::start(store_in).await;
+    pair.trade_until(|pair| !pair.left().is_empty()).await;
+    let mount = unmount(&pair.net);
+    pair.trade(300).await;
+    pair.wait_for_trouble("not the store").await;
+    let left = pair.left();
+    pair.restart();
+    pair.trade(600).await;
+    pair.wait_for_trouble("not the store").await;
+    assert_eq!((pair.left(), files_in(&stored_folder(&pair.net), ".part")), (left.clone(), vec![]));
+    mount();
+    pair.until(|| pair.left().len() > left.len()).await;
+    assert!(pair.left().iter().all(|name| stored_folder(&pair.net).join(name).exists()));
+
+    // The operator says that the store is lost, and a peer sends all again.
+    drop(unmount(&pair.net));
+    let marker = files_in(&pair.net.data_folder(member(0)).join("history"), "");
+    let marker = marker.iter().map(|it| name(it)).find(|it| it.starts_with("store-")).unwrap();
+    let stored = stored_folder(&pair.net);
+    fs::create_dir_all(&stored).and_then(|()| fs::write(stored.join(marker), "")).unwrap();
+    pair.restart();
+    pair.until(|| files_in(&stored, ".part").iter().any(|path| starts_at_1(path))).await;
+    pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+async fn lost_and_cut_objects_are_found_unasked_and_replaced() {
+    let mut pair = Pair::start(store_in).await;
+    pair.trade_until(|pair| pair.left().len() >= 5).await;
+    let (at, stored, left) = (pair.net.folder(member(0)), stored_folder(&pair.net), pair.left());
+    let url = pair.net.plan().member(member(0)).api_url();
+    assert_eq!(run(&at, &format!("archive save books --url {url} --token-file token"))["first"], 1);
+
+    pair.net.member(member(0)).kill();
+    let half = fs::read(stored.join(&left[2])).map(|it| it[..it.len() / 2].to_vec()).unwrap();
+    fs::remove_file(stored.join(&left[0])).unwrap();
+    fs::write(stored.join(&left[2]), half).unwrap();
+    fs::write(stored.join(&left[4]), "").unwrap();
+    pair.net.member(member(0)).start().unwrap();
+    pair.until(|| {
+        let archive = headwater_reconcile::Archive::open(&stored);
+        let is_sound = |path: &PathBuf| {
+            fs::read(path).is_ok_and(|bytes| headwater_store::decode_part(&bytes).is_ok())
+        };
+        archive.is_ok_and(|it| it.snapshots().is_some_and(|all| *all.start() == 1))
+            && files_in(&stored, ".part").iter().all(is_sound)
+    })
+    .await;
+    let verify = format!("archive verify {} --manifest manifest.json", stored.display());
+    assert_eq!(run(&at, &verify)["replayed"], true);
+    pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+async fn what_nobody_has_is_gone_until_the_store_has_it_again() {
+    let mut pair = Pair::start(store_in).await;
+    pair.outgrow_the_logs().await;
+    pair.trade_until(|pair| pair.left().len() >= 2).await;
+    let (net, first) = (&pair.net, stored_folder(&pair.net).join(&pair.left()[0]));
+    let bytes = fs::read(&first).unwrap();
+    net.members().for_each(|(_, process)| process.kill());
+    fs::remove_file(&first).unwrap();
+    fs::remove_dir_all(net.data_folder(member(1)).join("history")).unwrap();
+    net.members().for_each(|(_, process)| process.start().unwrap());
+    net.wait_for_status(member(0), |it| it.history_from > pair.first.1).await;
+    pair.wait_for_trouble("that it has lost").await;
+    fs::write(first, bytes).unwrap();
+    pair.assert_remembers(0).await;
+    wait_for_history(net, 0, |history| history.troubles.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_new_disk_finds_a_store_that_is_mounted_late() {
+    let mut pair = Pair::start(store_in).await;
+    pair.store_all_that_the_logs_lack().await;
+    let mount = unmount(&pair.net);
+    pair.lose_all_but_the_store();
+    pair.net.wait_for_status(member(0), |it| it.history_from > pair.first.1).await;
+    mount();
+    pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
+    let table = |folder: &Path, machine| {
+        let store = folder.parent().unwrap().join("store");
+        fs::create_dir_all(&store).unwrap();
+        let limit = if machine == 2 { "keep_days = 1e-8" } else { "" };
+        format!("[history]\nfolder = {store:?}\n{limit}")
+    };
+    let mut pair = Pair::start_in(Spec { groups: [member(0)].into(), ..spec(2) }, table).await;
+    pair.trade_until(|pair| pair.left().len() >= 4).await;
+    let head = pair.net.plan().manifests[0].head_id();
+    let store = pair.net.folder(member(0)).with_file_name("store").join(head.to_string());
+    pair.until(|| {
+        let own = files_in(&store.join("member-0-c"), ".part");
+        !own.is_empty() && !own.iter().any(|path| starts_at_1(path))
+    })
+    .await;
+    assert!(pair.left().iter().all(|name| store.join("member-0").join(name).exists()));
+}
+
+/// The least of S3: it has no bulk delete, and checks only the access key's id.
+#[derive(Default)]
+struct PlainS3 {
+    key_id: &'static str,
+    objects: BTreeMap<String, Bytes>,
+}
+
+async fn answer_as_s3(
+    State(s3): State<Arc<Mutex<PlainS3>>>,
+    (method, uri, headers): (Method, Uri, HeaderMap),
+    Query(query): Query<BTreeMap<String, String>>,
+    body: Bytes,
+) -> impl IntoResponse {
+    let (mut s3, path) = (s3.lock().unwrap(), uri.path().trim_start_matches("/books/"));
+    let is_allowed = headers["authorization"].to_str().unwrap().contains(s3.key_id);
+    let found = match (method, query.get("prefix")) {
+        _ if !is_allowed => Err(StatusCode::FORBIDDEN),
+        (Method::GET, Some(prefix)) => {
+            let row = |(key, bytes): (&String, &Bytes)| {
+                let (size, time) =
+                    (bytes.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
+                format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents>")
+            };
+            let rows: String =
+                s3.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(row).collect();
+            Ok(format!("<ListBucketResult>{rows}</ListBucketResult>").into())
+        }
+        (Method::GET, None) => s3.objects.get(path).cloned().ok_or(StatusCode::NOT_FOUND),
+        (Method::PUT, _) => Ok(s3.objects.insert(path.into(), body)).map(|_| Bytes::new()),
+        (Method::DELETE, _) => Ok(s3.objects.remove(path)).map(|_| Bytes::new()),
+        _ => Err(StatusCode::NOT_IMPLEMENTED),
+    };
+    ([("etag", "\"1\""), ("last-modified", "Wed, 01 Jan 2020 00:00:00 GMT")], found)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_key_is_taken_at_a_hangup_and_objects_are_deleted_one_by_one() {
+    let s3 = Arc::new(Mutex::new(PlainS3 { key_id: "renewed", ..Default::default() }));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let routes = axum::Router::new().fallback(answer_as_s3).layer(DefaultBodyLimit::disable());
+    tokio::spawn(axum::serve(listener, routes.with_state(s3.clone())).into_future());
+    let mut pair =
+        Pair::start(|at| format!("[history]\nkeep_days = 1e-8\n{}", s3_at(port, at))).await;
+    let has_first = || s3.lock().unwrap().objects.keys().any(|key| starts_at_1(Path::new(key)));
+
+    pair.wait_for_trouble("403").await;
+    for (key, trouble) in [("renewed", "old key stays"), ("renewed another-secret", "")] {
+        fs::write(pair.net.folder(member(0)).join("s3.key"), key).unwrap();
+        pair.net.member(member(0)).signal(Signal::HUP);
+        let is_so = |it: &HistoryStatus| match trouble {
+            "" => it.troubles.is_empty(),
+            _ => it.troubles.iter().any(|it| it.contains(trouble)),
+        };
+        wait_for_history(&pair.net, 0, is_so).await;
+    }
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.until(has_first).await;
+    pair.trade_until(|_| !has_first()).await;
+}
