@@ -28,6 +28,8 @@ const SHAPES: [((usize, usize), usize); 5] =
 const MAKERS: u64 = 6;
 /// One append has the rounds of this many transfers.
 const BATCH_TRANSFERS: u64 = 5000;
+/// One transfer in this many is a resend or a double spend, and is looked up.
+const TRANSFERS_PER_LOOK_UP: u64 = 167;
 const QUESTIONS: u64 = 2000;
 
 #[derive(Parser)]
@@ -39,9 +41,15 @@ struct Options {
     rate: u64,
     #[arg(long, default_value_t = 50)]
     round_transfers: u64,
+    /// Segments are recycled once the log is this large.
+    #[arg(long, default_value_t = 512)]
+    history_mib: u64,
     /// Where to put the files, which are removed afterwards.
     #[arg(long, default_value = ".")]
     directory: PathBuf,
+    /// Leaves out the measurements of reading.
+    #[arg(long)]
+    only_write: bool,
     /// Only reads the history in `directory`.
     #[arg(long, hide = true)]
     read: bool,
@@ -50,9 +58,10 @@ struct Options {
     bench: bool,
 }
 
-fn start(path: &Path) -> (Log, Archive) {
+fn start(options: &Options, path: &Path) -> (Log, Archive) {
     let disk = Arc::new(RealDisk::open(path).unwrap());
-    let (log, archive, _) = open(disk, HeadId::default(), StoreConfig::default()).unwrap();
+    let config = StoreConfig { history_bytes: options.history_mib << 20, ..Default::default() };
+    let (log, archive, _) = open(disk, HeadId::default(), config).unwrap();
     (log, archive)
 }
 
@@ -118,59 +127,98 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     ]
 }
 
-/// Runs `step` as a node does, and returns the seconds that it took in all.
-fn repeat(done: &AtomicBool, step: impl Fn() -> io::Result<Backlog>) -> f64 {
-    let mut busy = Duration::ZERO;
+/// The CPU seconds that this thread has had.
+fn thread_seconds() -> f64 {
+    let stat = fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    stat.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9
+}
+
+/// Runs `step` as a node does, and returns [`thread_seconds`].
+fn repeat(done: &AtomicBool, mut step: impl FnMut() -> io::Result<Backlog>) -> f64 {
     loop {
-        let (was_done, began) = (done.load(Relaxed), Instant::now());
-        let backlog = step().unwrap();
-        busy += began.elapsed();
-        match backlog {
-            Backlog::None if was_done => return busy.as_secs_f64(),
+        let was_done = done.load(Relaxed);
+        match step().unwrap() {
+            Backlog::None if was_done => return thread_seconds(),
             Backlog::Large => {}
             _ => thread::sleep(Duration::from_millis(10)),
         }
     }
 }
 
+/// Asks about recent transfers, as many as the main job's clients send twice.
+fn look_up_recent(archive: &Archive, count: u64, asked: &mut u64) {
+    let at = Horizon { saved: archive.rounds().end - 1, settled: false };
+    while (*asked + 1) * TRANSFERS_PER_LOOK_UP < at.saved * count {
+        *asked += 1;
+        let mut sent = transfer(count + *asked * TRANSFERS_PER_LOOK_UP - 1).0;
+        sent.body.outputs[0].amount += u64::from(asked.is_multiple_of(6));
+        let answer = archive.verdict(sent.id(), Some(&encode(&sent)), None, at).unwrap();
+        assert!(answer.is_final(), "{answer:?}");
+    }
+}
+
 fn write(options: &Options, path: &Path) {
-    let ((mut log, archive), count) = (start(path), options.round_transfers);
+    let ((mut log, archive), count) = (start(options, path), options.round_transfers);
     let (rounds, batch) = (options.transfers / count, BATCH_TRANSFERS.div_ceil(count));
     let (logged, written, began) = (AtomicBool::new(false), AtomicBool::new(false), Instant::now());
     thread::scope(|scope| {
-        let writing = scope.spawn(|| repeat(&logged, || archive.write_history_on_threads()));
-        let tidying = scope.spawn(|| repeat(&written, || archive.tidy_history()));
-        let upkeep =
-            || archive.upkeep(archive.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
-        let written = &written;
-        scope.spawn(move || repeat(written, upkeep));
+        let (archive, logged, written) = (&archive, &logged, &written);
+        let spawn = |name: &str, done, step: Box<dyn FnMut() -> io::Result<Backlog> + Send>| {
+            let thread = thread::Builder::new().name(name.into());
+            thread.spawn_scoped(scope, move || repeat(done, step)).unwrap()
+        };
+        let ([a, b, c, d], mut asked) = ([(); 4].map(|()| archive.clone()), 0);
+        let writing = spawn("history", logged, Box::new(move || a.write_history_on_threads()));
+        let tidying = spawn("tidy", written, Box::new(move || b.tidy_history()));
+        let upkeep = move || c.upkeep(c.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
+        let upkeeping = spawn("upkeep", written, Box::new(upkeep));
+        let look_up = move || {
+            look_up_recent(&d, count, &mut asked);
+            Ok(Backlog::None)
+        };
+        let looking = spawn("look-ups", logged, Box::new(look_up));
         let maker = |maker: u64| {
             let (send, batches) = mpsc::sync_channel::<Vec<Record>>(2);
             let make = move |first: u64| {
                 (first..=rounds).take(batch as usize).flat_map(|it| records(it, count)).collect()
             };
             let firsts = (1 + maker * batch..=rounds).step_by((MAKERS * batch) as usize);
-            scope.spawn(move || firsts.map(make).try_for_each(|records| send.send(records)));
-            batches
+            let run = move || {
+                firsts.map(make).for_each(|records| send.send(records).unwrap());
+                thread_seconds()
+            };
+            (batches, thread::Builder::new().name("maker".into()).spawn_scoped(scope, run).unwrap())
         };
-        let (makers, mut most_behind): (Vec<_>, _) = ((0..MAKERS).map(maker).collect(), 0);
-        for records in makers.iter().cycle().map_while(|batches| batches.recv().ok()) {
+        let (queues, makers): (Vec<_>, Vec<_>) = (0..MAKERS).map(maker).unzip();
+        let (mut most_behind, mut appends) = (0, Vec::new());
+        for records in queues.iter().cycle().map_while(|batches| batches.recv().ok()) {
+            let appending = Instant::now();
             log.append(&records).unwrap();
+            appends.push(appending.elapsed());
             let newest = archive.rounds().end - 1;
-            most_behind = most_behind
-                .max(newest.saturating_sub(archive.history_status(0).unwrap().written_through));
+            if appends.len().is_multiple_of(16) {
+                let written_through = archive.history_status(0).unwrap().written_through;
+                most_behind = most_behind.max(newest.saturating_sub(written_through));
+            }
             let due = Duration::from_secs_f64((newest * count) as f64 / options.rate as f64);
             thread::sleep(due.saturating_sub(began.elapsed()));
         }
         let rate = options.transfers as f64 / began.elapsed().as_secs_f64();
-        logged.store(true, Relaxed);
-        let writing = writing.join().unwrap();
-        written.store(true, Relaxed);
-        let [writing, tidying] =
-            [writing, tidying.join().unwrap()].map(|it| it * 1e6 / options.transfers as f64);
         println!("logged {rate:.0}/s; parts were at most {} transfers behind", most_behind * count);
+        println!("append, p50 / p99 / p99.9 / max in ms: {}", percentiles(appends));
+        logged.store(true, Relaxed);
+        let [_, looking] = [writing, looking].map(|thread| thread.join().unwrap());
+        written.store(true, Relaxed);
+        let [tidying, upkeeping] = [tidying, upkeeping].map(|thread| thread.join().unwrap());
+        let making: f64 = makers.into_iter().map(|thread| thread.join().unwrap()).sum();
+        let (all, logging) = (resources().0 - making, thread_seconds());
+        let writing = all - logging - upkeeping - tidying - looking;
+        let [all, logging, upkeeping, writing, tidying, looking] =
+            [all, logging, upkeeping, writing, tidying, looking]
+                .map(|seconds| seconds * 1e6 / options.transfers as f64);
         println!(
-            "a transfer took {writing:.2} us of the first writer, and {tidying:.2} us to merge"
+            "{all:.2} us of CPU a transfer: log {logging:.2}, upkeep {upkeeping:.2}, \
+             history {writing:.2}, merging {tidying:.2}, look-ups {looking:.2}"
         );
     });
     // The log would answer for its own rounds, which are most of a short history.
@@ -187,7 +235,7 @@ fn files(path: &Path, kind: &str) -> Vec<fs::File> {
 
 fn read(options: &Options, path: &Path) {
     let began = Instant::now();
-    let ((_log, archive), count) = (start(path), options.round_transfers);
+    let ((_log, archive), count) = (start(options, path), options.round_transfers);
     println!("opened in {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
     for kind in ["part", "index"] {
         let files = files(path, kind);
@@ -242,6 +290,9 @@ fn main() {
     let directory = tempfile::tempdir_in(&options.directory).unwrap();
     write(&options, directory.path());
     println!("peak memory while writing, with the made-up traffic, {} MiB", resources().1);
+    if options.only_write {
+        return;
+    }
     let sizes = [
         format!("--transfers={}", options.transfers),
         format!("--round-transfers={}", options.round_transfers),
