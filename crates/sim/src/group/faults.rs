@@ -214,6 +214,21 @@ impl World {
             && self.intact(this.head).any(|other| self.nodes[other].member != this.member)
     }
 
+    /// A node that starts waits for both others. Its operator then retires the one that is gone.
+    pub fn retire_what_is_waited_for(&mut self, node: usize) -> Verdict {
+        let (gone, left): (Vec<_>, Vec<_>) =
+            self.machines(node).into_iter().partition(|&it| self.nodes[it].is_gone);
+        let &[gone] = &gone[..] else { return Ok(()) };
+        for node in left {
+            let group = self.status(node)?.and_then(|status| status.group);
+            if group.is_some_and(|it| it.role == NodeRole::Starting) {
+                self.paths.reach("group: a starting node was told that a mate is gone");
+                self.reply_to(node, Request::Retire { node: name_of(gone) })?;
+            }
+        }
+        Ok(())
+    }
+
     /// The machines that stay when all other members have gone: a group may have lost one.
     pub(crate) fn survivors_of(&mut self, node: usize) -> Vec<usize> {
         let mut machines = self.machines(node);

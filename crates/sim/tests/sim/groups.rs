@@ -118,6 +118,19 @@ fn a_peer_that_nobody_can_reach_causes_no_election_and_its_stall_closes_the_head
 }
 
 #[test]
+fn two_nodes_that_restart_without_the_third_close_a_stalled_head_once_it_is_retired() -> Verdict {
+    let (mut world, leader, followers) = grouped(impatient())?;
+    [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
+    followers.into_iter().try_for_each(|node| world.restart(node))?;
+    world.retire_what_is_waited_for(GROUP)?;
+    world.run_blocks(1)?;
+    let payment = world.payment();
+    world.send_transfer(followers[0], &payment);
+    world.await_payouts(STALL_LIMIT_BLOCKS + 2)?;
+    world.finish()
+}
+
+#[test]
 fn a_leader_without_a_majority_signs_nothing() {
     fn script(fault: fn(&mut World, usize, [usize; 2]) -> Verdict) -> Verdict {
         let (mut world, leader, followers) = grouped(setup())?;
