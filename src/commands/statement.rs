@@ -126,6 +126,13 @@ async fn write(
     for party in parties {
         all.push(statement.write(party, args.opening_balance, &mut sheet).await?);
     }
+    if sheet.unknown_ids() > 0 {
+        out.progress(format_args!(
+            "{} lines have \"?\" as their payment_id, as this wallet was never told those ids. Ask \
+             the wallet that paid them, or have callers look each id up at this one",
+            sheet.unknown_ids()
+        ));
+    }
     sheet.finish().map(|()| all)
 }
 

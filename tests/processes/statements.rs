@@ -85,3 +85,42 @@ async fn one_workbook_has_several_accounts_with_true_texts_numbers_and_times() {
     let exact = &run(&at, &format!("statement {first} {node}"))["movements"][0]["time"];
     assert!(text(exact).starts_with(&format!("{year}-{month:02}-{day:02}T{hour:02}:{minute:02}")));
 }
+
+#[tokio::test]
+async fn a_member_that_is_behind_gives_no_statement_or_archive_that_passes_for_whole() {
+    let net = Net::funded(spec(2)).await;
+    let (at, data) = (net.folder(member(0)), net.data_folder(member(0)));
+    let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
+    let statement = format!("statement {} {node}", customer(&net, 1));
+    let pay = || net.pay(member(1), Output::new(100, customer(&net, 1)));
+    let first = pay().await.unwrap();
+    let paid_at = text(&run(&at, &statement)["movements"][0]["time"]).to_owned();
+    net.send(0, 0, 1).await;
+    let (behind, old) = (net.member(member(0)), data.with_extension("old"));
+    behind.kill();
+    let copied = std::process::Command::new("cp").arg("-a").args([&data, &old]).status();
+    assert!(copied.unwrap().success());
+    behind.start().unwrap();
+    pay().await.unwrap();
+    let end = headwater_wallet::Time::now();
+
+    net.members().for_each(|(_, process)| process.kill());
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&old, &data).unwrap();
+    behind.start().unwrap();
+    net.wait_for_status(member(0), |it| it.saved >= first).await;
+    let (dated, save) = (format!("{statement} --to {end}"), format!("archive save books {node}"));
+    std::thread::scope(|scope| {
+        for command in [&statement, &dated, &save] {
+            scope.spawn(|| assert_fails(&at, command, "cannot tell whether more than snapshot"));
+        }
+    });
+    let closing = |command: &str| run(&at, command)["closing"]["balance"].clone();
+    assert_eq!(closing(&format!("{statement} --to {first}")), "100");
+    assert_eq!(closing(&format!("{statement} --to {paid_at}")), "0");
+    assert_eq!(closing(&format!("statement {} --archive books", customer(&net, 1))), "100");
+
+    net.member(member(1)).start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    assert_eq!([closing(&statement), closing(&dated)], ["200", "200"]);
+}

@@ -77,9 +77,12 @@ impl Archiver {
         })
     }
 
-    /// Takes all that was saved before the call. Cancel-safe.
+    /// Takes all that was saved before the call. If the member cannot tell what that is, it takes
+    /// what there is, and fails. Cancel-safe.
     pub async fn catch_up(&mut self) -> Result<()> {
-        let newest = newest_saved(&self.client).await?;
+        self.follow_once().await?;
+        let newest = newest_saved(&self.client).await;
+        let newest = newest.context("the archive may lack the newest snapshots: run this again")?;
         while self.chain.after() < newest {
             let has_moved = self.take_more(true).await?;
             ensure!(

@@ -30,6 +30,9 @@ const COLUMNS: [&str; 12] = [
     "payment_id",
 ];
 
+/// Stands for a payment id whose text is lost. No id of a wallet's starts with it.
+const UNKNOWN_ID: &str = "?";
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Format {
     Csv,
@@ -42,7 +45,8 @@ pub enum Format {
 /// One or more statements: in one table, or as one line of JSON each.
 pub struct Sheet<W: Write> {
     kind: Kind<W>,
-    payment_ids: HashMap<TransferId, String>,
+    payment_ids: HashMap<TransferId, Option<String>>,
+    unknown_ids: u64,
 }
 
 enum Kind<W: Write> {
@@ -54,7 +58,7 @@ impl<W: Write + Send> Sheet<W> {
     /// `payment_ids` are a wallet's names for the transfers that it made.
     pub fn new(
         format: Format,
-        payment_ids: HashMap<TransferId, String>,
+        payment_ids: HashMap<TransferId, Option<String>>,
         mut out: W,
     ) -> Result<Self> {
         if format == Format::CsvFile {
@@ -65,7 +69,12 @@ impl<W: Write + Send> Sheet<W> {
             Format::Xlsx => Kind::Table(Table::xlsx(&COLUMNS, out)?),
             Format::Json => Kind::Json { out, separator: "" },
         };
-        Ok(Self { kind, payment_ids })
+        Ok(Self { kind, payment_ids, unknown_ids: 0 })
+    }
+
+    /// How many lines so far are for a payment whose id the wallet cannot tell.
+    pub fn unknown_ids(&self) -> u64 {
+        self.unknown_ids
     }
 
     pub(crate) fn open(
@@ -92,6 +101,8 @@ impl<W: Write + Send> Sheet<W> {
     pub(crate) fn line(&mut self, header: &Header, line: &Line, balance: i128) -> Result<()> {
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
         let payment_id = self.payment_ids.get(&line.id);
+        self.unknown_ids += u64::from(payment_id == Some(&None));
+        let payment_id = payment_id.map(|id| id.as_deref().unwrap_or(UNKNOWN_ID));
         match &mut self.kind {
             Kind::Table(table) => {
                 let counterparties: Vec<_> =
@@ -108,7 +119,7 @@ impl<W: Write + Send> Sheet<W> {
                     text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
                     if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
                     Cell::Empty,
-                    payment_id.map_or(Cell::Empty, |id| Cell::Untrusted(id.clone())),
+                    payment_id.map_or(Cell::Empty, |id| Cell::Untrusted(id.into())),
                 ])
             }
             Kind::Json { out, separator } => {

@@ -1,12 +1,14 @@
 //! Where a statement's rounds come from: a member, or an archive.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery, SnapshotsQuery, Status};
+use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Header, Manifest};
 use headwater_store::{Cursor, Party};
+use tokio::time::{Instant, sleep};
 
 use crate::{Archive, chain::Chain};
 
@@ -14,6 +16,10 @@ use crate::{Archive, chain::Chain};
 const GAP_WAIT_MS: u64 = 5000;
 /// Rounds this close together are read in one request, with those between them.
 const NEAR_ROUNDS: u64 = 32;
+
+/// For a member that has just restarted, or a short stall.
+const CURRENT_PATIENCE: Duration = Duration::from_secs(10);
+const CURRENT_PAUSE: Duration = Duration::from_millis(100);
 
 pub enum Source {
     Member(Client),
@@ -35,25 +41,19 @@ impl Source {
         }
     }
 
-    /// The snapshots at which a statement can open or close. 0 is the empty head.
+    /// The snapshots at which a statement can open or close, as far as the source knows them by
+    /// itself. 0 is the empty head.
     pub(crate) async fn snapshots(&self) -> Result<RangeInclusive<u64>> {
         let (first, last) = match self {
             Self::Member(client) => {
-                let last = newest_saved(client).await?;
-                (client.status().await?.member.history_from, last)
+                let status = client.status().await?.member;
+                (status.history_from, status.saved)
             }
             Self::Archive(archive) => {
                 archive.snapshots().context("the archive has no snapshots")?.into_inner()
             }
         };
         Ok(if first <= 1 { 0..=last } else { first..=last })
-    }
-
-    /// Whether no snapshot with a past time is still to come. An idle head makes none, so only a
-    /// member can say, and not in a stall.
-    pub(crate) async fn is_current(&self) -> Result<bool> {
-        let Self::Member(client) = self else { return Ok(false) };
-        Ok(is_sound(&client.status().await?.member))
     }
 
     /// Checked, and so is its backing, which header 0 does not need.
@@ -168,18 +168,24 @@ pub(crate) async fn fetch(
         .await
 }
 
-/// Behind the read barrier if the head is saving. Otherwise, all that the member knows to be saved.
-pub(crate) async fn newest_saved(client: &Client) -> Result<u64, Error> {
-    let status = client.status().await?.member;
-    if !is_sound(&status) {
-        return Ok(status.saved);
+/// Behind the read barrier. Without that, peers may have saved more than the member knows of, and
+/// in a stall a round with a past time may be still to come.
+pub(crate) async fn newest_saved(client: &Client) -> Result<u64> {
+    let deadline = Instant::now() + CURRENT_PATIENCE;
+    loop {
+        let status = client.status().await?.member;
+        if matches!(status.condition, Condition::Saving | Condition::Settled) {
+            match client.barrier().await {
+                Err(error) if error.is_transient() => {}
+                passed => return Ok(passed?),
+            }
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the member cannot tell whether more than snapshot {} is saved, as it is catching up or \
+             the head is not saving",
+            status.saved
+        );
+        sleep(CURRENT_PAUSE).await;
     }
-    match client.barrier().await {
-        Err(error) if error.is_transient() => Ok(status.saved),
-        passed => passed,
-    }
-}
-
-fn is_sound(status: &Status) -> bool {
-    matches!(status.condition, Condition::Saving | Condition::Settled)
 }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_format::{HeadId, Header, Manifest};
@@ -10,12 +11,16 @@ use headwater_store::{Party, movements};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::sleep;
 
 use crate::edge::{Edge, member_of};
 use crate::lines::lines;
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
-use crate::source::{Backing, Source};
+use crate::source::{Backing, Source, newest_saved};
+
+/// A round that is not saved this long after it was sealed shows as a stall.
+const ROUND_TIME: Duration = Duration::from_millis(1500);
 
 /// One end of a statement: the state just after a snapshot, or just before a time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -85,9 +90,11 @@ pub struct Totals {
 impl Statement {
     /// A missing bound is that end of the source's history.
     pub async fn new(source: Source, from: Option<Bound>, to: Option<Bound>) -> Result<Self> {
-        let (manifest, kept) = (source.manifest().await?, source.snapshots().await?);
+        let manifest = source.manifest().await?;
+        let (kept, whole_until) = reach(&source, &manifest, to).await?;
         ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
-        let (first, last, doubtful_times) = locate(&source, &manifest, &kept, from, to).await?;
+        let (first, last, doubtful_times) =
+            locate(&source, &manifest, &kept, whole_until, from, to).await?;
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
         let (opening, closing) =
             (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
@@ -194,12 +201,51 @@ impl Statement {
     }
 }
 
+/// The source's snapshots. Unless those that it knows by itself reach `to`, a member must show that
+/// no more are saved, and then none is still to come with a time before the one returned.
+async fn reach(
+    source: &Source,
+    manifest: &Manifest,
+    to: Option<Bound>,
+) -> Result<(RangeInclusive<u64>, Option<Timestamp>)> {
+    let known = source.snapshots().await?;
+    let Source::Member(client) = source else { return Ok((known, None)) };
+    match to {
+        Some(Bound::Snapshot(number)) if number <= *known.end() => return Ok((known, None)),
+        Some(Bound::Time(time)) if !known.is_empty() => {
+            let timeline = timeline(source, manifest, known.clone()).await?;
+            if timeline.has_passed(ceiling_ms(time)).await? {
+                return Ok((known, None));
+            }
+            if let Ok(ago) = Duration::try_from(Timestamp::now().duration_since(time)) {
+                sleep(ROUND_TIME.saturating_sub(ago)).await;
+            }
+        }
+        _ => {}
+    }
+    let asked_at = Timestamp::now();
+    let newest = newest_saved(client).await.context(
+        "no statement was made: try again, ask another member, or give a snapshot number as --to",
+    )?;
+    Ok((*source.snapshots().await?.start()..=newest, Some(asked_at)))
+}
+
+async fn timeline(
+    source: &Source,
+    manifest: &Manifest,
+    kept: RangeInclusive<u64>,
+) -> Result<Timeline<impl AsyncFn(u64) -> Result<Stamp>>> {
+    let stamp = async |number| Ok(Stamp::from(&source.header(manifest, number).await?.0));
+    Timeline::new(*kept.start().max(&1)..kept.end() + 1, ceiling_ms(Timestamp::now()), stamp).await
+}
+
 /// The opening and closing snapshots, and those with doubtful times. It never narrows a period: that
 /// would pass for a statement of all of it.
 async fn locate(
     source: &Source,
     manifest: &Manifest,
     kept: &RangeInclusive<u64>,
+    whole_until: Option<Timestamp>,
     from: Option<Bound>,
     to: Option<Bound>,
 ) -> Result<(u64, u64, Option<RangeInclusive<u64>>)> {
@@ -216,11 +262,9 @@ async fn locate(
     let Some(latest) = to.or(from) else { return Ok((opening, closing, None)) };
     ensure!(from <= Some(latest), "it would end at {latest}, before its start");
 
-    let now = Timestamp::now();
-    let stamp = async |number| Ok(Stamp::from(&source.header(manifest, number).await?.0));
-    let timeline = Timeline::new(first.max(1)..last + 1, ceiling_ms(now), stamp).await?;
-    let is_over = timeline.has_passed(ceiling_ms(latest)).await?
-        || (latest <= now && source.is_current().await?);
+    let timeline = timeline(source, manifest, kept.clone()).await?;
+    // An idle head makes no snapshot that would show it.
+    let is_over = Some(latest) <= whole_until || timeline.has_passed(ceiling_ms(latest)).await?;
     ensure!(is_over, "{}, which ends before {latest}: leave out --to to end there", outside());
     let period_ms = from.map_or(0, ceiling_ms)..to.map_or(u64::MAX, ceiling_ms);
     let Cover { snapshots, doubtful } = timeline.cover(period_ms).await?;

@@ -41,19 +41,27 @@ impl RemoteWallet {
         Ok(Self { http, url: url.trim_end_matches('/').into(), token })
     }
 
-    /// The id of each payment that it knows in these snapshots.
+    /// Each payment with an id in these snapshots. History has only hashes, so the wallet lacks the
+    /// text of an id that it was never told.
     pub async fn payment_ids(
         &self,
         snapshots: RangeInclusive<u64>,
-    ) -> Result<HashMap<TransferId, String>> {
-        let (mut ids, mut from) = (HashMap::new(), snapshots.start().to_string());
+    ) -> Result<HashMap<TransferId, Option<String>>> {
+        let ended = self.ended(snapshots).await?;
+        Ok(ended.into_iter().filter_map(|it| Some((it.transfer?, it.id))).collect())
+    }
+
+    async fn ended(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<Listed>> {
+        let (mut ids, mut from) = (Vec::new(), snapshots.start().to_string());
         loop {
             let query = [("from", from), ("limit", MAX_LIMIT.to_string())];
             let page: Listing =
                 self.send(self.request(Method::GET, "/v1/payments").query(&query)).await?;
             let is_past = page.payments.iter().any(|it| it.snapshot > Some(*snapshots.end()));
             let is_stuck = page.payments.is_empty();
-            ids.extend(page.payments.into_iter().filter_map(|it| it.transfer.zip(it.id)));
+            ids.extend(
+                page.payments.into_iter().filter(|it| it.snapshot <= Some(*snapshots.end())),
+            );
             if page.caught_up || is_past {
                 return Ok(ids);
             }
