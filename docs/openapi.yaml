@@ -56,6 +56,7 @@ paths:
     get:
       operationId: receipt
       summary: Get the proof that a transfer was saved
+      description: A token with `accounts` gets it only for a transfer that paid or spent from one of them.
       x-scope: read
       parameters: [{ $ref: "#/components/parameters/id" }]
       responses:

@@ -26,7 +26,7 @@ fn edit_config(net: &Net, edit: impl FnOnce(String) -> String) {
 }
 
 /// Lists a new token at member 0, and waits until SIGHUP has brought it in.
-async fn add_token(net: &Net, fields: &str) -> Client {
+pub async fn add_token(net: &Net, fields: &str) -> Client {
     let token = Token::create(&net.folder(member(0)).join("new.token")).unwrap();
     let table = format!("{FIRST_TOKEN}\nfile = 'new.token'\n{fields}\n{FIRST_TOKEN}");
     edit_config(net, |config| config.replace(FIRST_TOKEN, &table));

@@ -36,6 +36,10 @@ pub enum Request {
         after: Option<u64>,
         limit: usize,
     },
+    /// Who has each of these entries, if it is unspent.
+    Holders {
+        entries: Vec<EntryId>,
+    },
     Lookup {
         id: TransferId,
     },
@@ -97,6 +101,7 @@ pub enum ReadValue {
     OwnerTotal(u64),
     Accounts { accounts: Vec<Entry>, next: Option<u64> },
     Entries { entries: Vec<(EntryId, u64)>, next: Option<u64> },
+    Holders(Vec<Option<Address>>),
     Page(Option<Page>),
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use headwater_api::{ApiError, ErrorCode, Status};
-use headwater_format::{Certificate, HeadId};
+use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::Archive;
@@ -135,6 +135,16 @@ impl App {
             _ => None,
         })
         .await
+    }
+
+    pub async fn lookup(&self, id: TransferId) -> Result<Answer> {
+        let ask = || {
+            self.ask(Request::Lookup { id }, |reply| match reply {
+                Reply::Lookup(answer) => Some(answer),
+                _ => None,
+            })
+        };
+        self.patiently(ask, |answer| *answer == Answer::Refused(Refusal::NotHereYet)).await
     }
 
     /// Saved or not.

@@ -118,6 +118,7 @@ impl Budget {
             }
             Question::Accounts { .. }
             | Question::Entries { .. }
+            | Question::Holders { .. }
             | Question::Page { .. }
             | Question::Lookup { .. }
             | Question::Receipt { .. } => take(&self.questions, DEAR_QUESTION).await,

@@ -1,5 +1,7 @@
 //! What a token that is limited to some accounts may see and do. `docs/access.md` is the manual.
 
+mod answers;
+
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request};
@@ -11,7 +13,9 @@ use crate::access::Grant;
 use crate::extract::Path;
 use crate::problem::{Problem, Result};
 
-/// Routes that show nothing of other accounts. One that is not listed is closed to such a token.
+pub use answers::{mask_answer, mask_lookup, require_own_receipt};
+
+/// Routes that show nothing of other accounts, or mask it themselves. One that is not listed is closed to such a token.
 const OPEN_ROUTES: [&str; 8] = [
     "/v1/status",
     "/v1/manifest",

@@ -193,6 +193,9 @@ impl Executor {
                 let (entries, next) = state.entries(&address, after, page_size(limit));
                 ReadValue::Entries { entries, next }
             }
+            Request::Holders { ref entries } => ReadValue::Holders(
+                entries.iter().map(|id| Some(state.entry(id)?.address)).collect(),
+            ),
             Request::Page { owner } => ReadValue::Page(state.page_of(&owner)),
             _ => ReadValue::Barrier,
         })

@@ -49,7 +49,8 @@ async fn submit(
         return Err(Problem::rate_limited("transfers_per_s"));
     }
     let id = Transfer::decode_with_id(&transfer).ok().map(|(id, _)| id);
-    Ok(Json(TransferAnswer::new(id, await_answer(&app, transfer, wait).await?)))
+    let answer = await_answer(&app, transfer.clone(), wait).await?;
+    Ok(Json(TransferAnswer::new(id, limited::mask_answer(&app, &grant, &transfer, answer).await)))
 }
 
 fn encoded_transfer(headers: &HeaderMap, body: Body, head: HeadId) -> Result<Bytes> {
@@ -90,14 +91,12 @@ async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result
     Ok(*newest.borrow())
 }
 
-async fn lookup(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<TransferAnswer>> {
-    let ask = || {
-        app.ask(Request::Lookup { id }, |reply| match reply {
-            Reply::Lookup(answer) => Some(answer),
-            _ => None,
-        })
-    };
-    let answer = app.patiently(ask, |answer| *answer == NOT_HERE_YET).await?;
+async fn lookup(
+    State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+    Path(id): Path<TransferId>,
+) -> Result<Json<TransferAnswer>> {
+    let answer = limited::mask_lookup(&app, &grant, app.lookup(id).await?).await;
     Ok(Json(TransferAnswer::new(Some(id), answer)))
 }
 
@@ -106,7 +105,11 @@ fn lacks_history(answer: &Answer) -> bool {
     matches!(*answer, Answer::Saved { .. } | NOT_HERE_YET)
 }
 
-async fn receipt(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<Box<Receipt>>> {
+async fn receipt(
+    State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+    Path(id): Path<TransferId>,
+) -> Result<Json<Box<Receipt>>> {
     let ask = || {
         app.ask(Request::Receipt { id }, |reply| match reply {
             Reply::Receipt(found) => Some(found),
@@ -114,14 +117,19 @@ async fn receipt(State(app): Shared, Path(id): Path<TransferId>) -> Result<Json<
         })
     };
     let found = app.patiently(ask, |found| found.as_ref().is_err_and(lacks_history));
-    found.await?.map(Json).map_err(|answer| {
-        let message = format!("this member has no receipt for that transfer: {}", explain(answer));
-        let code = match answer {
-            _ if lacks_history(&answer) => ErrorCode::NotHereYet,
-            Answer::Forgotten => ErrorCode::Pruned,
-            _ => ErrorCode::NotSaved,
-        };
-        let answer = Some(Box::new(TransferAnswer::new(Some(id), answer)));
-        Problem(ApiError { answer, ..ApiError::new(code, message) })
-    })
+    let answer = match found.await? {
+        Ok(receipt) => {
+            limited::require_own_receipt(&app, &grant, &receipt).await?;
+            return Ok(Json(receipt));
+        }
+        Err(answer) => limited::mask_lookup(&app, &grant, answer).await,
+    };
+    let message = format!("this member has no receipt for that transfer: {}", explain(answer));
+    let code = match answer {
+        _ if lacks_history(&answer) => ErrorCode::NotHereYet,
+        Answer::Forgotten => ErrorCode::Pruned,
+        _ => ErrorCode::NotSaved,
+    };
+    let answer = Some(Box::new(TransferAnswer::new(Some(id), answer)));
+    Err(Problem(ApiError { answer, ..ApiError::new(code, message) }))
 }

@@ -1,0 +1,113 @@
+//! Keeps answers about transfers from telling a limited token of other accounts.
+//!
+//! Anyone can work out the ids of a transfer's entries, and name them as inputs. The true answer
+//! would say which transfer spent each, or whether a guess at its amount is right.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use headwater_api::ErrorCode;
+use headwater_format::{
+    Address, Answer, Body, EntryId, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
+    decode,
+};
+use headwater_head::{ReadValue, Request};
+use tokio::time::timeout;
+
+use crate::access::Grant;
+use crate::app::App;
+use crate::problem::{Problem, Result};
+
+/// Past this the token is told `unknown`, and asks again.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+type Accounts = BTreeSet<Address>;
+
+/// The answer as it would be if other accounts' entries had never existed.
+pub async fn mask_answer(app: &App, grant: &Grant, transfer: &[u8], answer: Answer) -> Answer {
+    let (Some(accounts), true) = (grant.accounts(), may_rest_on_entries(answer)) else {
+        return answer;
+    };
+    let inputs = decode::<Transfer>(transfer).map(|it| it.body.inputs).unwrap_or_default();
+    match timeout(PATIENCE, rests_on_others(app, accounts, inputs, answer)).await {
+        Ok(Ok(false)) => answer,
+        Ok(Ok(true)) => Answer::Refused(Refusal::Invalid(Invalid::InputMissing)),
+        _ => Answer::Unknown,
+    }
+}
+
+pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Answer {
+    let (Some(accounts), Answer::Rejected(Rejection::Spent { by })) = (grant.accounts(), answer)
+    else {
+        return answer;
+    };
+    match timeout(PATIENCE, own_transfer(app, accounts, by)).await {
+        Ok(Ok(Some(_))) => answer,
+        _ => Answer::Unknown,
+    }
+}
+
+pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) -> Result<()> {
+    let Some(accounts) = grant.accounts() else { return Ok(()) };
+    let is_paid = receipt.transfer.as_ref().is_some_and(|body| pays(body, accounts));
+    if !is_paid && own_transfer(app, accounts, receipt.id).await?.is_none() {
+        return Err(Problem::beyond_accounts());
+    }
+    if receipt.salt.is_none() {
+        let message = "a receipt of that age shows every firm's total, so it needs a token with \
+                       no `accounts`";
+        return Err(Problem::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
+}
+
+fn may_rest_on_entries(answer: Answer) -> bool {
+    match answer {
+        Answer::Rejected(why) => !matches!(why, Rejection::Malformed(_)),
+        Answer::Refused(Refusal::Invalid(why)) => {
+            !matches!(why, Invalid::InputMissing | Invalid::TooLarge)
+        }
+        _ => false,
+    }
+}
+
+async fn rests_on_others(
+    app: &App,
+    accounts: &Accounts,
+    mut entries: Vec<EntryId>,
+    answer: Answer,
+) -> Result<bool> {
+    if let Answer::Rejected(Rejection::Spent { by }) = answer {
+        let Some(rival) = own_transfer(app, accounts, by).await? else { return Ok(true) };
+        // The answer is about the first spent input, so it says that those before it are not.
+        entries.truncate(entries.iter().take_while(|it| !rival.inputs.contains(it)).count());
+        if entries.is_empty() {
+            return Ok(false);
+        }
+    }
+    app.read(Request::Holders { entries }, |_, value| {
+        let ReadValue::Holders(holders) = value else { return None };
+        Some(holders.iter().flatten().any(|holder| !accounts.contains(holder)))
+    })
+    .await
+}
+
+/// A saved transfer's body, if it pays one of the accounts or spends from one.
+async fn own_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Result<Option<Body>> {
+    let Answer::Saved { snapshot } = app.lookup(id).await? else {
+        let message = "the history that shows whose that transfer is is not here: ask again";
+        return Err(Problem::new(ErrorCode::NotHereYet, message));
+    };
+    let found = app.read_history(move |archive| {
+        Ok(archive.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
+    });
+    let own = found.await?.filter(|it| {
+        pays(&it.transfer.body, accounts)
+            || it.debits.iter().any(|it| accounts.contains(&it.address))
+    });
+    Ok(own.map(|it| it.transfer.body))
+}
+
+fn pays(body: &Body, accounts: &Accounts) -> bool {
+    body.outputs.iter().any(|output| accounts.contains(&output.address))
+}
