@@ -37,6 +37,11 @@ pub enum Notice {
     CannotServe(String),
     #[error("history cannot be filled in: {0}")]
     CannotFillIn(String),
+    #[error(
+        "members {peers:?} have different records of version 1 snapshot {number}, so one of them \
+         has changed it, and it is taken from neither"
+    )]
+    HistoryDisputed { number: u64, peers: [usize; 2] },
 
     #[error("a certificate has appeared for a round that this member lacks")]
     FellBehind,

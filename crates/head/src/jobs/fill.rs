@@ -7,12 +7,20 @@ use std::sync::Arc;
 use headwater_format::Manifest;
 use headwater_store::{Archive, Filled};
 
+use super::compare::{Dispute, Offers, needs_comparing};
+
 pub(crate) enum FillStep {
     /// Only asks what is missing, which takes no disk.
     Look,
     Take {
         manifest: Arc<Manifest>,
         part: Vec<u8>,
+        /// It comes from this member's own group.
+        is_trusted: bool,
+    },
+    TakeIfAgreed {
+        manifest: Arc<Manifest>,
+        offers: Offers,
     },
     Pause {
         end: u64,
@@ -20,9 +28,17 @@ pub(crate) enum FillStep {
     },
 }
 
+/// What became of an offer.
+pub(crate) enum Taking {
+    Done(Filled),
+    /// The other sources must be asked for the same rounds.
+    Uncompared(Vec<u8>),
+    Disputed(Dispute),
+}
+
 pub(crate) struct FillProgress {
     /// What became of the part, if the step had one.
-    pub filled: io::Result<Option<Filled>>,
+    pub filled: io::Result<Option<Taking>>,
     pub wanted: Option<Range<u64>>,
     /// The object store is being asked for the newest of them.
     pub awaits_store: bool,
@@ -31,9 +47,21 @@ pub(crate) struct FillProgress {
 
 impl FillStep {
     pub(super) fn run(self, archive: &Archive) -> FillProgress {
+        let take = |manifest: &Manifest, part: &[u8]| {
+            archive.fill_history(manifest, part).map(|filled| Some(Taking::Done(filled)))
+        };
         let filled = match self {
             Self::Look => Ok(None),
-            Self::Take { manifest, part } => archive.fill_history(&manifest, &part).map(Some),
+            Self::Take { part, is_trusted: false, .. } if needs_comparing(&part) => {
+                Ok(Some(Taking::Uncompared(part)))
+            }
+            Self::Take { manifest, part, .. } => take(&manifest, &part),
+            Self::TakeIfAgreed { manifest, offers } => {
+                offers.agreed(&manifest).and_then(|agreed| match agreed {
+                    Ok(part) => take(&manifest, &part),
+                    Err(dispute) => Ok(Some(Taking::Disputed(dispute))),
+                })
+            }
             Self::Pause { end, for_good } => archive.pause_filling(end, for_good).map(|()| None),
         };
         let (wanted, awaits_store) = (archive.wanted_history(), archive.awaits_object_store());

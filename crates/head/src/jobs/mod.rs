@@ -5,6 +5,7 @@
 mod chain;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
+pub(crate) mod compare;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;

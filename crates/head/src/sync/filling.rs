@@ -4,7 +4,10 @@
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
 //! said that it lacks it. A follower asks one node of its group instead, and gives up only what that
 //! one has. Once the head has ended, those that are out of reach are not waited for: they may never
-//! return.
+//! return. Version 1 history is taken from a peer only if every other that has it agrees.
+
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +18,8 @@ use headwater_store::{Filled, Offer};
 use crate::config::{Identity, LinkId};
 use crate::interface::Effect;
 use crate::jobs::Task;
-use crate::jobs::fill::{FillProgress, FillStep};
+use crate::jobs::compare::{Dispute, Offers};
+use crate::jobs::fill::{FillProgress, FillStep, Taking};
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message};
 use crate::notice::{Notice, ReplyKind};
@@ -34,9 +38,22 @@ const REST_US: Range<u64> = 200_000..60_000_000;
 const MAX_MATES: usize = 2;
 
 enum Stage {
-    Waiting { until_us: u64 },
-    Asked { fetch: Fetch, link: LinkId, at_us: u64 },
+    Waiting {
+        until_us: u64,
+    },
+    Asked {
+        fetch: Fetch,
+        link: LinkId,
+        at_us: u64,
+    },
     Working,
+    /// The other sources are yet to be asked for the same rounds.
+    Uncompared(Offers),
+    Comparing {
+        offers: Offers,
+        awaited: Vec<(usize, LinkId)>,
+        at_us: u64,
+    },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -140,7 +157,55 @@ impl Filling {
                 _ => {}
             },
             Stage::Working => {}
+            Stage::Uncompared(_) | Stage::Comparing { .. } => self.compare(links, out),
         }
+    }
+
+    fn compare(&mut self, links: &Links, out: &mut Outbox) {
+        let (offers, awaited, at_us) = match std::mem::replace(&mut self.stage, Stage::Working) {
+            Stage::Comparing { offers, awaited, at_us } => (offers, awaited, at_us),
+            Stage::Uncompared(offers) if self.has_ended || links.unreachable().next().is_none() => {
+                let awaited = self.ask_the_others(&offers.wanted, links, out);
+                (offers, awaited, out.now_us())
+            }
+            _ => return self.try_later(out),
+        };
+        let is_lost = awaited.iter().any(|&(it, link)| self.link_to(it, links) != Some(link));
+        let is_overdue = !awaited.is_empty() && out.reached_or_wake(at_us + REPLY_TIMEOUT_US);
+        if awaited.is_empty() || (is_overdue && self.has_ended) {
+            let manifest = self.identity.manifest.clone();
+            self.run(FillStep::TakeIfAgreed { manifest, offers }, out);
+        } else if is_lost || is_overdue {
+            self.try_later(out);
+        } else {
+            self.stage = Stage::Comparing { offers, awaited, at_us };
+        }
+    }
+
+    fn ask_the_others(
+        &self,
+        wanted: &Range<u64>,
+        links: &Links,
+        out: &mut Outbox,
+    ) -> Vec<(usize, LinkId)> {
+        let others =
+            self.identity.peers().chain(self.mate_sources()).filter(|&it| it != self.source);
+        let asked: Vec<_> = others.filter_map(|it| Some((it, self.link_to(it, links)?))).collect();
+        for &(_, link) in &asked {
+            out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch_of(wanted)) });
+        }
+        asked
+    }
+
+    fn try_later(&mut self, out: &mut Outbox) {
+        self.back_off(out);
+        self.stage = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
+        out.poll_again();
+    }
+
+    fn back_off(&mut self, out: &Outbox) {
+        self.next_ask_us = out.now_us() + self.rest_us;
+        self.rest_us = REST_US.end.min(2 * self.rest_us);
     }
 
     fn ask(&mut self, wanted: Range<u64>, links: &Links, out: &mut Outbox) {
@@ -151,7 +216,7 @@ impl Filling {
         else {
             return self.rest(wanted.end, links, out);
         };
-        let fetch = Fetch::History { from: wanted.start, until: wanted.end };
+        let fetch = fetch_of(&wanted);
         (self.source, self.stage) = (source, Stage::Asked { fetch, link, at_us: out.now_us() });
         out.wake_by(out.now_us() + REPLY_TIMEOUT_US);
         out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch) });
@@ -171,8 +236,7 @@ impl Filling {
         } else {
             self.identity.peers().chain(self.mate_sources()).all(lacks)
         };
-        self.next_ask_us = out.now_us() + self.rest_us;
-        self.rest_us = REST_US.end.min(2 * self.rest_us);
+        self.back_off(out);
         self.run(FillStep::Pause { end, for_good }, out);
     }
 
@@ -193,6 +257,17 @@ impl Filling {
     }
 
     pub fn on_fetched(&mut self, from: LinkId, asked: Fetch, found: Found, out: &mut Outbox) {
+        if let Stage::Comparing { offers, awaited, .. } = &mut self.stage
+            && asked == fetch_of(&offers.wanted)
+            && let Some(place) = awaited.iter().position(|&(_, link)| link == from)
+        {
+            let (source, _) = awaited.swap_remove(place);
+            return match found {
+                Found::History(Offer::Part(part)) => offers.others.push((source, part)),
+                Found::History(Offer::Nothing | Offer::Gone) => {}
+                _ => self.try_later(out),
+            };
+        }
         let Stage::Asked { fetch, link, at_us } = self.stage else { return };
         if (from, asked) != (link, fetch) {
             return;
@@ -201,7 +276,9 @@ impl Filling {
         self.sources[self.source] = Source { is_passed_over: is_slow, lacks_before: None };
         match found {
             Found::History(Offer::Part(part)) => {
-                self.run(FillStep::Take { manifest: self.identity.manifest.clone(), part }, out);
+                let is_trusted = self.is_follower || self.mate_sources().contains(&self.source);
+                let manifest = self.identity.manifest.clone();
+                self.run(FillStep::Take { manifest, part, is_trusted }, out);
             }
             Found::History(Offer::Nothing) if self.is_follower => self.pass_over(out),
             Found::History(Offer::Nothing | Offer::Gone) => {
@@ -214,17 +291,30 @@ impl Filling {
 
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
         let FillProgress { filled, wanted, awaits_store, history_from } = progress;
+        let mut next = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         match filled {
             Ok(None) => {}
-            Ok(Some(Filled::Some)) => {
+            Ok(Some(Taking::Uncompared(first))) => {
+                // The others are asked just what the first was, or not at all.
+                if let Some(wanted) = wanted.clone().filter(|_| wanted == self.wanted) {
+                    next = Stage::Uncompared(Offers { wanted, first, others: Vec::new() });
+                }
+            }
+            Ok(Some(Taking::Disputed(Dispute { source, number }))) => {
+                let peers = [self.source, source].map(|it| self.member_of(it));
+                out.notify(Notice::HistoryDisputed { number, peers });
+                self.back_off(out);
+            }
+            Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rest_us) = (true, REST_US.start);
                 self.next_ask_us = out.now_us() + OFFER_GAP_US;
             }
-            Ok(Some(Filled::Later)) => self.next_ask_us = out.now_us() + REST_US.start,
-            Ok(Some(Filled::Nothing)) => self.note_lack(),
-            Ok(Some(Filled::False(_))) => {
-                let is_peer = self.source < self.identity.members();
-                let peer = if is_peer { self.source } else { self.identity.me };
+            Ok(Some(Taking::Done(Filled::Later))) => {
+                self.next_ask_us = out.now_us() + REST_US.start
+            }
+            Ok(Some(Taking::Done(Filled::Nothing))) => self.note_lack(),
+            Ok(Some(Taking::Done(Filled::False(_)))) => {
+                let peer = self.member_of(self.source);
                 out.notify(Notice::FalseReply { peer, what: ReplyKind::History });
                 self.note_lack();
             }
@@ -247,6 +337,14 @@ impl Filling {
             out.notify(Notice::HistoryStarts { first: history_from });
         }
         (self.wanted, self.awaits_store, self.history_from) = (wanted, awaits_store, history_from);
-        self.stage = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
+        self.stage = next;
     }
+
+    fn member_of(&self, source: usize) -> usize {
+        if source < self.identity.members() { source } else { self.identity.me }
+    }
+}
+
+fn fetch_of(wanted: &Range<u64>) -> Fetch {
+    Fetch::History { from: wanted.start, until: wanted.end }
 }

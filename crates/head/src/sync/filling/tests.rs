@@ -1,0 +1,139 @@
+//! A member with a new disk fills in version 1 history from two peers.
+
+use headwater_format::*;
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+use headwater_mutants::with_mutant;
+use headwater_state::State;
+use headwater_store::{Archive, FakeDisk, Record, StoreConfig, encode_part};
+
+use super::*;
+use crate::config::tests::{process, two_members};
+use crate::config::{Config, Now};
+use crate::jobs::Finished;
+
+const PAID_IN: u64 = 3;
+const LAST: u64 = 6;
+
+/// What a peer does when it is asked.
+#[derive(Clone, Copy)]
+enum Peer {
+    Honest,
+    /// Puts its own key in the payer's place.
+    Forger,
+    /// Offers two true rounds at a time.
+    Slow,
+    Says(fn() -> Offer),
+    Unlinked,
+}
+
+fn rounds(head: &TestHead) -> Vec<Round> {
+    let (mut state, payer) = (State::new(&head.manifest, 0), testkit::key("payer", 0));
+    let (id, address) = (DepositId::default(), Address::owner_only(payer.public()));
+    let entries = vec![Entry { amount: 5, address }];
+    let deposit = HeadEvent { height: 1, kind: EventKind::Absorbed { number: 0, id, entries } };
+    let body = Body::new(vec![EntryId::of_deposit(id, 0)], vec![Output::new(5, address)]);
+    let payment = encode(&body.sign([&payer]));
+    let run = |number| {
+        let (salt, chunks, clock_ms, proposals) = Default::default();
+        let seal = Seal { round: number, salt, chunks, clock_ms, final_height: 1, proposals };
+        let mut parts = vec![Part { seal, signature: Signature::default(), chunks: vec![] }; 3];
+        parts[0].chunks = Chunk::pack((number == PAID_IN).then_some(&payment[..]));
+        state.replay(RoundInputs { number, parts, events: vec![deposit.clone()], forged: vec![] })
+    };
+    (1..=LAST).map(run).collect()
+}
+
+fn offer(peer: Peer, rounds: &[Round], until: u64) -> Offer {
+    let wanted = &rounds[..until as usize - 1];
+    let mut offered: Vec<_> = wanted.iter().map(|it| AppliedRound::new(it, None)).collect();
+    match peer {
+        Peer::Says(offer) => return offer(),
+        Peer::Slow => _ = offered.drain(..offered.len().saturating_sub(2)),
+        Peer::Forger => {
+            let key = testkit::key("forger", 0);
+            for paid in offered.iter_mut().flat_map(|round| &mut round.transfers) {
+                paid.transfer = paid.transfer.body.clone().sign([&key]);
+                paid.debits[0].address.account = Some(key.public());
+            }
+        }
+        Peer::Honest | Peer::Unlinked => {}
+    }
+    Offer::Part(encode_part(&offered).unwrap().1)
+}
+
+fn newcomer(head: &TestHead, last: &Round) -> Archive {
+    let disk = Arc::new(FakeDisk::new(0));
+    let opened = headwater_store::open(disk, head.manifest.head_id(), StoreConfig::default());
+    let (mut log, archive, _) = opened.unwrap();
+    let (header, hash) = (last.header.clone(), last.header.hash());
+    let signatures = head.members.iter().map(|it| it.head.sign(Domain::Header, &hash)).collect();
+    let certificate = Certificate { header, signatures, unpaid: Vec::new() };
+    let round = Record::Round(last.clone().into());
+    log.append(&[Record::Rebase(LAST - 1), round, Record::Certified(certificate.into())]).unwrap();
+    archive
+}
+
+/// Whether history has the true payer, if it has the payment. Also whether a dispute was reported.
+fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
+    let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
+    let rounds = rounds(&head);
+    let archive = newcomer(&head, &rounds[LAST as usize - 1]);
+    let (manifest, head_key) = (head.manifest.clone(), head.members[0].head.clone());
+    let identity = Arc::new(Identity::new(&Config { manifest, head_key, ..two_members().0 }));
+    let (mut filling, mut links) = (Filling::new(identity.clone()), Links::new(identity));
+    let (mut out, mut is_disputed) = (Outbox::new(Now { mono_us: 0, wall_ms: 0 }), false);
+    for peer in (1..=2).filter(|&it| !matches!(peers[it - 1], Peer::Unlinked)) {
+        links.accept(peer as LinkId, peer, process(&head, peer, 0), &mut out).unwrap();
+    }
+    for step in 0..200 {
+        out.begin_poll(Now { mono_us: step * LOOK_GAP_US / 2, wall_ms: 0 });
+        filling.advance(false, has_ended, &links, &mut out);
+        for effect in out.take_effects() {
+            match effect {
+                Effect::Run(job) => match job.run(&archive).0 {
+                    Finished::Filled(progress) => filling.on_progress(progress, &mut out),
+                    _ => panic!("it only fills"),
+                },
+                Effect::Send { links, message: Message::Fetch(asked) } => {
+                    let Fetch::History { until, .. } = asked else { panic!("it only fills") };
+                    let found = Found::History(offer(peers[links[0] as usize - 1], &rounds, until));
+                    filling.on_fetched(links[0], asked, found, &mut out);
+                }
+                Effect::Notice(Notice::HistoryDisputed { number: PAID_IN, .. }) => {
+                    is_disputed = true
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(archive.history_from(), 1, "nothing is given up");
+    let true_one = AppliedRound::new(&rounds[PAID_IN as usize - 1], None);
+    (archive.applied_round(PAID_IN).ok().map(|it| it.transfers == true_one.transfers), is_disputed)
+}
+
+#[test]
+fn a_changed_payer_is_not_taken_while_another_peer_has_the_round() {
+    use Peer::*;
+    for peers in [[Forger, Honest], [Honest, Forger], [Forger, Slow], [Slow, Forger]] {
+        assert_eq!(fill_from(peers, false), (None, true));
+    }
+    let alone = with_mutant("believe-one-source", || fill_from([Forger, Honest], false));
+    assert_eq!(alone, Some((Some(false), false)));
+}
+
+#[test]
+fn history_is_taken_once_all_that_have_it_agree() {
+    use Peer::*;
+    for other in [Honest, Slow, Says(|| Offer::Gone), Says(|| Offer::Part(vec![1]))] {
+        assert_eq!(fill_from([Honest, other], false), (Some(true), false));
+        assert_eq!(fill_from([other, Honest], false), (Some(true), false));
+    }
+}
+
+#[test]
+fn a_peer_that_may_have_it_is_waited_for_until_the_head_has_ended() {
+    use Peer::*;
+    assert_eq!(fill_from([Forger, Says(|| Offer::Later)], false), (None, false));
+    assert_eq!(fill_from([Forger, Unlinked], false), (None, false));
+    assert_eq!(fill_from([Honest, Unlinked], true), (Some(true), false));
+}
