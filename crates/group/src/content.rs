@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Hash, Round, encoded_len};
+use headwater_mutants::mutant;
 use headwater_store::{Archive, Record, Summary};
 
 /// Certified rounds stay in memory for followers that are this far behind. Others fetch theirs.
@@ -171,6 +172,8 @@ impl Content {
         records.push(Record::Skipped { replaces: true, transfers: self.facts.skipped.clone() });
         records.extend(closing.then_some(Record::Closing));
         records.extend(ending.then_some(Record::Ending));
+        let owed = self.facts.least_to_publish.filter(|_| !mutant("image-without-loss"));
+        records.extend(owed.map(Record::Publish));
         Some(records)
     }
 
@@ -199,6 +202,7 @@ impl Content {
             Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),
             Record::Closing => new_if(!facts.closing),
             Record::Ending => new_if(!facts.ending),
+            Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             _ => Admitted::New,
         };
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {

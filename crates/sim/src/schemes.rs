@@ -2,10 +2,12 @@
 //! The steps are fixed. The world, the timing and the faults in between are drawn.
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Transfer, encode};
+use headwater_format::{Certificate, Operation, Terms, Transfer, encode};
+use headwater_head::Request;
 
 use crate::dice::Dice;
-use crate::{Fault, Lie, Setup, Verdict, World};
+use crate::traffic::Errand;
+use crate::{Damage, Fault, Fuel, Lie, NO_STALL_LIMIT, Setup, Verdict, World};
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Scheme {
@@ -13,13 +15,26 @@ pub(crate) enum Scheme {
     OldSeals,
     /// A frozen height and slow holds, while a client resends a chain as its links expire.
     FrozenExpiry,
+    /// All peers hide a header from a member that then loses its disk. Later its watchtower does.
+    HiddenFromTower,
+    /// They hide it from a group that then loses all its data, and changes leaders.
+    HiddenFromGroup,
 }
 
 impl Scheme {
-    pub const ALL: [Self; 2] = [Self::OldSeals, Self::FrozenExpiry];
+    pub const ALL: [Self; 4] =
+        [Self::OldSeals, Self::FrozenExpiry, Self::HiddenFromTower, Self::HiddenFromGroup];
 
     pub fn fit(self, setup: Setup, dice: &mut Dice) -> Setup {
-        Setup { heads: 1, liars: 1 + dice.index(setup.members - 1), ..setup }
+        let (towers, groups) = match self {
+            Self::HiddenFromTower => (1, 0),
+            Self::HiddenFromGroup => (0, 1),
+            _ => return Setup { heads: 1, liars: 1 + dice.index(setup.members - 1), ..setup },
+        };
+        // The head must outlast the doubt, or a hidden header would have nothing to undo.
+        let terms = Terms { stall_limit_blocks: NO_STALL_LIMIT, ..setup.terms };
+        let (liars, fuel) = (setup.members - 1, Fuel::AsPlanned);
+        Setup { heads: 1, liars, towers, groups, terms, fuel, ..setup }
     }
 }
 
@@ -30,6 +45,12 @@ fn lie(lie: Lie) -> Fault {
 impl World {
     pub(crate) fn suffer(&mut self, scheme: Scheme) -> Verdict {
         match scheme {
+            Scheme::HiddenFromTower | Scheme::HiddenFromGroup => {
+                let hidden = self.hide_a_header()?;
+                self.keep_it_alive(&hidden)?;
+                self.show_once_outdated(hidden)?;
+                return self.heal_and_finish();
+            }
             Scheme::OldSeals => {
                 let lasts_us = self.dice.within(20..=80) * self.setup.block_us();
                 self.inject_for(lie(Lie::OldSeals), lasts_us)?;
@@ -75,5 +96,91 @@ impl World {
             self.use_head(0);
         }
         Ok(())
+    }
+
+    /// Member 0 starts on empty disks. Its peers are down, and will return with no trace of it.
+    fn hide_a_header(&mut self) -> Verdict<Certificate> {
+        self.await_funds()?;
+        self.run_blocks(3)?;
+        self.liars(0).into_iter().for_each(|liar| self.back_up(liar));
+        self.inject(lie(Lie::HideCertificates))?;
+        self.censor = |operation| matches!(operation, Operation::Sync { .. });
+        let errand = self.dice.one_of(&[Errand::Pay, Errand::Withdraw]);
+        let transfers = self.wallets(0).run(errand).concat();
+        self.submit(0, transfers);
+        self.run_blocks(3)?;
+        let Some(hidden) = self.liars_best(0).filter(|it| it.number() > self.heads[0].model.saved)
+        else {
+            broken!(Progress, "member 0 signed nothing that could be hidden");
+        };
+        for node in self.liars(0) {
+            self.inject(Fault::LoseData { node, damage: Damage::OldCopy })?;
+        }
+        self.heal(lie(Lie::HideCertificates))?;
+        match self.group_of(0) {
+            Some(_) => self.rebuild_group(0, &[Damage::Wipe; 3])?,
+            None => self.wipe(0)?,
+        }
+        self.run_blocks(2).map(|()| hidden)
+    }
+
+    /// Shakes member 0, while no `Sync` reaches the ledger.
+    fn keep_it_alive(&mut self, hidden: &Certificate) -> Verdict {
+        let peers_return = self.dice.index(3);
+        for step in 0..self.dice.within(3..=6) as usize {
+            for node in self.liars(0).into_iter().filter(|_| step == peers_return) {
+                self.heal(Fault::LoseData { node, damage: Damage::OldCopy })?;
+            }
+            self.pay(0, 1)?;
+            self.idle_up_to(4)?;
+            if self.group_of(0).is_some() {
+                self.unseat_leader()?;
+                continue;
+            }
+            self.lose_tower()?;
+            let saved = self.heads[0].model.saved;
+            require!(P1, saved < hidden.number(), "{saved} was saved beside a hidden header");
+        }
+        Ok(())
+    }
+
+    fn unseat_leader(&mut self) -> Verdict {
+        let (node, lasts_us) = (self.any_machine(0), self.dice.up_to(8 * self.setup.block_us()));
+        match self.leader_of(0).filter(|_| self.dice.percent(50)) {
+            Some(leader) => self.reply_to(leader, Request::HandOver).map(drop),
+            None => self.inject_for(Fault::Crash { node, loses_power: true }, lasts_us),
+        }
+    }
+
+    /// It loses its disk or is taken away for good, and the member may restart before they meet.
+    fn lose_tower(&mut self) -> Verdict {
+        let loss = Fault::TowerLosesData { node: 0, has_old_copy: false };
+        let is_taken_away = self.setup.towers == 0 || self.dice.percent(20);
+        self.inject(loss)?;
+        if is_taken_away {
+            self.paths.reach("a watchtower was taken away");
+            self.setup.towers = 0;
+        }
+        if is_taken_away || self.dice.percent(70) {
+            self.crash(0, true);
+            self.start(0)?;
+        }
+        if !is_taken_away {
+            self.heal(loss)?;
+        }
+        self.run_blocks(2)
+    }
+
+    fn show_once_outdated(&mut self, certificate: Certificate) -> Verdict {
+        self.heal_all()?;
+        self.censor = |_| false;
+        let number = certificate.number();
+        let is_outdated = self.run_until(100, |world| world.heads[0].books.highest >= number)?;
+        require!(P1, is_outdated, "the ledger would still take the hidden header {number}");
+        self.paths.reach("lie: hidden header shown");
+        let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+        let shown = self.paid_for(sync, 2 * self.setup.terms.dispute_fee, None);
+        self.offer(shown);
+        self.run_blocks(2)
     }
 }

@@ -39,6 +39,8 @@ pub enum Record {
         replaces: bool,
         transfers: Skipped,
     },
+    /// What the member may have signed besides its log's rounds, and any doubt. Replaces the last.
+    Marks(Vec<u8>),
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -60,6 +62,9 @@ pub struct Summary {
     pub least_to_publish: Option<u64>,
     #[borsh(skip)]
     pub skipped: Skipped,
+    /// The newest `Marks` record, also past damage.
+    #[borsh(skip)]
+    pub marks: Option<Vec<u8>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -97,6 +102,7 @@ impl Summary {
                     self.best = Some(certificate.clone());
                 }
             }
+            Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

@@ -22,7 +22,8 @@ pub struct Opening {
 impl BorshSerialize for Opening {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
-        (&self.facts.group, self.facts.least_to_publish, &self.facts.skipped).serialize(writer)
+        let Summary { group, least_to_publish, skipped, marks, .. } = &self.facts;
+        (group, least_to_publish, skipped, marks).serialize(writer)
     }
 }
 
@@ -33,7 +34,8 @@ impl BorshDeserialize for Opening {
         reader.read_to_end(&mut rest)?;
         let rest = &mut &rest[..];
         let (group, least_to_publish) = added_later(rest)?;
-        let facts = Summary { group, least_to_publish, skipped: added_later(rest)?, ..facts };
+        let (skipped, marks) = (added_later(rest)?, added_later(rest)?);
+        let facts = Summary { group, least_to_publish, skipped, marks, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged }),
             false => Err(crate::damaged("it has facts that this release does not know")),

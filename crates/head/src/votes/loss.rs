@@ -3,7 +3,8 @@
 //! Peers may hide such a header. The ledger takes only rising numbers, so one above every round
 //! that could have been open makes it worthless.
 //!
-//! Invariant: the duty is logged before the rounds that fill the gap, so no restart forgets it.
+//! Invariant: the duty is logged before the rounds that fill the gap, so no restart forgets it,
+//! and no change of leader.
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_mutants::mutant;
@@ -22,6 +23,12 @@ impl Loss {
     pub fn new(summary: &Summary) -> Self {
         let least_to_publish = summary.least_to_publish.filter(|_| !mutant("forget-lost-data"));
         Self { is_recovering: false, least_to_publish }
+    }
+
+    pub fn copy_from_leader(&mut self, facts: &Summary) {
+        if !mutant("new-leader-forgets-loss") {
+            self.least_to_publish = self.least_to_publish.max(facts.least_to_publish);
+        }
     }
 
     /// Nothing above `best` was saved, unless every peer lies.

@@ -57,7 +57,7 @@ impl Votes {
             signing: Signing::new(identity.clone()),
             certificates: Certificates::new(summary),
             holds: Holds::new(identity.clone(), summary.holds.clone()),
-            tower: Tower::new(has_tower),
+            tower: Tower::new(has_tower, summary),
             loss: Loss::new(summary),
             rivals: Rivals::default(),
             checking: Vec::new(),
@@ -293,6 +293,7 @@ impl Votes {
     pub fn copy_from_leader(&mut self, facts: &Summary) {
         self.holds.copy_full_set(&facts.holds);
         self.certificates.copy_first(&facts.first);
+        self.loss.copy_from_leader(facts);
     }
 
     /// A follower counts no holds. It goes by the full set that its leader has logged.

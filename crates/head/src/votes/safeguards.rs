@@ -34,7 +34,7 @@ impl Votes {
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
-        self.tower.on_reply(reply, self.certificates.own(life));
+        self.tower.on_reply(reply, self.certificates.own(life), out);
         true
     }
 

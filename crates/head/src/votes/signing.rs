@@ -135,7 +135,7 @@ impl Signing {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
             }
-            if !tower.lets_sign(round.header.number, round.hash) {
+            if !tower.lets_sign(round.header.number, round.hash, out) {
                 break;
             }
             let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));

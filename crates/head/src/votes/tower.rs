@@ -1,84 +1,96 @@
 //! What the member wants its watchtower to have, and what it is known to have.
 //!
-//! Invariant: a header may be signed only once the watchtower has shown its mark, and a snapshot may
-//! be held only once it has shown the certificate, and no doubt covers it.
+//! Invariants: a header may be signed only once the watchtower has shown its mark, and a snapshot may
+//! be held only once it has shown the certificate, and no doubt covers it. A doubt, and the marks of
+//! earlier processes, are in the log before anything more is signed. They bind the member from
+//! there, also if the watchtower loses its disk or is taken away.
 
 use std::sync::Arc;
 
-use headwater_format::{Certificate, Hash};
+use headwater_format::{Certificate, Hash, decode, encode};
 use headwater_marks::{Contact, Doubt, Memory, Reply};
 use headwater_mutants::mutant;
+use headwater_store::{Record, Summary};
 
 use crate::interface::Effect;
 use crate::notice::Notice;
-use crate::outbox::Outbox;
+use crate::outbox::{LogPosition, Outbox};
 
-pub(crate) enum Tower {
-    None,
-    Unheard,
-    Heard(Box<Heard>),
+pub(crate) struct Tower {
+    is_listed: bool,
+    heard: Option<Heard>,
+    wanted: Memory,
+    /// Of the last change to `wanted` that the log's rounds do not show.
+    logged_at: LogPosition,
+    final_number: u64,
+    has_news: bool,
+    announced: Option<Doubt>,
 }
 
 #[derive(Default)]
-pub(crate) struct Heard {
-    wanted: Memory,
+struct Heard {
     /// As of its last reply. It may come back with less.
     kept: Memory,
     /// The highest of `kept` that it showed while it could have enforced it.
     vouched: u64,
     is_ready: bool,
-    final_number: u64,
     asked_us: Option<u64>,
-    has_news: bool,
-    announced: Option<Doubt>,
-}
-
-impl Heard {
-    fn send(&mut self, out: &mut Outbox) {
-        let Self { final_number, asked_us, .. } = *self;
-        let contact = Contact { memory: self.wanted.clone(), final_number, asked_us };
-        out.push(Effect::ToTower(Arc::new(contact)));
-        self.has_news = false;
-    }
 }
 
 impl Tower {
-    pub(super) fn new(has_tower: bool) -> Self {
-        if has_tower { Self::Unheard } else { Self::None }
+    pub(super) fn new(is_listed: bool, summary: &Summary) -> Self {
+        let logged = summary.marks.as_deref().filter(|_| !mutant("forget-doubt"));
+        let wanted = logged.map(|bytes| decode(bytes).expect("a member logs only sound marks"));
+        Self {
+            is_listed,
+            heard: None,
+            has_news: wanted.is_some(),
+            wanted: wanted.unwrap_or_default(),
+            logged_at: LogPosition::default(),
+            final_number: 0,
+            announced: None,
+        }
     }
 
     pub fn is_unheard(&self) -> bool {
-        matches!(self, Self::Unheard)
+        self.is_listed && self.heard.is_none()
     }
 
     /// Whether it is out of reach, or says that it is not ready.
     pub fn is_out(&self) -> bool {
-        self.is_unheard() || self.heard().is_some_and(|it| !it.is_ready)
+        self.is_unheard() || self.heard.as_ref().is_some_and(|it| !it.is_ready)
     }
 
     pub fn is_behind(&self) -> bool {
-        self.heard().is_some_and(|it| it.kept != it.wanted)
+        self.heard.as_ref().is_some_and(|it| it.kept != self.wanted)
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
-        self.heard()?.wanted.doubt()
-    }
-
-    fn heard(&self) -> Option<&Heard> {
-        if let Self::Heard(heard) = self { Some(heard) } else { None }
+        self.wanted.doubt()
     }
 
     /// The reply's certificate has been verified, and `best` is no lower.
-    pub(super) fn on_reply(&mut self, reply: Reply, best: Option<&Arc<Certificate>>) {
-        if self.is_unheard() {
-            *self = Self::Heard(Box::default());
+    pub(super) fn on_reply(
+        &mut self,
+        reply: Reply,
+        best: Option<&Arc<Certificate>>,
+        out: &mut Outbox,
+    ) {
+        if !self.is_listed {
+            return;
         }
-        let Self::Heard(heard) = self else { return };
-        let (before, mut kept) = (heard.wanted.clone(), reply.memory);
-        kept.end_doubt(heard.final_number);
-        best.into_iter().for_each(|best| _ = heard.wanted.raise(best));
-        heard.wanted.recall(&kept);
-        heard.has_news |= heard.wanted != before;
+        let mut kept = reply.memory;
+        kept.end_doubt(self.final_number);
+        self.has_news |= best.is_some_and(|best| self.wanted.raise(best));
+        let before = self.wanted.clone();
+        self.wanted.recall(&kept);
+        if self.wanted != before {
+            self.has_news = true;
+            if self.doubt().is_some() || !mutant("log-only-doubts") {
+                self.log(out);
+            }
+        }
+        let heard = self.heard.get_or_insert_default();
         heard.is_ready = reply.obstacle.is_none();
         let number = kept.number().unwrap_or(0);
         heard.vouched = if heard.is_ready { number } else { number.min(heard.vouched) };
@@ -86,7 +98,7 @@ impl Tower {
     }
 
     pub(super) fn on_lost(&mut self) {
-        if let Self::Heard(heard) = self {
+        if let Some(heard) = &mut self.heard {
             heard.is_ready = false;
         }
     }
@@ -99,54 +111,109 @@ impl Tower {
         final_number: u64,
         out: &mut Outbox,
     ) {
-        let Self::Heard(heard) = self else { return };
-        heard.final_number = final_number;
-        let Heard { wanted, has_news, .. } = &mut **heard;
-        *has_news |= wanted.end_doubt(final_number);
-        *has_news |= best.is_some_and(|best| wanted.raise(best));
-        headers.for_each(|(number, hash)| *has_news |= wanted.mark(number, hash));
-        let doubt = wanted.doubt();
-        if *has_news {
-            heard.send(out);
+        let before = self.doubt();
+        self.final_number = final_number;
+        self.has_news |= self.wanted.end_doubt(final_number);
+        self.has_news |= best.is_some_and(|best| self.wanted.raise(best));
+        let last = self.last_to_mark();
+        for (number, hash) in headers.take_while(|(number, _)| Some(*number) <= last) {
+            let is_new = self.wanted.mark(number, hash);
+            self.has_news |= is_new;
+            // No reply will come, to have it signed.
+            if is_new && !self.is_listed {
+                out.poll_again();
+            }
         }
-        if std::mem::replace(&mut heard.announced, doubt) != doubt {
+        let doubt = self.doubt();
+        if doubt != before {
+            self.log(out);
+        }
+        if self.has_news {
+            self.send(out);
+        }
+        if std::mem::replace(&mut self.announced, doubt) != doubt {
             doubt.inspect(|&Doubt { from, through }| out.notify(Notice::InDoubt { from, through }));
         }
     }
 
+    /// With no watchtower, only the marks that one has left behind need comparing.
+    fn last_to_mark(&self) -> Option<u64> {
+        if self.is_listed { Some(u64::MAX) } else { self.highest_mark() }
+    }
+
+    fn log(&mut self, out: &mut Outbox) {
+        self.logged_at = out.append(Record::Marks(encode(&self.wanted)));
+    }
+
+    fn send(&mut self, out: &mut Outbox) {
+        let Some(Heard { asked_us, .. }) = self.heard else { return };
+        let (memory, final_number) = (self.wanted.clone(), self.final_number);
+        out.push(Effect::ToTower(Arc::new(Contact { memory, final_number, asked_us })));
+        self.has_news = false;
+    }
+
     /// Makes contact for the reads that wait, if `asked_us` is a new question.
     pub(super) fn ask(&mut self, asked_us: Option<u64>, out: &mut Outbox) {
-        if let Self::Heard(heard) = self
+        if let Some(heard) = &mut self.heard
             && asked_us > heard.asked_us
         {
             heard.asked_us = asked_us;
-            heard.send(out);
+            self.send(out);
         }
     }
 
     /// It may be an earlier process's, for a round that no peer has given back.
     pub(super) fn highest_mark(&self) -> Option<u64> {
-        self.heard()?.wanted.highest_mark()
+        self.wanted.highest_mark()
     }
 
     /// Header 0 follows from the manifest, so it has no second version.
-    pub(super) fn lets_sign(&self, number: u64, hash: Hash) -> bool {
-        let is_marked = |it: &Heard| it.kept.has_mark(number, hash);
-        matches!(self, Self::None)
-            || number == 0
-            || self.heard().is_some_and(is_marked)
-            || mutant("sign-before-mark")
+    pub(super) fn lets_sign(&self, number: u64, hash: Hash, out: &Outbox) -> bool {
+        let is_marked = match &self.heard {
+            Some(heard) => heard.kept.has_mark(number, hash),
+            None if self.is_listed => false,
+            None => Some(number) > self.highest_mark() || self.wanted.has_mark(number, hash),
+        };
+        let is_logged = out.is_durable(self.logged_at) || mutant("sign-before-doubt");
+        number == 0 || (is_logged && (is_marked || mutant("sign-before-mark")))
     }
 
     /// The highest snapshot that it lets this member hold.
     pub(super) fn holdable(&self) -> u64 {
-        let stored = match self {
-            Self::None => u64::MAX,
-            Self::Unheard => 0,
-            Self::Heard(_) if mutant("hold-before-tower") => u64::MAX,
-            Self::Heard(heard) => heard.vouched,
+        let stored = match &self.heard {
+            None if self.is_listed => 0,
+            Some(heard) if !mutant("hold-before-tower") => heard.vouched,
+            _ => u64::MAX,
         };
         let doubt = self.doubt().filter(|_| !mutant("hold-in-doubt"));
         doubt.map_or(stored, |doubt| stored.min(doubt.from.saturating_sub(1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_mutants::with_mutant;
+
+    use super::*;
+    use crate::config::Now;
+
+    #[test]
+    fn a_round_is_signed_anew_only_once_the_doubt_is_on_disk() {
+        let script = || {
+            let (mut out, mut memory) =
+                (Outbox::new(Now { mono_us: 0, wall_ms: 0 }), Memory::default());
+            let (mut tower, anew) = (Tower::new(true, &Summary::default()), Hash([2; 32]));
+            let reply = |memory| Reply { memory, obstacle: None, asked_us: None };
+            memory.mark(1, Hash([1; 32]));
+            tower.on_reply(reply(memory), None, &mut out);
+            out.on_durable(1);
+            tower.feed(None, [(1, anew)].into_iter(), 0, &mut out);
+            tower.on_reply(reply(tower.wanted.clone()), None, &mut out);
+            let before = tower.lets_sign(1, anew, &out);
+            out.on_durable(2);
+            [before, tower.lets_sign(1, anew, &out)]
+        };
+        assert_eq!(script(), [false, true]);
+        assert_eq!(with_mutant("sign-before-doubt", script), Some([true, true]));
     }
 }

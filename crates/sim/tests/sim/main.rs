@@ -11,6 +11,7 @@ mod history;
 mod junk;
 mod mass_close;
 mod mutants;
+mod owed_header;
 mod restarts;
 mod rivals;
 mod schemes;

@@ -7,8 +7,14 @@ use headwater_sim::{FIRST_SCHEME_SEED, simulate};
 
 use crate::seeds::assert_pass_and_reach;
 
-const PATHS: &[&str] =
-    &["answer: rejected, expired", "answer: refused, stalled", "lie: version 1 seal"];
+const PATHS: &[&str] = &[
+    "answer: rejected, expired",
+    "answer: refused, stalled",
+    "lie: version 1 seal",
+    "lie: hidden header shown",
+    "a watchtower was taken away",
+    "a member with a watchtower signed a round anew",
+];
 const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 240;
 
 fn assert_schemes_catch(rule: &'static str) {
@@ -19,6 +25,21 @@ fn assert_schemes_catch(rule: &'static str) {
 #[test]
 fn no_scheme_breaks_a_promise() {
     assert_pass_and_reach(SEEDS, PATHS);
+}
+
+#[test]
+fn a_doubt_outlasts_the_watchtower() {
+    assert_schemes_catch("forget-doubt");
+}
+
+#[test]
+fn marks_that_a_member_has_recalled_outlast_the_watchtower() {
+    assert_schemes_catch("log-only-doubts");
+}
+
+#[test]
+fn a_new_leader_publishes_the_header_that_its_group_owes() {
+    assert_schemes_catch("new-leader-forgets-loss");
 }
 
 #[test]

@@ -128,6 +128,7 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(mark) => self.facts.group = Some(mark),
+            Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::Skipped { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
@@ -232,7 +233,8 @@ impl Script {
             106 => Record::Rebase(self.0.random_range(0..model.end() + 9)),
             107..111 => Record::Rewind(self.0.random_range(model.certified()..model.end())),
             111 => Record::Publish(self.0.random()),
-            112..125 => Record::Group(encode(&self.0.random::<u64>())),
+            112..114 => Record::Marks(encode(&self.0.random::<u64>())),
+            114..125 => Record::Group(encode(&self.0.random::<u64>())),
             _ => self.round(model, model.end()),
         }
     }
