@@ -55,6 +55,20 @@ not: a liar could hold any number, and that hold went into the log. Only 0 was n
 Taken alone, it lets one member switch privacy off for everyone, at any time. No old program can have signed the successor of
 a version 2 header, so after the first one the rule ends.
 
+That was still wrong. Header 0 has version 1, so one member could keep even a new head there for good: no checkpoints, no privacy,
+and payers that it could change in history. No 0.4 program can have signed a round with a version 2 seal in it, so a new round now
+has version 1 only if *all* its seals have. Using that rule for every execution looks simpler, and loses data: 0.5.0 stored mixed
+rounds as version 1, and they would no longer replay. So a logged or fetched round keeps its header's version (`mixed-seals.bin`).
+One case is left: a mixed round that only some members had run under 0.5.0 gets two versions at the upgrade, and the head closes.
+
+Version 1 history that exists cannot be made to name its payers. We weighed three ways to fill it in, by reasoning:
+
+| Option | |
+|---|---|
+| Trace each input to the output that made it | Exact, but a hole is filled from its newest round down, and deposits are not in a version 1 header either. |
+| Take the majority's version | All members but one may collude. |
+| **Take it only if all that have it agree** | Chosen. A liar can hold the filling up, and is then named beside one other. It cannot change what an honest peer has. |
+
 ## Cost
 
 One thread of an AMD EPYC with SHA and AVX-512 instructions, 16 members, best of 30 loops on a busy machine.

@@ -25,7 +25,13 @@ These were reasoned. Only the last was built, apart from the mutant.
 - **"Judge again once it is saved" does not end under load.** By then there is new unsaved work, so the second judgement is
   no better than the first. The answer is given when two judgements *agree*, because the first then held at a saved snapshot.
 - **An idle head could no longer prove an expiry.** Its ledger height rises only in rounds, and the resends of a doomed
-  transfer used to cause them. Now one such transfer goes through for each final block, and the rest wait behind it.
+  transfer used to cause them. We first let one such transfer through for each final block, as a probe.
+- **A probe's outputs counted as the lane's.** A resent parent that had been saved long ago made its spent output look unspent, and
+  its saved child was answered `rejected: expired`. Leaving probes out of the lane's outputs would have mended that case alone: an
+  unjudged copy, or one that another lane has just run, does the same. So no reason but `input_missing` is given unless the *state*
+  has one of the inputs. The probe is gone too, as an empty round proves the height just as well.
+- **Expiry went by the head's height alone,** which one member can freeze. A transfer was saved 95 blocks late. A member now streams
+  nothing that expired over 10 final blocks ago.
 - **The time-out looked only at the front of the queue.** A transfer that waits for a second time goes to the back with its old
   age. Seed 1478 found one that went unanswered for over 3 s.
 - **Two scripted tests built a large round out of rival spends**, and so stopped working. They use a valid chain now.

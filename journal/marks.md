@@ -73,6 +73,12 @@ Things that the plain rule "refuse a second hash" missed:
   continuation of its own fork, above a certificate that has replaced the conflicting marks.
 - **A lone node's duty to publish must be logged.** The first version kept it in memory, and a restart within a block of
   recovering left the hidden header alive for good (`forget-lost-data`).
+- **So must a group's, and every node must read it.** Followers logged it, and a new leader went by its own memory. The head
+  settled on hidden fork 9 instead of 74. The image that fills a node in lacked it too.
+- **The doubt must be in the member's log as well.** We had taken the watchtower's disk for enough. If that was lost, or the
+  watchtower taken away, one plain restart forgot the doubt, though the two had been in contact. Logging only the doubt is not
+  enough either: peers can stay away until the watchtower has lost the marks, so that no conflict is ever seen (`log-only-doubts`).
+  So the member logs its whole memory whenever it recalls a mark, or a doubt changes. Its own marks need no record, as their rounds have one.
 
 Marks gave reads a better barrier for free. The watchtower's reply bounds what any process with the key has signed, so a read waits
 for that round instead of for every peer. Merely checking that the reply shows nothing beyond this process is not enough: a paused process can

@@ -20,6 +20,10 @@ All were reasoned, and each has a scripted world in `crates/sim/tests/sim/stalls
   96 MiB a lane, and relied on the shared limit to keep honest members far below it.
 - **Tails and proposals are debts, though rounds go on without them.** The head may then be `stalled` while it saves. We chose
   that over a third condition, because both end in a close, and an operator must act the same way.
+- **A height that lags by over 10 blocks is a debt,** also with no ledger event waiting, or one member could stop all expiry unnoticed.
+  Seals are compared within one round, as an idle head's are all old. The creditor starts a round for each block: a debtor that has
+  restarted does not know of its debt, and an idle head would close on it. Refusing to sign such a round would stop a liar's
+  own late transfers too, but the round could never be replaced, so an honest member's slow ledger URL would end the head.
 - **A debt is counted only at first hand.** We first meant to replace a member's name by the one that it says it waits for, which
   gives one culprit. But a liar would then name an honest member and drop off the list. So a peer's word only adds names, and starts no close.
 - **Certificates are passed on**, after 0.2 s. Passing on seals would clear the last case in which an honest member is named
