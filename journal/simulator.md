@@ -172,10 +172,5 @@ for a rival. A few of the stalls were not traced, and may pass only because the 
 
 All but one of the product's faults were in groups, at about one seed in 4,000. A sweep of CI's size cannot be trusted to find those.
 
-At `3c39b86` the 100,000 lone seeds and 200,000 wallet seeds pass. Five of the 200,000 group seeds still fail, and none loses money:
-
-| Seed | Failure |
-|---|---|
-| 1000062610, 1000166154 | A group with two nodes left could not commit its close, and the node that was asked went ahead alone only after 13 s. With 250 ms blocks that is past the bound. |
-| 1000194621 | `Settle` was offered at the bound's last block, after a close by the stall limit. Not understood. |
-| 1000083356, 1000121833 | A node never answered a ticket. Not traced. |
+At `3c39b86` the 100,000 lone seeds and 200,000 wallet seeds passed, and five of the 200,000 group seeds failed. None lost money.
+[Deadlines at a group's node](group-deadlines.md) has their causes.

@@ -11,6 +11,7 @@ from ..client.transfers import MadeBy, entry_id
 from .replay import Truth, flaws_of, is_valid_at
 
 LEASE_BLOCKS = 5
+GROUP_DEADLINE_MS = 2500
 NOT_NOW = ("busy", "stalled", "catching_up", "closing", "not_here_yet")
 
 
@@ -134,9 +135,10 @@ def none_is_dropped(truth: Truth) -> Iterator[str]:
                 yield f"{sent} got the answers {outcomes[tag]} on its connection"
 
 
-def _wait_ran_out(told: Told, wait_ms: int | None) -> bool:
+def _wait_ran_out(truth: Truth, told: Told, wait_ms: int | None) -> bool:
     """Then the API may say `unknown`, whatever history holds."""
-    return told.answer["outcome"] == "unknown" and wait_ms is not None and told.answered - told.asked >= wait_ms / 1000
+    longest_ms = min(inf if wait_ms is None else wait_ms, GROUP_DEADLINE_MS if told.node in truth.grouped else inf)
+    return told.answer["outcome"] == "unknown" and told.answered - told.asked >= longest_ms / 1000
 
 
 def history_is_consulted(truth: Truth) -> Iterator[str]:
@@ -145,7 +147,7 @@ def history_is_consulted(truth: Truth) -> Iterator[str]:
         snapshot, answer = truth.saved_in.get(told.id), told.answer
         if snapshot is None or snapshot > truth.told.before(told.asked) or not truth.is_kept(snapshot, told.asked):
             continue
-        if told.sent and (not told.sent["good_witness"] or _wait_ran_out(told, told.sent["wait_ms"])):
+        if told.sent and (not told.sent["good_witness"] or _wait_ran_out(truth, told, told.sent["wait_ms"])):
             continue
         if answer["outcome"] not in ("saved", "pending") and answer.get("code") not in NOT_NOW:
             yield f"{told}, though clients knew of snapshot {snapshot}, which saved it"
@@ -159,7 +161,7 @@ def left_out_is_rejected(truth: Truth) -> Iterator[str]:
                 continue
             inputs = [truth.entries.get(each) for each in truth.bodies.get(told.id, {}).get("inputs", [])]
             is_left_out = any(entry and entry.unspent_at(truth.last) for entry in inputs)
-            if is_left_out and told.sent["good_witness"] and not _wait_ran_out(told, told.sent["wait_ms"]):
+            if is_left_out and told.sent["good_witness"] and not _wait_ran_out(truth, told, told.sent["wait_ms"]):
                 yield f"{told}, though the head had settled with an input unspent"
 
 

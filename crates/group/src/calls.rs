@@ -1,5 +1,6 @@
 //! This node's clients' transfers and requests, until they are answered. They go to whichever node
-//! leads, and again to the next if that one does not answer.
+//! leads, and again to the next if that one does not answer. No transfer or close waits in silence
+//! past its deadline.
 
 use std::collections::BTreeMap;
 
@@ -9,11 +10,14 @@ use headwater_format::{Answer, Refusal};
 use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket, Tuning};
 use headwater_mutants::mutant;
 
+use crate::deadlines::Deadlines;
 use crate::outbox::Outbox;
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
 const FIRST_RETRY_US: u64 = 20_000;
 const LONGEST_RETRY_US: u64 = 2_000_000;
+/// A node that was retired in its absence may never hear of that, or of any leader.
+const LONGEST_ALONE_US: u64 = 30_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -55,8 +59,10 @@ pub(crate) struct Calls {
     /// Barriers that have passed: each with its snapshot, and when to give up on it.
     barriers: Vec<(Ticket, u64, u64)>,
     saved: u64,
+    transfer_deadlines: Deadlines,
+    close_deadlines: Deadlines,
     /// No leader will ever tell this node how a transfer ended.
-    is_retired: bool,
+    is_hopeless: bool,
 }
 
 impl Calls {
@@ -73,7 +79,9 @@ impl Calls {
             retry_gap_us: FIRST_RETRY_US,
             barriers: Vec::new(),
             saved: 0,
-            is_retired: false,
+            transfer_deadlines: Deadlines::default(),
+            close_deadlines: Deadlines::default(),
+            is_hopeless: false,
         }
     }
 
@@ -104,13 +112,42 @@ impl Calls {
                 Open::Transfer { bytes, is_within_share, sends: 0, is_pending: false },
             );
             self.unsent.push(ticket);
+            self.transfer_deadlines.add(ticket, self.deadline_us(out));
         }
         tell(refused, out);
     }
 
-    pub fn request(&mut self, ticket: Ticket, request: Request) {
+    pub fn request(&mut self, ticket: Ticket, request: Request, out: &Outbox) {
+        if request == Request::Close && !mutant("close-without-deadline") {
+            self.close_deadlines.add(ticket, self.deadline_us(out));
+        }
         self.open.insert(ticket, Open::Request(request));
         self.unsent.push(ticket);
+    }
+
+    fn deadline_us(&self, out: &Outbox) -> u64 {
+        out.now_us().saturating_add(self.tuning.longest_silence_us())
+    }
+
+    /// An operator's close that no leader has committed in time.
+    pub fn take_overdue_close(&mut self, out: &mut Outbox) -> Option<Ticket> {
+        self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket), out)
+    }
+
+    fn answer_overdue_transfers(&mut self, out: &mut Outbox) {
+        let is_silent = |open: &Open| matches!(open, Open::Transfer { is_pending: false, .. });
+        let mut answers = Vec::new();
+        while let Some(ticket) =
+            self.transfer_deadlines.pop(|it| self.open.get(&it).is_some_and(is_silent), out)
+            && let Some(Open::Transfer { bytes, sends, .. }) = self.open.remove(&ticket)
+        {
+            self.open_bytes -= bytes.len();
+            let is_unsent = sends == 0 || mutant("refuse-at-the-deadline");
+            let answer =
+                if is_unsent { Answer::Refused(Refusal::Stalled) } else { Answer::Unknown };
+            answers.push((ticket, answer));
+        }
+        tell(answers, out);
     }
 
     /// Returns where calls go now, and those that have yet to go there.
@@ -120,6 +157,7 @@ impl Calls {
         out: &mut Outbox,
     ) -> Option<(Route, Vec<Calling>)> {
         self.fail_overdue_barriers(out);
+        self.answer_overdue_transfers(out);
         let route = self.choose_route(leader, out);
         if std::mem::replace(&mut self.route, route) != route {
             self.unsent = self.open.keys().copied().collect();
@@ -159,8 +197,14 @@ impl Calls {
         self.route = None;
     }
 
-    pub fn on_retired(&mut self) {
-        self.is_retired = true;
+    /// No leader will have anything more to tell this node.
+    pub fn give_up(&mut self) {
+        self.is_hopeless = true;
+    }
+
+    fn waits_in_vain(&self, out: &Outbox) -> bool {
+        let is_long_ago = |since_us| since_us + LONGEST_ALONE_US <= out.now_us();
+        self.is_hopeless || self.leaderless_since_us.is_some_and(is_long_ago)
     }
 
     fn choose_route(&mut self, leader: Option<Route>, out: &mut Outbox) -> Option<Route> {
@@ -177,6 +221,7 @@ impl Calls {
     }
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+        let waits_in_vain = self.waits_in_vain(out);
         answers.retain_mut(|(ticket, told)| {
             let (ticket, answer) = (*ticket, *told);
             let Some(Open::Transfer { bytes, sends, is_pending, .. }) = self.open.get_mut(&ticket)
@@ -192,13 +237,12 @@ impl Calls {
                 Answer::Refused(it @ Refusal::Invalid(_)) => {
                     it.can_retry() && self.retries.first().is_some_and(|first| *first < ticket)
                 }
-                Answer::Refused(refusal) => refusal != Refusal::NotHereYet || *is_pending,
+                Answer::Refused(_) => true,
                 _ => false,
             };
             let may_be_saved = is_turned_away && *sends > 1 && !mutant("refuse-a-resend");
-            if may_be_saved && self.is_retired && !*is_pending {
-                // The one refusal that leaves the outcome open, and sends the client elsewhere.
-                *told = Answer::Refused(Refusal::NotHereYet);
+            if may_be_saved && waits_in_vain {
+                *told = Answer::Unknown;
             } else if may_be_saved {
                 if self.retries.is_empty() {
                     self.retry_at_us = out.now_us() + self.retry_gap_us;

@@ -9,6 +9,7 @@ mod calls;
 mod consensus;
 mod content;
 mod core;
+mod deadlines;
 mod gate;
 mod handover;
 mod health;

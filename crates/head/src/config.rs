@@ -43,6 +43,13 @@ impl Default for Tuning {
     }
 }
 
+impl Tuning {
+    /// The longest that a transfer waits for something other than its round, with no word to its client.
+    pub fn longest_silence_us(&self) -> u64 {
+        self.pending_after_ms.saturating_mul(5 * 1000)
+    }
+}
+
 /// Rises in the order in which connections were accepted or made.
 pub type LinkId = u64;
 

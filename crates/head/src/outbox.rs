@@ -120,6 +120,11 @@ impl Outbox {
         self.is_durable(self.appended)
     }
 
+    /// No record is on its way to the disk.
+    pub fn is_done_writing(&self) -> bool {
+        self.is_all_durable() || self.has_log_failed
+    }
+
     pub fn has_log_failed(&self) -> bool {
         self.has_log_failed
     }

@@ -161,11 +161,18 @@ impl Report<'_> {
         self.obstacle().is_none() && self.identity.peers().all(is_well)
     }
 
+    /// The head has settled, and this member waits no longer for what it lacks.
+    pub fn has_given_up(&self) -> bool {
+        self.ledger.give_up_at_us().is_some_and(|at_us| at_us <= self.out.now_us())
+    }
+
     pub fn condition(&self) -> Condition {
         let is_open = self.ledger.view().is_some_and(|view| view.head.is_some());
         let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
         match self.life.phase() {
             Phase::Settled => Condition::Settled,
+            // With no disk to catch up on, it gets no nearer to the final snapshot than this.
+            _ if self.out.has_log_failed() && self.has_given_up() => Condition::Settled,
             Phase::Closing { .. } => Condition::Closing,
             _ if has_ended => Condition::Closing,
             _ if self.life.halted().is_some() => Condition::Halted,

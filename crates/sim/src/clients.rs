@@ -11,6 +11,10 @@ use crate::traffic::{Errand, Wallets};
 use crate::world::World;
 
 const PAGE_ENTRIES: usize = 100;
+/// A group's node, or any after the end, may say `unknown` for a transfer that has waited this long.
+const DEADLINE_US: u64 = 2_500_000;
+/// A group's node follows up on `pending` for this long with no leader.
+const LONGEST_ALONE_US: u64 = 30_000_000;
 
 impl World {
     pub fn wallets(&mut self, head: usize) -> Wallets<'_> {
@@ -180,9 +184,22 @@ impl World {
         match answer {
             Answer::Saved { snapshot } => self.on_saved(node, snapshot)?,
             Answer::Pending => self.check_pending_is_durable(node, ticket)?,
+            Answer::Unknown => self.check_may_give_up(node, ticket)?,
             _ => {}
         }
         self.judge(node, |history, truth| history.answer(ticket, answer, truth))
+    }
+
+    /// After `pending`, only a node that has nobody left to ask may say `unknown`.
+    fn check_may_give_up(&self, node: usize, ticket: Ticket) -> Verdict {
+        let head = &self.heads[self.nodes[node].head];
+        let sent = &head.history.submissions[&ticket];
+        let is_long_ago = sent.sent_us + LONGEST_ALONE_US <= self.now_us();
+        let is_alone =
+            self.group_of(node).is_some_and(|it| is_long_ago || !it.nodes.contains(&node));
+        let may_give_up = !sent.was_pending || is_alone || head.books.settled.is_some();
+        require!(P4, may_give_up, "ticket {ticket} was pending, and node {node} gave up on it");
+        Ok(())
     }
 
     pub(crate) fn on_reply(&mut self, node: usize, ticket: Ticket, reply: Reply) -> Verdict {
@@ -205,12 +222,19 @@ impl World {
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
         let history_from = self.history_from(node);
+        let has_deadline = self.group_of(node).is_some()
+            || self.heads[self.nodes[node].head].books.settled.is_some();
+        let timed_out_before_us = match has_deadline {
+            true => (self.now_us() + 1).saturating_sub(DEADLINE_US),
+            false => 0,
+        };
         let head = &mut self.heads[self.nodes[node].head];
         let mut truth = Truth {
             manifest: &head.cast.manifest,
             model: &mut head.model,
             settled: head.books.settled,
             history_from,
+            timed_out_before_us,
             paths: &mut self.paths,
         };
         check(&mut head.history, &mut truth)

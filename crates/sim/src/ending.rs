@@ -242,12 +242,38 @@ impl World {
     pub fn await_payouts_while(
         &mut self,
         extra_blocks: u64,
+        meddle: impl FnMut(&mut Self) -> Verdict,
+    ) -> Verdict<u64> {
+        self.await_payouts_within(|_| extra_blocks, meddle)
+    }
+
+    /// As [`World::await_payouts_while`], when a stall is to close head 0. Holds that are still on
+    /// their way may save a snapshot, and the stall begins only after that.
+    pub fn await_payouts_after_stall(
+        &mut self,
+        meddle: impl FnMut(&mut Self) -> Verdict,
+    ) -> Verdict<u64> {
+        let seen_saved =
+            |world: &Self| world.nodes.iter().filter_map(|it| it.process.as_ref()?.announced).max();
+        let (start, mut saved, mut busy_blocks) = (self.blocks_mined, seen_saved(self), 0);
+        let extra_blocks = |world: &Self| {
+            if seen_saved(world) > saved && world.phase(0) == Some(Phase::Open) {
+                (saved, busy_blocks) = (seen_saved(world), world.blocks_mined - start);
+            }
+            busy_blocks + world.setup.terms.stall_limit_blocks + 2
+        };
+        self.await_payouts_within(extra_blocks, meddle)
+    }
+
+    fn await_payouts_within(
+        &mut self,
+        mut extra_blocks: impl FnMut(&Self) -> u64,
         mut meddle: impl FnMut(&mut Self) -> Verdict,
     ) -> Verdict<u64> {
         let excused =
             |world: &Self| world.outsiders.delay_blocks + world.rollbacks * (FINALITY_BLOCKS + 1);
         let (start, excused_before) = (self.blocks_mined, excused(self));
-        let bound = self.setup.terms.window_blocks + EXIT_SLACK_BLOCKS + extra_blocks;
+        let bound = self.setup.terms.window_blocks + EXIT_SLACK_BLOCKS;
         loop {
             meddle(self)?;
             let is_unpaid =
@@ -255,7 +281,7 @@ impl World {
             let (unpaid, taken) =
                 ((0..self.heads.len()).find(is_unpaid), self.blocks_mined - start);
             let Some(head) = unpaid else { return Ok(taken) };
-            let is_in_time = taken < bound + excused(self) - excused_before;
+            let is_in_time = taken < bound + extra_blocks(self) + excused(self) - excused_before;
             require!(P5, is_in_time, "head {head} is {:?} after {taken} blocks", self.phase(head));
             self.run_blocks(1)?;
         }
@@ -285,10 +311,10 @@ impl World {
         self.spare(survivor)?;
         // That may have put another machine in its place.
         let survivor = self.heads[0].seats[member];
-        let extra_blocks = self.begin_lone_exit(survivor)?;
+        let waits_for_stall = self.begin_lone_exit(survivor)?;
         let mut meddles_left = self.dice.index(4);
         let window_blocks = self.setup.terms.window_blocks;
-        self.await_payouts_while(extra_blocks, |world| {
+        let meddle = |world: &mut Self| {
             let is_eventful = !matches!(world.phase(0), Some(Phase::Closed { blocks_left, .. }) if blocks_left + 3 < window_blocks);
             if meddles_left == 0 || !world.dice.percent(if is_eventful { 30 } else { 3 }) {
                 return Ok(());
@@ -296,15 +322,22 @@ impl World {
             meddles_left -= 1;
             match world.dice.index(5) {
                 0 | 1 => world.roll_back_at_random(true),
-                2 | 3 => { world.flood_at_random(2 * window_blocks); Ok(()) }
+                2 | 3 => {
+                    world.flood_at_random(2 * window_blocks);
+                    Ok(())
+                }
                 _ => world.restart_survivor(survivor),
             }
-        })?;
+        };
+        match waits_for_stall {
+            true => self.await_payouts_after_stall(meddle)?,
+            false => self.await_payouts_while(0, meddle)?,
+        };
         self.finish()
     }
 
-    /// Starts the exit in one of four ways. Returns the blocks that it adds to the bound.
-    fn begin_lone_exit(&mut self, survivor: usize) -> Verdict<u64> {
+    /// Starts the exit in one of four ways. Returns whether it is left to a stall.
+    fn begin_lone_exit(&mut self, survivor: usize) -> Verdict<bool> {
         // A member and its watchtower are assumed not to lose their data both at once.
         let has_tower = self.tower_of(survivor).is_some_and(|tower| !tower.has_lost_data());
         let limit = self.setup.terms.stall_limit_blocks;
@@ -320,7 +353,7 @@ impl World {
             } else {
                 self.paths.reach("ending: one member meets a stale close");
             }
-            return Ok(0);
+            return Ok(false);
         }
         if limit < NO_STALL_LIMIT
             && self.setup.liars == 0
@@ -331,7 +364,7 @@ impl World {
                 self.group_of(survivor).is_some(),
                 "ending: a group closes after a stall",
             );
-            return Ok(limit + 2);
+            return Ok(true);
         }
         if has_tower && self.dice.percent(40) {
             self.paths.reach("ending: one member, with only its watchtower's certificate");
@@ -343,7 +376,7 @@ impl World {
             self.paths.reach("ending: one member closes");
         }
         self.reply_to(survivor, Request::Close)?;
-        Ok(0)
+        Ok(false)
     }
 
     fn is_stalled_on_a_transfer(&mut self, node: usize) -> Verdict<bool> {

@@ -214,12 +214,7 @@ impl World {
             self.nodes[node].troubled_until_us = self.now_us();
         }
         match fault {
-            Fault::Cut { from, to } => {
-                if from != to && self.machines(from).contains(&to) {
-                    self.stir(from);
-                }
-                self.mend(from, to);
-            }
+            Fault::Cut { from, to } => self.mend(from, to),
             Fault::Pause { node } => return self.resume(node),
             Fault::ClockJump { node, by_ms } => self.nodes[node].clock_skew_ms -= by_ms,
             Fault::Crash { node, .. } | Fault::LoseData { node, .. } => return self.start(node),

@@ -55,6 +55,8 @@ pub struct Truth<'a> {
     pub settled: Option<u64>,
     /// Of the member that answers. In the end it must be 1, unless no honest member has the rest.
     pub history_from: u64,
+    /// The node that answers may say `unknown` for want of time about a transfer sent before this.
+    pub timed_out_before_us: u64,
     pub paths: &'a mut Paths,
 }
 
@@ -129,7 +131,7 @@ impl History {
         let mut all_refused = BTreeMap::new();
         for sent in self.submissions.values() {
             // The bytes of a skipped transfer went through a lane, from where any peer can copy them.
-            let refused = matches!(sent.outcome, Some(Answer::Refused(why)) if !matches!(why, Refusal::Invalid(_) | Refusal::NotHereYet));
+            let refused = matches!(sent.outcome, Some(Answer::Refused(why)) if !matches!(why, Refusal::Invalid(_)));
             if let Some(id) = sent.id() {
                 *all_refused.entry(id).or_insert(true) &= refused;
             }
@@ -165,10 +167,10 @@ impl History {
             "ticket {ticket} was pending, then {answer:?}"
         );
         let is_genuine = transfer.claims(transfer.id()).all(|claim| claim.is_valid());
-        let is_conclusive = matches!(
-            answer,
-            Answer::Unknown | Answer::Forgotten | Answer::Refused(Refusal::Invalid(_))
-        );
+        let is_conclusive = match answer {
+            Answer::Unknown => sent.sent_us >= truth.timed_out_before_us,
+            _ => matches!(answer, Answer::Forgotten | Answer::Refused(Refusal::Invalid(_))),
+        };
         if is_genuine && is_conclusive {
             truth.check_not_missed(transfer.id(), sent.saved_before, answer)?;
         }

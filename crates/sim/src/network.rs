@@ -234,7 +234,6 @@ impl World {
             process.links.remove(&link);
         }
         self.dial_later(node);
-        self.stir(node);
         if tell_peer {
             self.transmit((index, 1 - side), Packet::Closed);
         }

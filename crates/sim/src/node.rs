@@ -294,7 +294,9 @@ impl World {
         let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
         let frozen_since_us = this.frozen_since_us.take().filter(|_| this.paused);
         this.frozen_us += frozen_since_us.map_or(0, |since_us| now_us - since_us);
-        this.paused = false;
+        if std::mem::take(&mut this.paused) {
+            this.troubled_until_us = this.troubled_until_us.max(self.agenda.now_us());
+        }
         let backlog = self.nodes[node].process.as_mut().map(|it| std::mem::take(&mut it.backlog));
         backlog.into_iter().flatten().try_for_each(|task| self.perform(node, task))
     }

@@ -142,10 +142,9 @@ impl World {
         for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
             let since_us = sent.sent_us.max(self.nodes[sent.node].troubled_until_us);
             let is_overdue = self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US;
-            let is_silent = is_overdue
-                && sent.is_open()
-                && !sent.was_pending
-                && self.is_steady_since(sent.node, sent.sent_us);
+            // A machine that is being replaced stays frozen after its fault has ended.
+            let is_frozen = self.nodes[sent.node].paused;
+            let is_silent = is_overdue && sent.is_open() && !sent.was_pending && !is_frozen;
             require!(P4, !is_silent, "node {} has said nothing about ticket {ticket}", sent.node);
         }
         Ok(())

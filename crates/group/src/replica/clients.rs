@@ -25,7 +25,7 @@ impl Replica {
                 }
                 Reply::Accepted
             }
-            request => return self.calls.request(ticket, request),
+            request => return self.calls.request(ticket, request, &self.out),
         };
         self.out.pass_on(head::Effect::Reply { ticket, reply });
     }
@@ -56,12 +56,17 @@ impl Replica {
             let link = self.mates.link(seat).filter(|_| !self.stage.is_leading())?;
             Some(Route::Mate { link, term })
         };
-        self.member.is_settled().then_some(Route::Alone).or(own).or_else(mate)
+        let (leader, alone) = (own.or_else(mate), self.member.is_settled().then_some(Route::Alone));
+        // A failed log lacks the last rounds, which a leader's may have.
+        if self.has_log_failed { leader.or(alone) } else { alone.or(leader) }
     }
 
     pub(super) fn send_calls(&mut self) {
-        if self.mates.is_retired() {
-            self.calls.on_retired();
+        if self.mates.is_retired() || self.member.has_given_up() {
+            self.calls.give_up();
+        }
+        while let Some(ticket) = self.calls.take_overdue_close(&mut self.out) {
+            self.close_alone(ticket);
         }
         let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) else {
             return;
@@ -72,6 +77,15 @@ impl Replica {
                 Route::Here { .. } | Route::Alone => self.call_member(None, calling),
             }
         }
+    }
+
+    /// A leader's close needs a majority, and a follower's only its own disk.
+    fn close_alone(&mut self, ticket: Ticket) {
+        if let Some(consensus) = self.consensus.as_mut().filter(|_| self.stage.is_leading()) {
+            consensus.step_down(0, self.now.mono_us);
+            self.note_deposed();
+        }
+        self.call_member(None, Calling::Request(ticket, Request::Close));
     }
 
     pub(super) fn on_forwarded(&mut self, from: LinkId, term: u64, calling: Calling) {

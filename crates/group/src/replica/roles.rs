@@ -88,7 +88,9 @@ impl Replica {
         self.log.on_deposed();
         self.callers.forget_all();
         self.calls.on_role_changed();
-        self.member.follow(self.now, self.log.content().facts().closing);
+        // With a failed log, a close is accepted though it can never be committed.
+        let is_accepted = self.has_log_failed && self.log.proposes_close();
+        self.member.follow(self.now, self.log.content().facts().closing || is_accepted);
         self.out.push(Effect::FallSilent);
         self.out.wake_by(0);
     }

@@ -34,8 +34,6 @@ use crate::request::Ticket;
 
 /// A client that keeps within its share may go this far past the limits, which others have filled.
 const SHARE_HEADROOM: usize = 2;
-/// A transfer that waits to be judged again is refused after this many times the wait for `pending`.
-const SCREEN_PATIENCE: u64 = 5;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
 const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
@@ -299,7 +297,7 @@ impl Intake {
             outcomes.log_if_stalled(saved_us, wait_us, out);
             resends.answer(outcomes.tell_pending(evidence, verdicts, out), out);
         }
-        self.screen_again(wait_us.saturating_mul(SCREEN_PATIENCE), evidence, out);
+        self.screen_again(self.identity.tuning.longest_silence_us(), evidence, out);
     }
 
     fn screen_again(&mut self, patience_us: u64, evidence: Evidence, out: &mut Outbox) {

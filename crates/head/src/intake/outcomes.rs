@@ -170,9 +170,9 @@ impl Outcomes {
             if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
                 skipped.extend(open.skipped());
             }
-            // Only a chunk that was offered again can have had an effect outside this round.
-            let is_owed = open.pending == Pending::Told || !open.is_screened;
             let placed = open.placed.filter(is_saved);
+            // Only a chunk that was offered again can have had an effect outside its round.
+            let is_owed = open.pending == Pending::Told || !open.is_screened || placed.is_none();
             let transfers = open.waiting.iter().zip(open.chunk.transfers());
             for (offset, (&(ticket, _), bytes)) in (0..).zip(transfers) {
                 let Some(ticket) = ticket else { continue };

@@ -22,6 +22,7 @@ pub(super) struct Verdicts {
     /// Those that are owed an outcome, and wait for history to be filled in.
     undecided: Vec<(Ticket, Question)>,
     ask_again_at_us: u64,
+    has_given_up: bool,
 }
 
 impl Verdicts {
@@ -74,9 +75,9 @@ impl Verdicts {
 
     /// Once a member `gives_up`, nobody may be left to fill in its history.
     pub fn ask_again(&mut self, gives_up: bool, evidence: Evidence, out: &mut Outbox) {
+        self.has_given_up = gives_up;
         if !self.undecided.is_empty() && out.reached_or_wake(self.ask_again_at_us) {
-            let again = |(ticket, question): (_, Question)| (ticket, question.owed_if(!gives_up));
-            let questions = self.undecided.drain(..).map(again).collect();
+            let questions = std::mem::take(&mut self.undecided);
             self.ask_for_clients(questions, evidence, out);
         }
     }
@@ -95,13 +96,15 @@ impl Verdicts {
     ) -> Vec<(Ticket, Answer)> {
         let mut answers = Vec::new();
         for (ticket, (question, answer)) in verdicts {
-            if question.is_owed && answer == Answer::Refused(Refusal::NotHereYet) {
+            if !question.is_owed || answer != Answer::Refused(Refusal::NotHereYet) {
+                answers.push((ticket, answer));
+            } else if self.has_given_up {
+                answers.push((ticket, Answer::Unknown));
+            } else {
                 if self.undecided.is_empty() {
                     self.ask_again_at_us = now_us + ASK_AGAIN_US;
                 }
                 self.undecided.push((ticket, question));
-            } else {
-                answers.push((ticket, answer));
             }
         }
         answers

@@ -45,11 +45,11 @@ impl Member {
     }
 
     /// Drops its links, and the calls that it has not answered. A decision to close stands only if
-    /// its group has it, or the ledger shows a close.
-    pub fn follow(&mut self, now: Now, is_close_committed: bool) {
+    /// it `is_binding`, or the ledger shows a close.
+    pub fn follow(&mut self, now: Now, is_binding: bool) {
         self.change_role(now, Role::Follower);
         let is_closed = self.ledger.view().is_some_and(|view| view.shows_close());
-        if self.life.is_closing() && !is_closed && !is_close_committed {
+        if self.life.is_closing() && !is_closed && !is_binding {
             self.life.take_back_close(self.executor.is_loaded());
             self.duties.take_back_close();
         }
@@ -169,6 +169,11 @@ impl Member {
 
     pub fn is_settled(&self) -> bool {
         self.life.is_settled()
+    }
+
+    /// The head has settled, and this member waits no longer for what it lacks.
+    pub fn has_given_up(&self) -> bool {
+        self.report().has_given_up()
     }
 
     pub fn trouble(&self) -> Option<NodeTrouble> {

@@ -199,8 +199,8 @@ impl Member {
         if own.number > snapshot {
             return self.reload(snapshot);
         }
-        // Outcomes are read from the log, so it must have caught up.
-        if *own == last.header && self.out.is_all_durable() {
+        // Outcomes are read from the log, so it must have caught up, if it ever will.
+        if *own == last.header && self.out.is_done_writing() {
             self.life.settle();
             self.out.notify(Notice::Settled { snapshot });
             self.reads.forget_values();

@@ -26,8 +26,6 @@ pub struct Group {
     signed: BTreeMap<u64, Signature>,
     /// When each term's leader began to speak, since the group was last rebuilt.
     led_since_us: BTreeMap<u64, u64>,
-    /// The last time that it gained or lost a leader or a link.
-    stirred_us: u64,
 }
 
 impl World {
@@ -39,8 +37,8 @@ impl World {
             self.nodes.push(Node::new(head, member, false, &mut self.dice));
         }
         nodes.into_iter().for_each(|node| self.nodes[node].listed = Some(nodes));
-        let (replacing, has_lost_data, signed, led_since_us, stirred_us) = Default::default();
-        let group = Group { nodes, replacing, has_lost_data, signed, led_since_us, stirred_us };
+        let (replacing, has_lost_data, signed, led_since_us) = Default::default();
+        let group = Group { nodes, replacing, has_lost_data, signed, led_since_us };
         self.heads[head].groups.insert(member, group);
     }
 
@@ -96,16 +94,10 @@ impl World {
             Effect::Notice(notice) => {
                 trace!(self, "node {node}: says: {notice}");
                 path_of(&notice).into_iter().for_each(|path| self.paths.reach(path));
-                self.stir(node);
                 return self.on_group_notice(node, &notice);
             }
         }
         Ok(())
-    }
-
-    pub(crate) fn stir(&mut self, node: usize) {
-        let now_us = self.now_us();
-        self.group_mut(node).into_iter().for_each(|group| group.stirred_us = now_us);
     }
 
     fn set_voice(&mut self, node: usize, incarnation: Option<Incarnation>) {

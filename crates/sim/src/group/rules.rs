@@ -8,8 +8,6 @@ use crate::Verdict;
 use crate::node::Node;
 use crate::world::World;
 
-/// How long a group may hold a transfer for want of a leader, and a little more.
-const LEADERLESS_US: u64 = 6_000_000;
 /// A disk that was slow counts as such for half of this.
 const LEVELLING_US: u64 = 60_000_000;
 
@@ -86,20 +84,5 @@ impl World {
             }
         }
         Ok(())
-    }
-
-    /// Whether the member must answer a transfer of that time soon. A group that changes leaders
-    /// under a transfer may have to keep it until its outcome is known, and so may a follower that
-    /// is cut off from its leader.
-    pub(crate) fn is_steady_since(&self, node: usize, sent_us: u64) -> bool {
-        let Some(group) = self.group_of(node) else { return true };
-        let calm_us = |&node: &usize| self.nodes[node].troubled_until_us.max(group.stirred_us);
-        let is_calm = |node: &usize| calm_us(node).saturating_add(LEADERLESS_US) < sent_us;
-        let is_cut = |from, to| self.network.cuts.contains(&(from, to));
-        let is_in_reach =
-            |leader| leader == node || !(is_cut(node, leader) || is_cut(leader, node));
-        group.nodes.contains(&node)
-            && self.leader_of(node).is_some_and(is_in_reach)
-            && group.nodes.iter().all(is_calm)
     }
 }

@@ -1,12 +1,14 @@
 //! Every call gets a true answer in time, whatever befalls the node that took it.
 
-use headwater_format::{Answer, Rejection, TransferId};
-use headwater_head::{Reply, Request, Ticket};
+use headwater_format::{Answer, Refusal, Rejection, Terms, TransferId};
+use headwater_head::{Condition, Reply, Request, Ticket};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
-use crate::groups::{GROUP, roles, setup};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
+
+const LONGEST_SILENCE_US: u64 = 3_000_000;
 
 fn await_pending(world: &mut World, ticket: Ticket) -> Verdict {
     world.wait_for("pending", |world| world.heads[0].history.submissions[&ticket].was_pending)
@@ -66,4 +68,107 @@ fn so_it_is_by_a_leader_that_has_had_an_empty_disk_since() -> Verdict {
     }
     assert_eq!(world.reply_to(wiped, Request::Lookup { id })?, Some(Reply::Lookup(answer)));
     Ok(())
+}
+
+#[test]
+fn a_follower_that_is_cut_from_its_leader_says_unknown_of_what_it_passed_on() {
+    assert_script_catches("refuse-at-the-deadline", || {
+        let (mut world, leader, [lonely, _]) = grouped(setup())?;
+        world.inject(Fault::Cut { from: leader, to: lonely })?;
+        let passed_on = world.payment();
+        let answer = world.answer_to(lonely, &passed_on)?;
+        assert!(world.heads[0].model.saved_in.contains_key(&passed_on.id()));
+        assert_eq!(answer, Answer::Unknown);
+
+        // By now it knows that it has no leader.
+        world.run_blocks(3)?;
+        let kept_back = world.payment();
+        assert_eq!(world.answer_to(lonely, &kept_back)?, Answer::Refused(Refusal::Stalled));
+        world.heal_and_finish()
+    });
+}
+
+#[test]
+fn a_node_that_was_retired_in_its_absence_gives_up_on_a_pending_transfer() -> Verdict {
+    let (mut world, leader, [lonely, other]) = grouped(setup())?;
+    let stall = Fault::Pause { node: 0 };
+    world.inject(stall)?;
+    let payment = world.payment();
+    let ticket = world.send_transfer(lonely, &payment);
+    await_pending(&mut world, ticket)?;
+    let node = world.status_of(lonely)?.group.expect("it is in a group").node;
+    cut_off(&mut world, lonely, &[leader, other])?;
+    world.heal(stall)?;
+    world.run_blocks(10)?;
+    assert_eq!(world.reply_to(leader, Request::Retire { node })?, Some(Reply::Accepted));
+
+    assert_eq!(world.await_outcome(ticket)?, Answer::Unknown);
+    assert!(matches!(world.answer_to(leader, &payment)?, Answer::Saved { .. }));
+    Ok(())
+}
+
+#[test]
+fn a_close_that_the_group_cannot_commit_goes_ahead_at_the_node_that_was_asked() {
+    fn script(asks_leader: bool) -> Verdict {
+        let (mut world, leader, [follower, gone]) = grouped(setup())?;
+        world.vanish(gone);
+        let (asked, other) = if asks_leader { (leader, follower) } else { (follower, leader) };
+        world.inject(Fault::Cut { from: asked, to: other })?;
+        let since_us = world.now_us();
+        assert_eq!(world.reply_to(asked, Request::Close)?, Some(Reply::Accepted));
+        assert!(world.now_us() - since_us < LONGEST_SILENCE_US);
+        world.await_payouts(0)?;
+        world.finish()
+    }
+    assert_script_catches("close-without-deadline", || script(true));
+    assert_script_catches("close-without-deadline", || script(false));
+}
+
+#[test]
+fn a_member_whose_disks_all_filled_up_settles_and_answers_every_transfer() -> Verdict {
+    for setup in [Setup::default(), setup()] {
+        let mut world = World::funded(setup, 1)?;
+        world.trade(3)?;
+        let (mut nodes, leader) = (world.machines(GROUP), world.leader_of(GROUP));
+        nodes.sort_by_key(|&node| Some(node) == leader);
+        for &full in &nodes {
+            world.inject(Fault::FailedSync { node: full })?;
+            for &node in nodes.iter().cycle().take(6) {
+                world.pay(node, 1)?;
+            }
+        }
+        assert!(world.status_of(nodes[0])?.halted.is_some());
+        assert_eq!(world.reply_to(nodes[0], Request::Close)?, Some(Reply::Accepted));
+        world.await_payouts(0)?;
+        world.finish()?;
+        for node in nodes {
+            assert_eq!(world.status_of(node)?.condition, Condition::Settled);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stall_is_counted_from_a_save_whose_last_hold_outlived_its_sender() -> Verdict {
+    let mut setup = Setup::default();
+    (setup.terms, setup.ledger.block_ms) = (Terms { stall_limit_blocks: 30, ..setup.terms }, 100);
+    let mut world = World::funded(setup, 1)?;
+    // With no lease, member 1 signs and does not hold.
+    let (no_ledger, cut) = (Fault::LedgerCut { node: 1 }, Fault::Cut { from: 1, to: 0 });
+    world.inject(no_ledger)?;
+    world.run_blocks(10)?;
+    assert_eq!(world.pay(0, 2)?, None);
+    world.inject(cut)?;
+    world.heal(no_ledger)?;
+    world.run_blocks(2)?;
+    [1, 2].into_iter().for_each(|node| world.vanish(node));
+    let (payment, mut blocks) = (world.withdrawal(&[3]), 0);
+    world.send_transfer(0, &payment);
+    let taken = world.await_payouts_after_stall(|world| {
+        blocks += 1;
+        if blocks == 12 { world.heal(cut) } else { Ok(()) }
+    })?;
+    let Terms { window_blocks, stall_limit_blocks, .. } = world.setup.terms;
+    assert!(taken > window_blocks + stall_limit_blocks + 10, "{taken}");
+    world.finish()
 }
