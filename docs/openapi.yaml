@@ -371,6 +371,11 @@ paths:
       summary: Open a WebSocket for transfers and saved snapshots
       description: Submitting over it needs the `pay` scope.
       x-scope: read
+      parameters:
+        - name: retry_after
+          in: query
+          description: Asks for frames that say when to send refused transfers again.
+          schema: { type: boolean, default: false }
       responses:
         "101": { description: The WebSocket is open }
         default: { $ref: "#/components/responses/Error" }
@@ -498,6 +503,10 @@ components:
         snapshot: { $ref: "#/components/schemas/Count" }
         code: { $ref: "#/components/schemas/AnswerCode" }
         can_retry: { type: boolean }
+        retry_after_ms:
+          description: With a refusal that will pass. Wait this long, and up to half as long again at random.
+          type: integer
+          minimum: 0
         spent_by: { $ref: "#/components/schemas/Bytes32" }
         message: { type: string }
     AnswerCode:

@@ -107,7 +107,7 @@ def summary(line: str, series: bool) -> str:
         "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
         "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
         "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
-        "rss {peak_member_rss_mib:.0f} violations {broken}"
+        "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f} violations {broken}"
     )
     # An older release, run for comparison, reports fewer figures.
     figures = defaultdict(lambda: math.nan, report, **report["phases"][-1])
@@ -133,12 +133,16 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--series", action="store_true", help="show waits and memory over time")
     parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
     parser.add_argument("--perf", type=int, default=0, metavar="LINES", help="profile at the end")
+    parser.add_argument("--print", action="store_true", help="print the workload, and run nothing")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     return parser.parse_intermixed_args()
 
 
 def main() -> None:
     args = arguments()
+    if args.print:
+        print(workload(args))
+        return
     if args.stages:
         os.environ["HEADWATER_LOG"] = "debug"
     with tempfile.TemporaryDirectory() as folder:

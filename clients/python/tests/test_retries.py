@@ -66,6 +66,13 @@ def test_the_same_bytes_are_sent_until_the_answer_is_final(scripted):
     assert [body for _, body in requests] == [TRANSFER.to_bytes()] * 8
 
 
+def test_a_refused_transfer_is_not_sent_again_sooner_than_advised(scripted):
+    client, replies, requests = scripted
+    replies.append(answer("refused", code="busy", can_retry=True, retry_after_ms=60_000))
+    assert client.deliver(TRANSFER, timeout_s=59).last.retry_after_ms == 60_000
+    assert len(requests) == 1
+
+
 @pytest.mark.parametrize(
     "reply", [answer("refused", code="bad_witness", can_retry=False), error(401, "unauthorized")]
 )

@@ -40,3 +40,8 @@ export async function call<S extends z.ZodType>(
 export function pauseMs(failures: number): number {
   return Math.min(50 * 2 ** failures, 2000) * (0.5 + Math.random() / 2);
 }
+
+/** With jitter, so that a member's clients do not return together. */
+export function advisedMs(retryAfterMs = 0): number {
+  return retryAfterMs * (1 + Math.random() / 2);
+}

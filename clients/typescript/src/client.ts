@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { tidyAddress } from "./address.js";
-import { call, pauseMs } from "./calls.js";
+import { advisedMs, call, pauseMs } from "./calls.js";
 import { HeadwaterError } from "./errors.js";
 import { Nodes } from "./nodes.js";
 import { Manifest } from "./proofs.js";
@@ -107,8 +107,12 @@ export class Client {
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;
       else canRetry = last.outcome !== "refused" || last.can_retry;
-      if (!(last instanceof HeadwaterError) && last.outcome === "refused") this.#nodes.moveOn();
-      const pause = Math.max(0, began + pauseMs(failures) - performance.now());
+      let leastPause = 0;
+      if (!(last instanceof HeadwaterError) && last.outcome === "refused") {
+        leastPause = advisedMs(last.retry_after_ms);
+        this.#nodes.moveOn();
+      }
+      const pause = Math.max(leastPause, began + pauseMs(failures) - performance.now());
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }

@@ -17,7 +17,13 @@ export const Answer = z.discriminatedUnion("outcome", [
     code: z.string(),
     spent_by: Hex32.optional(),
   }),
-  z.object({ ...open, outcome: z.literal("refused"), code: z.string(), can_retry: z.boolean() }),
+  z.object({
+    ...open,
+    outcome: z.literal("refused"),
+    code: z.string(),
+    can_retry: z.boolean(),
+    retry_after_ms: Count.optional(),
+  }),
   z.object({ ...open, outcome: z.enum(["pending", "unknown"]) }),
 ]);
 /** Only `saved` and `rejected` are final. After any other, the transfer may yet be saved. */

@@ -56,6 +56,13 @@ test("the same bytes are sent until the answer is final", async (context) => {
   assert.deepEqual(bodies, Array(8).fill(Buffer.from(transfer.toBytes())));
 });
 
+test("a refused transfer is not sent again sooner than advised", async (context) => {
+  const busy = answer("refused", { code: "busy", can_retry: true, retry_after_ms: 60_000 });
+  const { client, requests } = await scripted(context, [busy]);
+  const { last } = await client.deliver(transfer, { timeoutMs: 59_000 });
+  assert.deepEqual([last.retry_after_ms, requests.length], [60_000, 1]);
+});
+
 test("giving up is undecided", async (context) => {
   const hopeless = answer("refused", { code: "bad_witness", can_retry: false });
   const { client, requests } = await scripted(context, [hopeless, error(401, "unauthorized")]);

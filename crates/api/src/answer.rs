@@ -69,6 +69,8 @@ pub struct TransferAnswer {
     pub code: Option<String>,
     /// When refused: whether sending the same bytes again can help.
     pub can_retry: Option<bool>,
+    /// When refused for a reason that passes: see [`crate::RetryAfter`].
+    pub retry_after_ms: Option<u32>,
     /// With the code `input_spent`.
     pub spent_by: Option<TransferId>,
     /// For people. It may change.
@@ -158,6 +160,7 @@ impl TransferAnswer {
             snapshot,
             code: answer_code(answer).map(str::to_owned),
             can_retry,
+            retry_after_ms: None,
             spent_by,
             message: explain(answer),
         }

@@ -1,8 +1,11 @@
 //! The WebSocket's binary frames. An error comes as a text frame with an [`crate::ErrorBody`].
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
 use headwater_format::{Answer, Certificate, decode, encode};
+use serde::{Deserialize, Serialize};
 
 use crate::{ApiError, ErrorCode};
 
@@ -14,10 +17,26 @@ pub const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 const SUBMIT: u8 = 0;
 const FOLLOW: u8 = 1;
+/// The kind after those of [`ServerFrame`].
+const RETRY_AFTER: u8 = 2;
 /// The kind and the count.
 const SUBMIT_HEAD_BYTES: usize = 1 + 4;
 /// The tag and the length.
 const ITEM_HEAD_BYTES: usize = 8 + 4;
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StreamQuery {
+    /// Asks for [`RetryAfter`] frames, which a client that does not know them could not skip.
+    #[serde(default)]
+    pub retry_after: bool,
+}
+
+/// The least time to wait before sending a refused transfer again. As a frame, it is for the
+/// refusals in the frame that follows it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RetryAfter {
+    pub ms: u32,
+}
 
 /// Asks for saved snapshots' certificates. A connection takes one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +65,22 @@ pub enum ServerFrame {
 impl Follow {
     pub fn frame(&self) -> Bytes {
         encode(&(FOLLOW, self)).into()
+    }
+}
+
+impl RetryAfter {
+    pub fn new(wait: Duration) -> Self {
+        Self { ms: wait.as_millis().try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub fn frame(self) -> Bytes {
+        encode(&(RETRY_AFTER, self.ms)).into()
+    }
+
+    /// None for a frame of another kind.
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        let ms = frame.strip_prefix(&[RETRY_AFTER])?.try_into().ok()?;
+        Some(Self { ms: u32::from_le_bytes(ms) })
     }
 }
 

@@ -9,6 +9,7 @@ use headwater_format::{
     Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt,
     TransferId, decode,
 };
+use headwater_http::retry::advised;
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 
@@ -59,12 +60,22 @@ impl Client {
     /// Sends an encoded transfer once. Without an outcome after `wait`, the answer is `Pending` or
     /// `Unknown`.
     pub async fn submit(&self, transfer: &[u8], wait: Duration) -> Result<Answer, Error> {
+        Ok(self.submit_with_advice(transfer, wait).await?.0)
+    }
+
+    /// Also gives how long to wait before sending it again, with jitter, or else zero.
+    pub async fn submit_with_advice(
+        &self,
+        transfer: &[u8],
+        wait: Duration,
+    ) -> Result<(Answer, Duration), Error> {
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
         let request = waiting(self.post("/v1/transfers"), wait_ms)
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
-        Ok(self.json::<TransferAnswer>(request).await?.answer())
+        let reply: TransferAnswer = self.json(request).await?;
+        Ok((reply.answer(), advised(reply.retry_after_ms.unwrap_or(0))))
     }
 
     pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {

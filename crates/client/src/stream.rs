@@ -1,26 +1,39 @@
 //! The WebSocket: pipelined transfers out, answers and saved snapshots in.
 
+use std::time::Duration;
+
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use headwater_api::{ErrorBody, Follow, READ_BUFFER_BYTES, ServerFrame, submit_frames};
+use headwater_api::{
+    ErrorBody, Follow, READ_BUFFER_BYTES, RetryAfter, ServerFrame, StreamQuery, submit_frames,
+};
 use headwater_format::decode;
+use headwater_http::retry::advised;
 use headwater_http::websocket::{self, Message, Socket};
 use reqwest::Method;
 
 use crate::{Client, Error};
 
 pub struct StreamSender(SplitSink<Socket, Message>);
-pub struct StreamReceiver(SplitStream<Socket>);
+
+pub struct StreamReceiver {
+    frames: SplitStream<Socket>,
+    /// For the frame to come, and for the one that was returned last.
+    next_advice: Option<RetryAfter>,
+    advice: Option<RetryAfter>,
+}
 
 impl Client {
     /// Opens a WebSocket. Keep receiving while sending: the server stops reading from a client
     /// that does not take its answers.
     pub async fn stream(&self) -> Result<(StreamSender, StreamReceiver), Error> {
-        let request = websocket::request(self.request(Method::GET, "/v1/stream"));
+        let request =
+            self.request(Method::GET, "/v1/stream").query(&StreamQuery { retry_after: true });
+        let request = websocket::request(request);
         let accept = |response| websocket::accept(response, READ_BUFFER_BYTES);
         let socket = self.nodes.exchange(request, accept).await?;
-        let (sink, stream) = socket.split();
-        Ok((StreamSender(sink), StreamReceiver(stream)))
+        let (sink, frames) = socket.split();
+        Ok((StreamSender(sink), StreamReceiver { frames, next_advice: None, advice: None }))
     }
 }
 
@@ -40,12 +53,24 @@ impl StreamSender {
 }
 
 impl StreamReceiver {
+    /// How long to wait before resending what the last frame refused, if the member has said.
+    /// The jitter is drawn anew for each call.
+    pub fn retry_after(&self) -> Option<Duration> {
+        self.advice.map(|advice| advised(advice.ms))
+    }
+
     /// Cancel-safe. After an [`Error::Api`] the connection still carries transfers and answers;
     /// after any other error it is over.
     pub async fn next(&mut self) -> Result<ServerFrame, Error> {
         loop {
-            match self.0.next().await.transpose().map_err(broken)? {
-                Some(Message::Binary(frame)) => return decode(&frame).map_err(bad_reply),
+            match self.frames.next().await.transpose().map_err(broken)? {
+                Some(Message::Binary(frame)) => {
+                    self.advice = self.next_advice;
+                    self.next_advice = RetryAfter::from_frame(&frame);
+                    if self.next_advice.is_none() {
+                        return decode(&frame).map_err(bad_reply);
+                    }
+                }
                 Some(Message::Text(text)) => {
                     let body: ErrorBody = serde_json::from_str(&text).map_err(bad_reply)?;
                     return Err(body.error.into());

@@ -7,6 +7,7 @@ use headwater_format::{HeadId, Manifest, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::Incarnation;
+use crate::lanes::{MAX_OPEN_WEIGHT, weight};
 
 pub struct Config {
     pub manifest: Manifest,
@@ -32,11 +33,18 @@ pub struct Tuning {
     pub read_timeout_ms: u64,
 }
 
+impl Tuning {
+    /// Whether memory allows one more of its clients' transfers beside so many that wait.
+    pub fn has_room(&self, transfers: usize, bytes: usize) -> bool {
+        transfers < self.max_open_transfers && weight(bytes, transfers) < MAX_OPEN_WEIGHT
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             tick_us: 2_000,
-            max_open_transfers: 50_000,
+            max_open_transfers: 100_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
         }

@@ -45,6 +45,11 @@ pub fn jittered(duration: Duration) -> Duration {
     duration.mul_f64(rand::random_range(0.5..1.0))
 }
 
+/// A server's advice to wait, and up to half as long again, so that its clients do not return together.
+pub fn advised(wait_ms: u32) -> Duration {
+    Duration::from_millis(wait_ms.into()).mul_f64(rand::random_range(1.0..1.5))
+}
+
 /// Paces the calls to one service, and logs when it fails and when it is back.
 pub struct Retry {
     service: &'static str,

@@ -152,6 +152,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         calls,
         names,
         saved,
+        tuning: Tuning::default(),
         archive,
         manifest,
         ledger,

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 
 use headwater_format::Answer;
 use headwater_head::{Event, Reply, Ticket};
-use headwater_server::Call;
+use headwater_server::{Call, Seats};
 use tokio::sync::{mpsc, oneshot};
+
+/// How far back to look for a caller's message. With more callers than this, each has few answers.
+const CALLERS_MERGED: usize = 32;
 
 /// The core bounds how many are open, by refusing the rest at once.
 #[derive(Default)]
@@ -16,26 +19,27 @@ pub struct Tickets {
     requests: HashMap<Ticket, oneshot::Sender<Reply>>,
 }
 
+type Answers = Vec<(u64, Answer)>;
+
 struct Submission {
     tags: Vec<u64>,
-    /// Transfers that have had no answer but `Pending`.
-    open: usize,
-    answers: mpsc::UnboundedSender<Vec<(u64, Answer)>>,
+    /// One for each transfer that has had no answer but `Pending`.
+    seats: Seats,
+    answers: mpsc::UnboundedSender<Answers>,
 }
 
 impl Tickets {
     pub fn admit(&mut self, call: Call) -> Event {
         let first = self.next;
         match call {
-            Call::Submit { transfers, answers, is_within_share } => {
-                let tags: Vec<_> = transfers.iter().map(|(tag, _)| *tag).collect();
-                let open = tags.len();
-                self.next += open as u64;
-                if open > 0 {
-                    self.submissions.insert(first, Submission { tags, open, answers });
+            Call::Submit { mut transfers, answers, is_within_share, seats } => {
+                let numbered = transfers.iter_mut().zip(first..);
+                let tags =
+                    numbered.map(|((tag, _), ticket)| std::mem::replace(tag, ticket)).collect();
+                self.next += transfers.len() as u64;
+                if !transfers.is_empty() {
+                    self.submissions.insert(first, Submission { tags, seats, answers });
                 }
-                let numbered = transfers.into_iter().zip(first..);
-                let transfers = numbered.map(|((_, bytes), ticket)| (ticket, bytes)).collect();
                 Event::Submit { transfers, is_within_share }
             }
             Call::Request { request, reply } => {
@@ -46,30 +50,34 @@ impl Tickets {
         }
     }
 
-    /// Sends one message for each submission. Callers that have left are no error.
-    pub fn answer(&mut self, mut answers: Vec<(Ticket, Answer)>) {
-        // Stable, so that a ticket's `Pending` stays ahead of its outcome.
-        answers.sort_by_key(|(ticket, _)| *ticket);
+    /// Sends one message for each caller, as a rule. Callers that have left are no error.
+    pub fn answer(&mut self, answers: Vec<(Ticket, Answer)>) {
+        let mut messages: Vec<(mpsc::UnboundedSender<Answers>, Answers)> = Vec::new();
         let mut rest = &answers[..];
         while let [(ticket, _), ..] = rest {
             let found = self.submissions.range_mut(..=ticket).next_back();
             let found = found.filter(|(first, open)| *ticket < **first + open.tags.len() as u64);
-            let Some((&first, submission)) = found else {
+            let Some((&first, Submission { tags, seats, answers: caller })) = found else {
                 tracing::error!(ticket, "an answer has no caller; please report this");
                 rest = &rest[1..];
                 continue;
             };
-            let end = first + submission.tags.len() as u64;
             let own;
-            (own, rest) = rest.split_at(rest.partition_point(|(ticket, _)| *ticket < end));
-            let tag = |ticket: Ticket| submission.tags[(ticket - first) as usize];
-            let _ = submission.answers.send(own.iter().map(|&(t, a)| (tag(t), a)).collect());
-            let closed = own.iter().filter(|(_, answer)| *answer != Answer::Pending).count();
-            submission.open = submission.open.saturating_sub(closed);
-            if submission.open == 0 {
+            let tickets = first..first + tags.len() as u64;
+            (own, rest) =
+                rest.split_at(rest.iter().take_while(|it| tickets.contains(&it.0)).count());
+            let tagged = own.iter().map(|&(ticket, it)| (tags[(ticket - first) as usize], it));
+            let mut recent = messages.iter_mut().rev().take(CALLERS_MERGED);
+            match recent.find(|(to, _)| to.same_channel(caller)) {
+                Some((_, message)) => message.extend(tagged),
+                None => messages.push((caller.clone(), tagged.collect())),
+            }
+            seats.free(own.iter().filter(|(_, answer)| *answer != Answer::Pending).count());
+            if seats.count() == 0 {
                 self.submissions.remove(&first);
             }
         }
+        messages.into_iter().for_each(|(caller, message)| _ = caller.send(message));
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
@@ -85,22 +93,28 @@ impl Tickets {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
+    use headwater_server::Admission;
+
     use super::*;
 
     #[test]
     fn answers_reach_their_own_callers_in_order() {
         let mut tickets = Tickets::default();
+        let admission = Admission::new(Default::default(), Instant::now());
         let mut submit = |tags: &[u64]| {
             let (answers, received) = mpsc::unbounded_channel();
             let transfers = tags.iter().map(|&tag| (tag, Default::default())).collect();
-            tickets.admit(Call::Submit { transfers, answers, is_within_share: false });
+            let seats = admission.admit(tags.iter().map(|_| 0), false, 0, Instant::now());
+            tickets.admit(Call::Submit { transfers, answers, is_within_share: false, seats });
             received
         };
         let (mut first, _, mut second) = (submit(&[70, 71]), submit(&[]), submit(&[70]));
         let (pending, saved) = (Answer::Pending, Answer::Saved { snapshot: 1 });
 
         tickets.answer(vec![(2, pending), (1, saved), (0, pending), (2, saved)]);
-        assert_eq!(first.try_recv().unwrap(), [(70, pending), (71, saved)]);
+        assert_eq!(first.try_recv().unwrap(), [(71, saved), (70, pending)]);
         assert_eq!(second.try_recv().unwrap(), [(70, pending), (70, saved)]);
         assert!(!tickets.is_empty());
         tickets.answer(vec![(0, saved)]);

@@ -1,6 +1,7 @@
 //! What all routes share, and their ways to reach the member.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use headwater_api::{ApiError, ErrorCode, Status};
 use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
@@ -10,6 +11,7 @@ use headwater_store::Archive;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::admission::Admission;
 use crate::budget::Budgets;
 use crate::metrics::Metrics;
 use crate::problem::{Problem, Result};
@@ -32,6 +34,7 @@ pub struct App {
     pub metrics: Metrics,
     pub streams: Pool,
     pub budgets: Budgets,
+    pub admission: Admission,
     stopping: watch::Sender<bool>,
 }
 
@@ -40,6 +43,7 @@ impl App {
         let limits = server.limits();
         Self {
             head: backend.manifest.head_id(),
+            admission: Admission::new(backend.tuning, Instant::now()),
             backend,
             limits,
             access: server.access().clone(),

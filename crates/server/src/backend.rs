@@ -5,10 +5,12 @@ use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use headwater_format::{Answer, Manifest};
-use headwater_head::{Reply, Request};
+use headwater_head::{Reply, Request, Tuning};
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Archive;
 use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::Seats;
 
 pub enum Call {
     /// Each transfer gets at most one `Pending`, then exactly one other answer, under its tag.
@@ -18,6 +20,8 @@ pub enum Call {
         answers: mpsc::UnboundedSender<Vec<(u64, Answer)>>,
         /// Their token has far fewer unanswered transfers than others.
         is_within_share: bool,
+        /// To be freed as the transfers are answered.
+        seats: Seats,
     },
     Request {
         request: Request,
@@ -31,6 +35,7 @@ pub struct Backend {
     pub calls: mpsc::Sender<Call>,
     /// The newest saved snapshot's number.
     pub saved: watch::Receiver<u64>,
+    pub tuning: Tuning,
     pub archive: Archive,
     pub manifest: Arc<Manifest>,
     /// By member.

@@ -1,6 +1,7 @@
 //! A member's client API: HTTP with JSON, and a WebSocket for pipelined transfers.
 
 mod addresses;
+mod admission;
 mod app;
 mod backend;
 mod budget;
@@ -14,6 +15,7 @@ mod submit;
 
 use std::sync::Arc;
 
+pub use admission::{Admission, Seats};
 pub use backend::{Backend, Call};
 use headwater_http::{Limits, Scope, Server, access, extract, problem};
 pub use routes::page::overview_page;

@@ -4,22 +4,25 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use headwater_api::{Outcome, Recent};
-use headwater_format::Answer;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::{Registry, Unit};
 
 /// "Recent" is the period under way and the whole one before it.
 const PERIOD: Duration = Duration::from_secs(5);
 const SIGNIFICANT_DIGITS: u8 = 2;
+const FIRST_BUCKET_S: f64 = 0.0005;
+/// Each is twice the last, up to about 16 seconds.
+const BUCKETS: u16 = 16;
 
 pub struct Metrics {
     answers: Family<[(&'static str, &'static str); 1], Counter>,
     /// The same counters, in the order of [`Outcome::ALL`], with no look-up on the hot path.
     by_outcome: [Counter; 5],
-    save_seconds: Histogram,
-    recent: Mutex<Window>,
+    waits: Mutex<Window>,
 }
 
 struct Window {
@@ -28,6 +31,26 @@ struct Window {
     previous_length: Duration,
     previous_us: hdrhistogram::Histogram<u32>,
     current_us: hdrhistogram::Histogram<u32>,
+    ever: Buckets,
+}
+
+/// The library's histogram takes a lock for each value, and cannot take a frame's equal waits at once.
+#[derive(Debug, Clone)]
+struct Buckets {
+    sum_s: f64,
+    /// Each one's upper bound, and its own count.
+    counts: Vec<(f64, u64)>,
+}
+
+impl EncodeMetric for Buckets {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let count = self.counts.iter().map(|(_, count)| count).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.sum_s, count, &self.counts, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 impl Metrics {
@@ -36,32 +59,34 @@ impl Metrics {
         let counter =
             |outcome: Outcome| answers.get_or_create_owned(&[("outcome", outcome.name())]);
         let empty = hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("at most 5 digits");
+        let bounds = exponential_buckets(FIRST_BUCKET_S, 2.0, BUCKETS).chain([f64::MAX]);
         Self {
             by_outcome: Outcome::ALL.map(counter),
             answers,
-            // From half a millisecond to about 16 seconds.
-            save_seconds: Histogram::new(exponential_buckets(0.0005, 2.0, 16)),
-            recent: Mutex::new(Window {
+            waits: Mutex::new(Window {
                 period_start: Instant::now(),
                 previous_length: Duration::ZERO,
                 previous_us: empty.clone(),
                 current_us: empty,
+                ever: Buckets { sum_s: 0.0, counts: bounds.map(|bound| (bound, 0)).collect() },
             }),
         }
     }
 
-    /// Each answer comes with the time at which its transfer arrived.
-    pub fn record(&self, answers: impl IntoIterator<Item = (Answer, Instant)>) {
+    /// Takes runs of answers: their outcome, when their transfers arrived, and their number.
+    pub fn record(&self, runs: impl IntoIterator<Item = (Outcome, Instant, u32)>) {
         let now = Instant::now();
         let mut window = self.window(now);
-        for (answer, arrived) in answers {
-            let outcome = Outcome::of(answer);
-            self.by_outcome[outcome as usize].inc();
+        for (outcome, arrived, count) in runs {
+            self.by_outcome[outcome as usize].inc_by(count.into());
             if outcome == Outcome::Saved {
                 let waited = now.saturating_duration_since(arrived);
-                self.save_seconds.observe(waited.as_secs_f64());
+                let (ever, waited_s) = (&mut window.ever, waited.as_secs_f64());
+                let bucket = ever.counts.partition_point(|(bound, _)| *bound < waited_s);
+                ever.counts[bucket].1 += u64::from(count);
+                ever.sum_s += waited_s * f64::from(count);
                 // It grows to fit any value.
-                let _ = window.current_us.record(waited.as_micros() as u64);
+                let _ = window.current_us.record_n(waited.as_micros() as u64, count);
             }
         }
     }
@@ -70,10 +95,12 @@ impl Metrics {
         self.recent_at(Instant::now())
     }
 
+    /// The waits are those of this moment, so each scrape needs a registry of its own.
     pub fn register(&self, registry: &mut Registry) {
         registry.register("answers", "Answers to submitted transfers", self.answers.clone());
         let help = "Time from a transfer's arrival to its saved answer";
-        registry.register_with_unit("save", help, Unit::Seconds, self.save_seconds.clone());
+        let waits = self.window(Instant::now()).ever.clone();
+        registry.register_with_unit("save", help, Unit::Seconds, waits);
     }
 
     fn recent_at(&self, now: Instant) -> Recent {
@@ -92,7 +119,7 @@ impl Metrics {
 
     /// Moves the window on when it is used, so that an idle member needs no timer.
     fn window(&self, now: Instant) -> MutexGuard<'_, Window> {
-        let mut guard = self.recent.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut guard = self.waits.lock().unwrap_or_else(PoisonError::into_inner);
         let window = &mut *guard;
         let age = now.saturating_duration_since(window.period_start);
         if age >= PERIOD {
@@ -116,7 +143,7 @@ mod tests {
     #[test]
     fn recent_figures_count_only_saved_transfers_and_fade() {
         let (metrics, start) = (Metrics::new(), Instant::now());
-        metrics.record([(Answer::Saved { snapshot: 1 }, start), (Answer::Pending, start)]);
+        metrics.record([(Outcome::Saved, start, 1), (Outcome::Pending, start, 1)]);
         let recent = metrics.recent_at(start + PERIOD * 8 / 5);
         assert!((recent.saved_per_s - 1.0 / 8.0).abs() < 0.05, "{recent:?}");
         assert!(recent.p99_ms.is_some());

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 
 use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
+use futures_util::SinkExt;
 use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use headwater_api::{
-    ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, ServerFrame, Snapshots,
+    ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, Outcome, RetryAfter, ServerFrame,
+    Snapshots,
 };
 use headwater_format::{Answer, Refusal, encode};
 use tokio::sync::mpsc;
@@ -26,6 +28,8 @@ use crate::submit::{self, Answers, Submitter, Unanswered};
 const FRAME_SNAPSHOTS: usize = 64;
 /// Before a follower looks again for something that the member could not give yet.
 const FOLLOW_RETRY: Duration = Duration::from_millis(200);
+/// For what is over its token's rate, which is no reason to put other tokens off.
+const OVER_RATE_RETRY: Duration = Duration::from_millis(200);
 
 /// The connection is over.
 struct Ended;
@@ -36,6 +40,8 @@ struct Stream {
     app: Arc<App>,
     grant: Arc<Grant>,
     socket: WebSocket,
+    /// Whether the client asked for [`RetryAfter`] frames.
+    takes_advice: bool,
     submitter: Submitter,
     /// The last frame's transfers, on their way to the member. No frame is read meanwhile.
     submitting: Fuse<BoxFuture<'static, Result<()>>>,
@@ -46,12 +52,19 @@ struct Stream {
 }
 
 /// Runs until the client leaves, the node stops, or `cut_off` completes.
-pub async fn converse(app: Arc<App>, grant: Arc<Grant>, socket: WebSocket, cut_off: impl Future) {
+pub async fn converse(
+    app: Arc<App>,
+    grant: Arc<Grant>,
+    socket: WebSocket,
+    takes_advice: bool,
+    cut_off: impl Future,
+) {
     let (submitter, mut unanswered) = submit::channel(&app);
     let (snapshots, followed) = mpsc::channel(1);
     let (submitting, follower) = (Fuse::terminated(), JoinSet::new());
     let snapshots = Some(snapshots);
-    let stream = Stream { app, grant, socket, submitter, submitting, snapshots, follower };
+    let stream =
+        Stream { app, grant, socket, takes_advice, submitter, submitting, snapshots, follower };
     tokio::select! { _ = stream.run(&mut unanswered, followed) => {}, _ = cut_off => {} }
     tokio::spawn(unanswered.settle());
 }
@@ -113,7 +126,7 @@ impl Stream {
             Err(problem) => Err(problem),
         };
         match refused {
-            Ok(refused) => self.answer(refused).await,
+            Ok(refused) => self.answer_with(refused, Some(OVER_RATE_RETRY)).await,
             Err(problem) => self.send(error_frame(problem)).await,
         }
     }
@@ -129,14 +142,24 @@ impl Stream {
         self.submitting = self.submitter.clone().submit(open.list(transfers)).boxed().fuse();
         let busy = Answer::Refused(Refusal::Busy);
         if !too_many.is_empty() {
-            self.app.metrics.record(std::iter::repeat_n((busy, Instant::now()), too_many.len()));
+            self.app.metrics.record([(Outcome::Refused, Instant::now(), too_many.len() as u32)]);
         }
         Ok(too_many.into_iter().map(|(tag, _)| (tag, busy)).collect())
     }
 
     async fn answer(&mut self, answers: Answers) -> Step {
+        let told = answers.iter().map(|(_, answer)| *answer);
+        let advice = self.app.admission.advise(told, Instant::now());
+        self.answer_with(answers, advice).await
+    }
+
+    async fn answer_with(&mut self, answers: Answers, advice: Option<Duration>) -> Step {
         if answers.is_empty() {
             return Ok(());
+        }
+        if let Some(wait) = advice.filter(|_| self.takes_advice) {
+            let frame = Message::Binary(RetryAfter::new(wait).frame());
+            self.socket.feed(frame).await.or(Err(Ended))?;
         }
         self.send(binary_frame(&ServerFrame::Answers(answers))).await
     }

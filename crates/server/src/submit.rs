@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use headwater_api::Outcome;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
 use headwater_state::check_transfers;
@@ -62,7 +63,7 @@ pub fn channel(app: &Arc<App>) -> (Submitter, Unanswered) {
 }
 
 impl Submitter {
-    /// Waits for the token's credit, and for room in the member's queue.
+    /// Waits for the token's credit, and refuses those that the member has no room for.
     pub async fn submit(self, Listed { mut transfers, costs }: Listed) -> Result<()> {
         let (credit, mut costs) = (&self.budget.credit, &costs[..]);
         let has_dear = costs.iter().any(|&cost| cost > DEAR);
@@ -77,15 +78,21 @@ impl Submitter {
                 is_screened && costs[..count].iter().any(|&it| it > least_screened);
             costs = &costs[count..];
 
+            let (lengths, is_within_share) =
+                (paid.iter().map(|it| it.1.len()), self.budget.is_within_share());
+            let App { admission, backend, .. } = &*self.app;
+            let mut seats =
+                admission.admit(lengths, is_within_share, self.app.saved(), Instant::now());
+            self.tell(paid.drain(seats.count()..), Refusal::Busy);
             self.refuse(&mut paid, Invalid::TooLarge, |bytes| bytes.len() > MAX_TRANSFER_BYTES);
-            if needs_screening {
+            if needs_screening && !paid.is_empty() {
                 paid = self.without_forgeries(paid).await?;
             }
             if !paid.is_empty() {
-                let (answers, is_within_share) =
-                    (self.answers.clone(), self.budget.is_within_share());
-                let call = Call::Submit { transfers: paid, answers, is_within_share };
-                self.app.backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
+                seats.free(seats.count() - paid.len());
+                let answers = self.answers.clone();
+                let call = Call::Submit { transfers: paid, answers, is_within_share, seats };
+                backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
             }
         }
         Ok(())
@@ -113,9 +120,11 @@ impl Submitter {
         why: Invalid,
         mut applies: impl FnMut(&Bytes) -> bool,
     ) {
-        let refused = transfers.extract_if(.., |(_, bytes)| applies(bytes));
-        let refused: Answers =
-            refused.map(|(key, _)| (key, Answer::Refused(Refusal::Invalid(why)))).collect();
+        self.tell(transfers.extract_if(.., |(_, bytes)| applies(bytes)), Refusal::Invalid(why));
+    }
+
+    fn tell(&self, refused: impl Iterator<Item = (u64, Bytes)>, why: Refusal) {
+        let refused: Answers = refused.map(|(key, _)| (key, Answer::Refused(why))).collect();
         if !refused.is_empty() {
             let _ = self.answers.send(refused);
         }
@@ -156,7 +165,7 @@ impl Unanswered {
     }
 
     fn take(&mut self, mut answers: Answers) -> Answers {
-        let (mut timed, mut repayment) = (Vec::with_capacity(answers.len()), Repayment::default());
+        let (mut runs, mut repayment) = (Vec::new(), Repayment::default());
         let open_before = self.open.len();
         answers.retain_mut(|(key, answer)| {
             let open = match answer {
@@ -165,7 +174,11 @@ impl Unanswered {
             };
             let Some(Open { tag, arrived, saved_before, cost }) = open else { return false };
             repayment.add(cost, *answer, saved_before);
-            timed.push((*answer, arrived));
+            let outcome = Outcome::of(*answer);
+            match runs.last_mut() {
+                Some((same, since, count)) if (*same, *since) == (outcome, arrived) => *count += 1,
+                _ => runs.push((outcome, arrived, 1)),
+            }
             *key = tag;
             true
         });
@@ -174,7 +187,7 @@ impl Unanswered {
         }
         self.budget.count_open(0, open_before - self.open.len());
         self.budget.credit.repay(repayment);
-        self.app.metrics.record(timed);
+        self.app.metrics.record(runs);
         answers
     }
 }

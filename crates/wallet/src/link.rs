@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use headwater_client::api::{Condition, ServerFrame};
 use headwater_client::wallet::valid_heights;
+use headwater_format::Answer;
 use headwater_http::retry::Backoff;
 use headwater_wallet_engine::{Event, HeadStatus};
 use tokio::sync::{mpsc, watch};
@@ -73,11 +76,23 @@ async fn use_member(
             }
         };
         let receiving = async {
+            // The engine resends what it hears was refused, so it hears that when the member advises.
+            let mut put_off = FuturesUnordered::new();
             loop {
-                if let ServerFrame::Answers(answers) = receiver.next().await? {
-                    complaint.clear();
-                    core.tell(Event::Answers(answers)).await;
-                }
+                let answers = tokio::select! {
+                    Some(refusals) = put_off.next() => refusals,
+                    frame = receiver.next() => {
+                        let ServerFrame::Answers(mut answers) = frame? else { continue };
+                        complaint.clear();
+                        if let Some(wait) = receiver.retry_after() {
+                            let refusals = answers.extract_if(.., |it| matches!(it.1, Answer::Refused(_)));
+                            let refusals: Vec<_> = refusals.collect();
+                            put_off.push(sleep(wait).map(|()| refusals));
+                        }
+                        answers
+                    }
+                };
+                core.tell(Event::Answers(answers)).await;
             }
         };
         tokio::select! { ended = sending => ended, ended = receiving => ended }

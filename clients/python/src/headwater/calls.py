@@ -65,6 +65,11 @@ def segment(text: str) -> str:
     return quote(text, safe="")
 
 
+def advised_s(retry_after_ms: int | None) -> float:
+    """With jitter, so that a member's clients do not return together."""
+    return (retry_after_ms or 0) / 1000 * random.uniform(1, 1.5)
+
+
 def pauses_s() -> Iterator[float]:
     longest_s = 0.05
     while True:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .address import Address
-from .calls import Connected, call, pauses_s, segment
+from .calls import Connected, advised_s, call, pauses_s, segment
 from .errors import HeadwaterError
 from .proofs import Manifest
 from .receipt import Receipt
@@ -115,6 +115,7 @@ class Client(Connected):
             began = time.monotonic()
             wait_ms = max(0, min(wait_ms, _LONG_POLL_MS, int((deadline - began) * 1000)))
             last: Answer | HeadwaterError
+            least_pause_s = 0.0
             try:
                 last = self.submit(transfer, wait_ms)
             except HeadwaterError as error:
@@ -127,8 +128,9 @@ class Client(Connected):
                         return Rejected(transfer_id, last.code, last.message, last.spent_by)
                 can_retry = last.can_retry is not False
                 if last.outcome == "refused":
+                    least_pause_s = advised_s(last.retry_after_ms)
                     self._nodes.move_on()
-            pause_s = max(0.0, began + next(pauses) - time.monotonic())
+            pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
             time.sleep(pause_s)

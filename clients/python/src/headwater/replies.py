@@ -18,6 +18,7 @@ class Answer(Model):
     snapshot: int | None = None
     code: str | None = None
     can_retry: bool | None = None
+    retry_after_ms: int | None = None
     spent_by: Hex32 | None = None
 
 

@@ -204,8 +204,10 @@ impl Line {
         loop {
             let ServerFrame::Answers(answers) = receiver.next().await? else { continue };
             desk.has_heard.store(true, Relaxed);
+            let advice_us = || receiver.retry_after().map(|wait| wait.as_micros() as u64);
             let mut outbox = desk.outbox.lock();
-            if outbox.take_answers(answers, self.clock.now_us()) || outbox.is_finished() {
+            if outbox.take_answers(answers, advice_us, self.clock.now_us()) || outbox.is_finished()
+            {
                 self.inbox().wake.notify_one();
             }
             if outbox.has_queued() {

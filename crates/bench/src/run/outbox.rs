@@ -207,12 +207,17 @@ impl Outbox {
     }
 
     /// Returns whether a resend was set for a new time.
-    pub fn take_answers(&mut self, answers: Vec<(u64, Answer)>, now_us: u64) -> bool {
+    pub fn take_answers(
+        &mut self,
+        answers: Vec<(u64, Answer)>,
+        advice_us: impl Fn() -> Option<u64>,
+        now_us: u64,
+    ) -> bool {
         let (mut newest, mut will_resend) = (0, false);
         for (tag, answer) in answers {
             let Some(planned) = self.board.signed.plan.steps.get(tag as usize) else { continue };
             let (step, member) = (tag as u32, self.member);
-            let verdict = self.settle(step, planned.kind, answer, now_us);
+            let verdict = self.settle(step, planned.kind, answer, &advice_us, now_us);
             will_resend |= matches!(verdict, Verdict::Refused { .. } | Verdict::Unknown);
             if let Verdict::Saved { snapshot } = verdict {
                 newest = newest.max(snapshot);
@@ -226,7 +231,14 @@ impl Outbox {
         will_resend
     }
 
-    fn settle(&mut self, step: u32, kind: Kind, answer: Answer, now_us: u64) -> Verdict {
+    fn settle(
+        &mut self,
+        step: u32,
+        kind: Kind,
+        answer: Answer,
+        advice_us: impl Fn() -> Option<u64>,
+        now_us: u64,
+    ) -> Verdict {
         let is_last_try = self.is_winding_up && kind != Kind::Farewell;
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
@@ -238,9 +250,11 @@ impl Outbox {
             }
             Answer::Refused(_) if is_last_try => Verdict::Refused { resend_us: now_us },
             Answer::Unknown | Answer::Forgotten if is_last_try => Verdict::Unknown,
-            Answer::Refused(_) => return Verdict::Refused { resend_us: self.refuse(step, now_us) },
+            Answer::Refused(_) => {
+                return Verdict::Refused { resend_us: self.refuse(step, advice_us(), now_us) };
+            }
             Answer::Unknown | Answer::Forgotten => {
-                self.refuse(step, now_us);
+                self.refuse(step, None, now_us);
                 return Verdict::Unknown;
             }
             Answer::Pending => {
@@ -254,10 +268,13 @@ impl Outbox {
     }
 
     /// Returns when the step will be sent again.
-    fn refuse(&mut self, step: u32, now_us: u64) -> u64 {
+    fn refuse(&mut self, step: u32, advice_us: Option<u64>, now_us: u64) -> u64 {
         let waiting = self.open.get_mut(&step).filter(|open| open.stage != Stage::Queued);
         let Some(open) = waiting else { return now_us };
-        (open.stage, open.resend_us) = (Stage::Refused, now_us + open.retry_us);
+        // Like the clients: the advice, or longer once it has proved too short.
+        let backoff_us = open.retry_us.saturating_sub(self.first_retry_us);
+        let wait_us = advice_us.map_or(open.retry_us, |advice_us| advice_us.max(backoff_us));
+        (open.stage, open.resend_us) = (Stage::Refused, now_us + wait_us);
         self.resends.push(Reverse((open.resend_us, step)));
         open.resend_us
     }

@@ -25,15 +25,16 @@ impl Client {
         loop {
             let began = Instant::now();
             wait = wait.min(SUBMIT_WAIT).min(deadline.saturating_duration_since(began));
-            match timeout_at(deadline + GRACE, self.submit(transfer, wait)).await {
-                Ok(Ok(Answer::Unknown)) | Err(_) => {}
-                Ok(Ok(newer)) => answer = newer,
+            let mut advice = Duration::ZERO;
+            match timeout_at(deadline + GRACE, self.submit_with_advice(transfer, wait)).await {
+                Ok(Ok((Answer::Unknown, _))) | Err(_) => {}
+                Ok(Ok(newer)) => (answer, advice) = newer,
                 Ok(Err(error)) if error.is_transient() => {}
                 Ok(Err(error)) => return Err(error),
             }
             let is_hopeless = answer == Answer::Forgotten
                 || matches!(answer, Answer::Refused(why) if !why.can_retry());
-            let resend_at = Instant::now().max(began + backoff.next_wait());
+            let resend_at = (Instant::now() + advice).max(began + backoff.next_wait());
             if answer.is_final() || is_hopeless || resend_at >= deadline {
                 return Ok(answer);
             }

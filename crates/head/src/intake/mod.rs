@@ -2,7 +2,6 @@
 //!
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
-mod admission;
 mod outcomes;
 mod queue;
 mod resends;
@@ -17,7 +16,6 @@ use headwater_format::{Answer, Chunk, Invalid, Refusal, TransferId};
 use headwater_state::Checked;
 use headwater_store::Skipped;
 
-use self::admission::Admission;
 use self::outcomes::Outcomes;
 use self::queue::{CheckQueue, Submission};
 use self::resends::Resends;
@@ -56,7 +54,6 @@ struct Replies {
 /// A transfer passes through these in order.
 pub(crate) struct Intake {
     identity: Arc<Identity>,
-    admission: Admission,
     queue: CheckQueue,
     resends: Resends,
     screen: Screen,
@@ -71,7 +68,6 @@ pub(crate) struct Intake {
 impl Intake {
     pub fn new(identity: Arc<Identity>) -> Self {
         Self {
-            admission: Admission::default(),
             queue: CheckQueue::default(),
             resends: Resends::default(),
             screen: Screen::new(identity.me),
@@ -145,7 +141,7 @@ impl Intake {
             let refusal = match refusing {
                 _ if bytes.len() > MAX_TRANSFER_BYTES => Refusal::Invalid(Invalid::TooLarge),
                 Refusing::All(refusal) => refusal,
-                Refusing::WhenFull(why) if self.is_full(is_within_share, out.now_us()) => why,
+                Refusing::WhenFull(why) if self.is_full(is_within_share) => why,
                 Refusing::WhenFull(_) => {
                     self.queue.push((ticket, bytes));
                     continue;
@@ -156,7 +152,7 @@ impl Intake {
         self.reply(replies, evidence, out);
     }
 
-    fn is_full(&mut self, is_within_share: bool, now_us: u64) -> bool {
+    fn is_full(&self, is_within_share: bool) -> bool {
         let (open, headroom) =
             (self.open_transfers(), if is_within_share { SHARE_HEADROOM } else { 1 });
         let before_lane = self.queue.weight() + self.screen.weight();
@@ -164,7 +160,6 @@ impl Intake {
             before_lane + self.ready_weight + self.outcomes.weight() + self.verdicts.weight();
         open / headroom >= self.identity.tuning.max_open_transfers
             || weight / headroom >= MAX_OPEN_WEIGHT
-            || (!is_within_share && self.admission.refuses(open, now_us))
     }
 
     /// The refusal stands unless history shows that another copy has ended.
@@ -270,28 +265,11 @@ impl Intake {
 
     /// Gives every answer that has become possible. A member `gives_up` some time after a final
     /// `Settle`, whatever it still lacks.
-    pub fn answer(
-        &mut self,
-        gives_up: bool,
-        saved_us: u64,
-        lanes: &Lanes,
-        evidence: Evidence,
-        out: &mut Outbox,
-    ) {
-        let (now_us, delay_us) = (out.now_us(), lanes.pacer().save_delay_us());
-        let on_answered = |transfers, since_us| {
-            self.admission.on_answered(
-                transfers,
-                now_us.saturating_sub(since_us),
-                delay_us,
-                now_us,
-            );
-        };
+    pub fn answer(&mut self, gives_up: bool, saved_us: u64, evidence: Evidence, out: &mut Outbox) {
         let Self { outcomes, verdicts, resends, .. } = self;
         verdicts.ask_again(gives_up, evidence, out);
         let is_over = gives_up || evidence.horizon.settled;
-        resends
-            .answer(outcomes.answer_finished(is_over, evidence, verdicts, on_answered, out), out);
+        resends.answer(outcomes.answer_finished(is_over, evidence, verdicts, out), out);
         let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
         if !evidence.horizon.settled {
             outcomes.log_if_stalled(saved_us, wait_us, out);

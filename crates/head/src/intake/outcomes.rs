@@ -145,13 +145,11 @@ impl Outcomes {
     }
 
     /// The answers for those whose rounds are saved, or all if no more will be, which is when it `is_over`.
-    /// Tells `on_answered` how many each chunk had, and since when they waited.
     pub fn answer_finished(
         &mut self,
         is_over: bool,
         evidence: Evidence,
         verdicts: &mut Verdicts,
-        mut on_answered: impl FnMut(usize, u64),
         out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
         let (mut answers, mut questions, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
@@ -162,7 +160,6 @@ impl Outcomes {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
-            on_answered(open.chunk.count(), open.since_us);
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
             if !evidence.horizon.settled {
                 self.retire_pending(&open);

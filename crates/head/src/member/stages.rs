@@ -228,7 +228,7 @@ impl Member {
         let out = &mut self.out;
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
         let saved_us = self.votes.holds().saved_us();
-        self.intake.answer(gives_up, saved_us, &self.lanes, evidence!(self), out);
+        self.intake.answer(gives_up, saved_us, evidence!(self), out);
         self.reads.answer(self.life.is_caught_up(), read_sources!(self), out);
         for ticket in self.reads.take_overdue(out) {
             let mut waiting_for = self.report().waiting_for();

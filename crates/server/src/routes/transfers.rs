@@ -7,7 +7,10 @@ use axum::http::{HeaderMap, header::CONTENT_TYPE};
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
-use headwater_api::{ApiError, BINARY, ErrorCode, HexTransfer, TransferAnswer, WaitQuery, explain};
+use headwater_api::{
+    ApiError, BINARY, ErrorCode, HexTransfer, Outcome, RetryAfter, TransferAnswer, WaitQuery,
+    explain,
+};
 use headwater_format::{Answer, HeadId, Receipt, Refusal, Transfer, TransferId, encode};
 use headwater_head::{Reply, Request};
 use serde::{Deserialize, de::IgnoredAny};
@@ -50,7 +53,10 @@ async fn submit(
     }
     let id = Transfer::decode_with_id(&transfer).ok().map(|(id, _)| id);
     let answer = await_answer(&app, transfer.clone(), wait).await?;
-    Ok(Json(TransferAnswer::new(id, limited::mask_answer(&app, &grant, &transfer, answer).await)))
+    let answer = limited::mask_answer(&app, &grant, &transfer, answer).await;
+    let advice = app.admission.advise([answer].into_iter(), Instant::now());
+    let retry_after_ms = advice.map(|wait| RetryAfter::new(wait).ms);
+    Ok(Json(TransferAnswer { retry_after_ms, ..TransferAnswer::new(id, answer) }))
 }
 
 fn encoded_transfer(headers: &HeaderMap, body: Body, head: HeadId) -> Result<Bytes> {
@@ -71,9 +77,8 @@ async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result
     let (submitter, mut unanswered) = submit::channel(app);
     let submitting = submitter.submit(unanswered.list(vec![(0, transfer)]));
     let Ok(submitted) = timeout(QUEUE_TIMEOUT, submitting).await else {
-        let busy = Answer::Refused(Refusal::Busy);
-        app.metrics.record([(busy, Instant::now())]);
-        return Ok(busy);
+        app.metrics.record([(Outcome::Refused, Instant::now(), 1)]);
+        return Ok(Answer::Refused(Refusal::Busy));
     };
     submitted?;
     // Only the member may say `pending`: it promises that the transfer is on its disk.

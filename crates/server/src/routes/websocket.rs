@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::{Extension, extract::State, response::Response, routing::get};
-use headwater_api::{MAX_FRAME_BYTES, READ_BUFFER_BYTES};
+use headwater_api::{MAX_FRAME_BYTES, READ_BUFFER_BYTES, StreamQuery};
 use headwater_http::Connection;
 
 use crate::app::{Routes, Shared};
+use crate::extract::Query;
 use crate::problem::{Problem, Result};
 use crate::{access::Grant, stream};
 
@@ -19,6 +20,7 @@ async fn upgrade(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
     Extension(connection): Extension<Connection>,
+    Query(query): Query<StreamQuery>,
     upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response> {
     let upgrade =
@@ -34,7 +36,7 @@ async fn upgrade(
         let cut_off = async {
             tokio::select! { () = connection.displaced() => {}, () = app.access.revoked(&grant) => {} }
         };
-        budget.charge(stream::converse(app.clone(), grant.clone(), socket, cut_off)).await;
+        budget.charge(stream::converse(app.clone(), grant.clone(), socket, query.retry_after, cut_off)).await;
         drop(slot);
     }))
 }

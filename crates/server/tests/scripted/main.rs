@@ -3,6 +3,7 @@
 mod access;
 mod failover;
 mod following;
+mod refusing;
 mod rig;
 mod sharing;
 mod submitting;

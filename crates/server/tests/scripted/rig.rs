@@ -6,6 +6,7 @@ use bytes::Bytes;
 use headwater_client::api::ServerFrame;
 use headwater_client::{Client, StreamReceiver};
 use headwater_format::{Answer, Round, RoundInputs, RoundResults};
+use headwater_head::Tuning;
 use headwater_http::{Scope, Server, ServerConfig, Token, TokenConfig};
 use headwater_ledger::testkit::{LEDGER_ID, TestHead, terms};
 use headwater_ledger_net::LedgerClient;
@@ -41,6 +42,10 @@ pub fn config(folder: &TempDir) -> ServerConfig {
 
 impl Rig {
     pub async fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Self {
+        Self::start_tuned(Tuning::default(), adjust).await
+    }
+
+    pub async fn start_tuned(tuning: Tuning, adjust: impl FnOnce(&mut ServerConfig)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut config = config(&folder);
         adjust(&mut config);
@@ -59,6 +64,7 @@ impl Rig {
             names: Vec::new(),
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
+            tuning,
             archive: archive.clone(),
             manifest: head.manifest.clone().into(),
             // Never asked here.
