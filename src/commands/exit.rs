@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use headwater_files::{ExitKit, read_key};
 use headwater_format::{Certificate, Manifest};
 use headwater_guard::supersedes;
 use headwater_http::Token;
-use headwater_tower::{Best, Exit, Forecast, Step, TowerClient};
+use headwater_node::logged_certificate;
+use headwater_tower::{Best, Exit, Forecast, Step, TowerClient, stored_certificate};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -27,7 +28,8 @@ const REPORT_BLOCKS: u64 = 10;
 /// This ends the head for every member. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
-    /// An exit-kit.json, from the data folder of a node or watchtower. Of several, the newest is used.
+    /// An exit-kit.json, from the data folder of a node or watchtower. The data beside it is read
+    /// too, and the newest certificate of all is used.
     #[arg(required = true, value_name = "KIT")]
     kits: Vec<PathBuf>,
     /// The member's head key or funds key. The funds key is paid either way.
@@ -132,6 +134,23 @@ impl Search {
         Ok(())
     }
 
+    /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
+    fn read_beside(&self, kit: &Path) -> Option<String> {
+        let read = || -> Result<()> {
+            let kit = kit.canonicalize()?;
+            let folder = kit.parent().context("it is in no folder")?;
+            let consider = |found: Result<Option<_>>| found?.map_or(Ok(()), |it| self.consider(it));
+            let of_node = consider(logged_certificate(folder, &self.manifest));
+            consider(stored_certificate(folder, &self.manifest)).and(of_node)
+        };
+        // A kit may come through a pipe.
+        let error = kit.is_file().then(read)?.err()?;
+        let kit = kit.display();
+        Some(format!(
+            "the folder of {kit} may have a newer certificate, but cannot be used: {error:#}"
+        ))
+    }
+
     /// Asks every source at once, and returns what went wrong.
     async fn ask(&self) -> Vec<String> {
         let ask = async |source: &Source| {
@@ -159,13 +178,14 @@ impl Search {
 pub fn run(args: Args, out: Output) -> Result<()> {
     out.start_logging();
     let search = Search::new(&args)?;
+    let unread: Vec<_> = args.kits.iter().filter_map(|kit| search.read_beside(kit)).collect();
     let key = read_key(&args.key)?;
     let fuel_key = args.fuel_key.as_deref().map_or(Ok(key.clone()), read_key)?;
     let exit = Exit::new(args.ledger.client()?, search.manifest.clone(), key, fuel_key)?;
     super::block_on(async {
         let failures = search.ask().await;
         let forecast = exit.forecast(&search.best()).await?;
-        let warnings = warnings(&forecast, &search, failures);
+        let warnings = [unread, warnings(&forecast, &search, failures)].concat();
         let plan = plan(&forecast, &warnings);
         if args.dry_run {
             out.result(&json!({ "forecast": forecast, "warnings": warnings }), plan);
@@ -209,7 +229,7 @@ fn warnings(forecast: &Forecast, search: &Search, mut warnings: Vec<String>) -> 
     }
     if forecast.can_be_contested && warnings.len() == search.sources.len() {
         warnings.push(format!(
-            "a certificate newer than {snapshot} may exist: a kit lags its node, and no node or watchtower \
+            "a certificate newer than {snapshot} may exist: a kit or a copied folder may be old, and no node or watchtower \
              has confirmed it. Payments after it are lost unless somebody contests in the window. \
              Add --ask-node, --ask-tower or a newer kit if you can"
         ));

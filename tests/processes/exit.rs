@@ -193,6 +193,33 @@ async fn a_member_leaves_with_a_kit_and_its_keys_through_a_rollback() -> Result<
 }
 
 #[tokio::test]
+async fn an_exit_uses_the_data_beside_a_kit_that_lags() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let old = stage.devnet.client(HONEST)?.exit_kit().await?;
+    stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    tower.process.kill();
+    let dry_run = async |folder: &Path| {
+        let kit = folder.join("exit-kit.json");
+        old.write(&kit)?;
+        stage.result_of(&format!("exit {} --key funds.key --dry-run", kit.display())).await
+    };
+    let vaults_folder = tower.folder.path().join("data");
+    for folder in [&stage.devnet.data_folder(HONEST), &vaults_folder] {
+        let result = dry_run(folder).await?;
+        assert_eq!(result["forecast"]["amount"], PAYMENT.to_string());
+        assert!(!result["warnings"].to_string().contains("cannot be used"), "{result}");
+    }
+
+    std::fs::remove_file(vaults_folder.join("vault"))?;
+    std::fs::create_dir(vaults_folder.join("vault"))?;
+    let result = dry_run(&vaults_folder).await?;
+    assert_eq!(result["forecast"]["amount"], "0");
+    assert!(result["warnings"].to_string().contains("cannot be used"), "{result}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;
     let (plan, ledger) = (stage.devnet.plan().member(HONEST), stage.devnet.ledger_client());

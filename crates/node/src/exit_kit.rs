@@ -10,12 +10,21 @@ use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
+use headwater_store::{ReadOnlyDisk, StoreConfig};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The best certificate in a node's log, which its kit lags. Changes nothing, and takes no lock.
+/// None for a folder that is no node's.
+pub fn logged_certificate(data: &Path, manifest: &Manifest) -> Result<Option<Certificate>> {
+    let disk = Arc::new(ReadOnlyDisk::new(data));
+    let (_, _, facts) = headwater_store::open(disk, manifest.head_id(), StoreConfig::default())?;
+    Ok(facts.best.map(Arc::unwrap_or_clone))
+}
 
 pub struct KitFile {
     path: PathBuf,

@@ -18,6 +18,7 @@ mod tickets;
 mod tower;
 
 pub use config::*;
+pub use exit_kit::logged_certificate;
 pub use group::{GroupConfig, check_node_name};
 pub use headwater_group::GROUP_SIZE;
 pub use key_reuse::check_keys_unused;

@@ -13,6 +13,7 @@ pub use exit::{Exit, Forecast, Step};
 pub use follow::{Best, describe};
 pub use keeper::TowerStatus;
 pub use tower::{Tower, TowerConfig};
+pub use vault::stored_certificate;
 
 const CERTIFICATE_PATH: &str = "/v1/certificate";
 const CONTACT_PATH: &str = "/v1/contact";

@@ -60,11 +60,8 @@ impl Vault {
         create_folder(folder, Readers::OwnerOnly)?;
         let _locked_folder = lock(folder)?.context("the data folder has vanished")?;
         let (path, old_path) = (folder.join(FILE), folder.join(CERTIFICATES_FILE));
-        let mut memory = read_memory(&path, manifest.head_id())?;
         let old_file = lock(&old_path)?;
-        for certificate in read_certificates(&old_path, manifest)? {
-            memory.raise(&Arc::new(certificate));
-        }
+        let memory = recall(folder, manifest)?;
 
         // After a failed sync the page cache may show what the disk lacks, and syncing again does
         // nothing. This run will vouch for what it has read, so it writes that to a new file.
@@ -97,6 +94,21 @@ impl Vault {
         self.stored = next;
         Ok(())
     }
+}
+
+/// The best certificate in a watchtower's folder, which its kit lags. Changes nothing, and takes no
+/// lock. None for a folder that is no watchtower's.
+pub fn stored_certificate(folder: &Path, manifest: &Manifest) -> Result<Option<Certificate>> {
+    let memory = recall(folder, manifest)?;
+    Ok(memory.certificate().map(|best| Certificate::clone(best)))
+}
+
+fn recall(folder: &Path, manifest: &Manifest) -> Result<Memory> {
+    let mut memory = read_memory(&folder.join(FILE), manifest.head_id())?;
+    for certificate in read_certificates(&folder.join(CERTIFICATES_FILE), manifest)? {
+        memory.raise(&Arc::new(certificate));
+    }
+    Ok(memory)
 }
 
 fn open_if_there(path: &Path) -> Result<Option<File>> {
