@@ -108,7 +108,7 @@ paths:
     post:
       operationId: cancel
       summary: Try to stop a payment, and learn which won
-      description: An id that has no payment yet is cancelled too, and never pays.
+      description: An id that has no payment yet is cancelled too, and never pays. One that history which is gone may have paid is `stopped`.
       x-scope: pay
       parameters:
         - $ref: "#/components/parameters/id"
@@ -204,7 +204,7 @@ components:
       required: [id, amount]
       additionalProperties: false
       properties:
-        id: { $ref: "#/components/schemas/PaymentId" }
+        id: { $ref: "#/components/schemas/PaymentId", description: A token with `accounts` creates only those that start with its `id_prefix`. }
         account: { type: string, description: The paying account's name. Needed if there are several. }
         to: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
@@ -218,9 +218,11 @@ components:
       required: [status, final, message]
       properties:
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of." }
-        status: { enum: [pending, saved, cancelled, failed] }
+        status:
+          description: A `stopped` id is not paid from now on, but history that is gone may have paid it.
+          enum: [pending, saved, cancelled, failed, stopped]
         final: { type: boolean }
-        from: { $ref: "#/components/schemas/Address" }
+        from: { $ref: "#/components/schemas/Address", description: "The address that paid, which may be a former one." }
         to: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { type: string }
@@ -303,13 +305,13 @@ components:
       properties:
         head: { $ref: "#/components/schemas/Hash" }
         role:
-          description: A wallet is `replaced` once another has taken its accounts over.
+          description: A wallet is `replaced` once another has taken its accounts over, or one of them was swept to a new key.
           enum: [catching_up, paying, standby, replaced]
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
         pending: { $ref: "#/components/schemas/Count" }
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
-        cancelled: { $ref: "#/components/schemas/Count" }
+        cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }
         failed: { $ref: "#/components/schemas/Count" }
         conflicts: { $ref: "#/components/schemas/Count", description: Times that another spender took the wallet's entries. }
         merges: { $ref: "#/components/schemas/Count" }

@@ -56,18 +56,14 @@ def wallet_remembers(truth: Truth) -> Iterator[str]:
         before = reports.get((wallet, event["id"]))
         if before and before["t"] < event["t0"]:
             has_ended = before["reply"]["status"] != "pending"
-            has_journal, is_undamaged = (
-                not any(e["wallet"] == wallet and before["t0"] < e["t"] < event["t"] for e in truth.record[kind])
-                for kind in ("journal_lost", "journal_damaged")
-            )
-            # A damaged cache of endings is read from history again, and orders are pending meanwhile.
-            knows_it = has_journal and (is_undamaged or not has_ended)
+            losses = (loss["t"] for loss in truth.record["journal_lost"] if loss["wallet"] == wallet)
+            has_journal = not any(before["t0"] < loss < event["t"] for loss in losses)
             if reply.get("error", {}).get("code") == "not_found" and (has_ended or has_journal):
                 yield f"{_said(event)}, having said {before['reply']}"
-            if knows_it and has_ended and reply.get("status") == "pending":
+            if has_journal and has_ended and reply.get("status") == "pending":
                 yield f"{_said(event)}, having said {before['reply']}"
             knew_details = before["reply"].get("amount") == orders[event["id"]]["amount"]
-            if knows_it and knew_details and event["action"] == "alter" and "error" not in reply:
+            if has_journal and knew_details and event["action"] == "alter" and "error" not in reply:
                 yield f"{_said(event)}, taking other details than those of the first order"
         if "error" not in reply and not (before and before["reply"]["status"] != "pending" == reply["status"]):
             reports[wallet, event["id"]] = event

@@ -11,6 +11,7 @@ use headwater_client::wallet::payment_body;
 use headwater_files::read_key;
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
+use headwater_wallet::engine::Mark;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -24,7 +25,7 @@ const IN_FLIGHT: usize = 32;
 
 /// Move all that an address has in the head to another, as when its account key is stolen.
 ///
-/// It is always safe to run again: it moves what is there by then.
+/// The old address then pays no more ids. It is always safe to run again: it moves what is there by then.
 #[derive(clap::Args)]
 pub struct Args {
     /// The address to empty.
@@ -141,7 +142,9 @@ async fn plan(client: &Client, from: Address, to: Address) -> Result<std::vec::I
     let (largest, rest) = coins.split_at(coins.len().min(MOVED_ALONE));
     // With no expiry: the key may be a long way off, and a late sweep is still wanted.
     let body = |group: &[Unspent]| {
-        Ok(Body { valid_until: None, ..payment_body(group, Vec::new(), to, &status)? })
+        let mut body = payment_body(group, Vec::new(), to, &status)?;
+        body.outputs[0].reference = Mark::Moved.reference(Default::default());
+        Ok(Body { valid_until: None, ..body })
     };
     let groups = largest.chunks(1).chain(rest.chunks(MAX_INPUTS));
     Ok(groups.map(body).collect::<Result<Vec<_>>>()?.into_iter())
@@ -185,7 +188,10 @@ async fn report(
     let (amount, entries) = (moved.amount.to_string(), moved.entries);
     out.result(
         &json!({ "amount": amount, "entries": entries, "to": to, "left": left.to_string() }),
-        format_args!("moved {moved} to {to}\n{left} is left at the old address"),
+        format_args!(
+            "moved {moved} to {to}\n{left} is left at the old address\nSo that no id is paid again, \
+             list {from} as `former` in wallet.toml, or with --former"
+        ),
     );
     ensure!(left == 0, "{left} is still at the old address: {advice}");
     Ok(())

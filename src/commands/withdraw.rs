@@ -82,7 +82,8 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     })?;
     payment.answer.is_final = withdrawal.is_final;
     let text = format!(
-        "{amount} has left the head for {to}\n{}\ntransfer {}",
+        "{}\n{}\ntransfer {}",
+        args.payer.headline(&payment, format_args!("{amount} has left the head for {to}")),
         describe(&withdrawal),
         payment.id()
     );

@@ -31,7 +31,7 @@ export interface Order {
 
 const Report = z.object({
   id: z.string().optional(),
-  status: z.enum(["pending", "saved", "cancelled", "failed"]),
+  status: z.enum(["pending", "saved", "cancelled", "failed", "stopped"]),
   final: z.boolean(),
   message: z.string(),
   from: z.string().optional(),

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, replace};
@@ -25,20 +26,59 @@ pub struct Journal {
 struct Record {
     id: Option<String>,
     details: String,
-    transfer: Transfer,
-    saved_in: Option<u64>,
+    #[serde(flatten)]
+    signed: Signed,
+}
+
+/// A transfer that may have been sent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed {
+    /// Makes its input, if that is not saved yet.
+    pub split: Option<Transfer>,
+    pub transfer: Transfer,
+    pub saved_in: Option<u64>,
+}
+
+impl From<Transfer> for Signed {
+    fn from(transfer: Transfer) -> Self {
+        Self { split: None, transfer, saved_in: None }
+    }
 }
 
 impl Journal {
-    /// `details` must tell apart all payments that differ.
-    pub fn open(folder: &Path, id: Option<String>, details: String) -> Result<Self> {
+    /// `details` must tell apart all payments that differ. With no id, it refuses a payment that
+    /// was left unfinished over `retry_time` ago, as the user may mean a new one.
+    pub fn open(
+        folder: &Path,
+        id: Option<String>,
+        details: String,
+        retry_time: Duration,
+    ) -> Result<Self> {
         let path = path_in(folder, id.as_deref().ok_or(details.as_str()));
         let unusable = || format!("cannot keep a journal in {}: choose another", folder.display());
         create_folder(folder, Readers::OwnerOnly).with_context(unusable)?;
         let Some(_lock) = lock(&path.with_extension("lock")).with_context(unusable)? else {
             bail!("another process is making this very payment: wait for its result");
         };
-        Ok(Self { path, id, details, _lock })
+        let left_at =
+            fs::metadata(&path).and_then(|it| it.modified()).ok().filter(|_| id.is_none());
+        if let Some(age) = left_at.and_then(|it| it.elapsed().ok()).filter(|age| *age > retry_time)
+        {
+            bail!(
+                "this run did nothing: a like one was left unfinished {} minutes ago ({details}), \
+                 and may have taken effect. Add --resume to finish that one. After that, or with \
+                 an --id, the command makes a new one",
+                age.as_secs() / 60
+            );
+        }
+        let journal = Self { path, id, details, _lock };
+        journal.note_try();
+        Ok(journal)
+    }
+
+    /// If this fails, a retry needs `--resume` sooner.
+    fn note_try(&self) {
+        let _ = File::open(&self.path).and_then(|file| file.set_modified(SystemTime::now()));
     }
 
     /// Whether a run with this id has left a transfer in `folder`.
@@ -47,37 +87,30 @@ impl Journal {
         path.try_exists().with_context(|| path.display().to_string())
     }
 
-    /// The transfer of an earlier run, which may have been sent, and its snapshot if that is known.
-    pub fn recall(&self) -> Result<Option<(Transfer, Option<u64>)>> {
+    /// What an earlier run signed.
+    pub fn recall(&self) -> Result<Option<Signed>> {
         if !self.path.try_exists().with_context(|| self.path.display().to_string())? {
             return Ok(None);
         }
         let record: Record = read_json(&self.path)?;
         ensure!(
             record.details == self.details,
-            "that id was used for another payment ({}): choose a new id",
+            "that id was used for another payment ({}), which may have been made. Use a new id \
+             only if this one is owed as well",
             record.details
         );
-        Ok(Some((record.transfer, record.saved_in)))
+        Ok(Some(record.signed))
     }
 
     /// Durable on return. It may replace only a transfer that can never be saved.
-    pub fn record(&self, transfer: &Transfer) -> Result<()> {
-        self.write(transfer, None)
+    pub fn record(&self, signed: &Signed) -> Result<()> {
+        let (id, details, signed) = (self.id.clone(), self.details.clone(), signed.clone());
+        replace(&self.path, pretty_json(&Record { id, details, signed }), Readers::OwnerOnly)
     }
 
     /// Keeps the outcome, which the members forget once they prune their history.
     pub fn record_saved(&self, transfer: &Transfer, snapshot: u64) -> Result<()> {
-        self.write(transfer, Some(snapshot))
-    }
-
-    fn write(&self, transfer: &Transfer, saved_in: Option<u64>) -> Result<()> {
-        let (id, details, transfer) = (self.id.clone(), self.details.clone(), transfer.clone());
-        replace(
-            &self.path,
-            pretty_json(&Record { id, details, transfer, saved_in }),
-            Readers::OwnerOnly,
-        )
+        self.record(&Signed { saved_in: Some(snapshot), ..transfer.clone().into() })
     }
 
     /// Call this once the user has been told a final outcome.
@@ -99,6 +132,7 @@ impl Journal {
 
 impl Drop for Journal {
     fn drop(&mut self) {
+        self.note_try();
         let _ = fs::remove_file(self.path.with_extension("lock"));
     }
 }
@@ -130,22 +164,25 @@ mod tests {
     fn a_payment_is_recalled_until_finished_and_for_good_with_an_id() {
         let folder = tempfile::tempdir().unwrap();
         let open = |id: Option<&str>, details: &str| {
-            Journal::open(folder.path(), id.map(Into::into), details.into())
+            Journal::open(folder.path(), id.map(Into::into), details.into(), Duration::MAX)
         };
         let transfer = Body::new(vec![EntryId([1; 32])], vec![]).sign([]);
         for id in [None, Some("invoice 7")] {
             let first = open(id, "5 to bob").unwrap();
             assert_eq!(first.recall().unwrap(), None);
-            first.record(&transfer).unwrap();
+            first.record(&transfer.clone().into()).unwrap();
             assert!(open(id, "5 to bob").is_err(), "it is locked");
             drop(first);
 
             let second = open(id, "5 to bob").unwrap();
-            assert_eq!(second.recall().unwrap(), Some((transfer.clone(), None)));
+            assert_eq!(second.recall().unwrap(), Some(transfer.clone().into()));
             second.record_saved(&transfer, 9).unwrap();
             second.finish().unwrap();
             let kept = open(id, "5 to bob").unwrap().recall().unwrap();
-            assert_eq!(kept, id.map(|_| (transfer.clone(), Some(9))));
+            assert_eq!(
+                kept.map(|it| (it.transfer, it.saved_in)),
+                id.map(|_| (transfer.clone(), Some(9)))
+            );
         }
         assert!(open(Some("invoice 7"), "6 to bob").unwrap().recall().is_err());
     }

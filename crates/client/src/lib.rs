@@ -10,5 +10,5 @@ pub mod wallet;
 pub use client::Client;
 pub use error::Error;
 pub use headwater_api as api;
-pub use journal::Journal;
+pub use journal::{Journal, Signed};
 pub use stream::{StreamReceiver, StreamSender};

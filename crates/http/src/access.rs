@@ -88,6 +88,7 @@ fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
             config.accounts.is_none() || config.scope < Scope::Admin,
             "api.tokens: {file} has `accounts`, so its scope must be read or pay"
         );
+        check_id_prefix(config, tokens)?;
         let grant = Grant {
             token,
             config: config.clone(),
@@ -101,6 +102,24 @@ fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
         );
     }
     Ok(grants)
+}
+
+/// Keeps one customer from taking another's ids.
+fn check_id_prefix(config: &TokenConfig, tokens: &[TokenConfig]) -> anyhow::Result<()> {
+    let (Some(prefix), file) = (&config.id_prefix, config.file.display()) else { return Ok(()) };
+    ensure!(
+        config.accounts.is_some(),
+        "api.tokens: {file} has `id_prefix`, so it needs `accounts`"
+    );
+    for other in tokens.iter().filter(|other| other.accounts != config.accounts) {
+        ensure!(
+            !other.id_prefix.as_ref().is_some_and(|it| it.starts_with(prefix)),
+            "api.tokens: {file} could take the ids of {}: give them an `id_prefix` each, neither \
+             of which starts with the other",
+            other.file.display()
+        );
+    }
+    Ok(())
 }
 
 impl Grant {
@@ -125,6 +144,12 @@ impl Grant {
     pub fn require_account(&self, address: &Address) -> Result<()> {
         let is_allowed = self.accounts().is_none_or(|accounts| accounts.contains(address));
         if is_allowed { Ok(()) } else { Err(Problem::beyond_accounts()) }
+    }
+
+    /// Whether it may be the first to use this payment id.
+    pub fn may_create(&self, id: &str) -> bool {
+        self.accounts.is_none()
+            || self.config.id_prefix.as_ref().is_some_and(|it| id.starts_with(it))
     }
 
     /// Takes from the token's allowance, and returns how many of `count` transfers may go on.

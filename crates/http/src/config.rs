@@ -41,6 +41,8 @@ pub struct TokenConfig {
     pub scope: Scope,
     /// If given, the token reads and spends only at these addresses.
     pub accounts: Option<Vec<HeadAddress>>,
+    /// At a wallet, a token with `accounts` creates only payment ids that start with this.
+    pub id_prefix: Option<String>,
     #[serde(default = "default_requests_per_s")]
     pub requests_per_s: NonZeroU32,
     #[serde(default = "default_transfers_per_s")]
@@ -77,6 +79,7 @@ impl TokenConfig {
             file: file.into(),
             scope,
             accounts: None,
+            id_prefix: None,
             requests_per_s: default_requests_per_s(),
             transfers_per_s: default_transfers_per_s(),
         }

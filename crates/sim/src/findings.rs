@@ -24,6 +24,8 @@ pub enum Promise {
     W2,
     /// Once every fault is healed, a wallet ends every id that history lets it.
     W3,
+    /// A payment's transfer shows no other money.
+    W6,
     /// Once every fault is healed, the head saves again.
     Progress,
 }

@@ -7,16 +7,21 @@ const SEEDS: u64 = 1000;
 const MOST_SEEDS_FOR_A_MUTANT: u64 = 20_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 11] = [
+const PATHS: [&str; 16] = [
+    "wallet: a command leaves an account to the service",
     "wallet: a damaged cache is set aside",
     "wallet: a merge is full",
     "wallet: a pending order is given up",
     "wallet: a withdrawal is final",
+    "wallet: an id ended under a former key",
     "wallet: an id is sent again for another account",
+    "wallet: an id that was paid is stopped",
     "wallet: an order is refused, as history is gone",
     "wallet: another spender took its entries",
     "wallet: history is not here yet",
+    "wallet: history shows a former address",
     "wallet: history that it needs is gone",
+    "wallet: its key has been replaced",
     "wallet: replaced by another",
     "wallet: the head settles",
 ];
@@ -57,12 +62,20 @@ macro_rules! caught_by_seeds {
 
 caught_by_seeds! {
     assumes_no_spender: "wallet-assumes-no-spender" breaks W1 | W2,
+    believes_a_thief: "wallet-believes-a-thief" breaks W2,
     calls_withdrawals_final: "wallet-calls-withdrawals-final" breaks W2,
+    cancels_in_doubt: "wallet-cancels-in-doubt" breaks W2,
+    command_pays_for_a_service: "wallet-command-pays-for-a-service" breaks W1,
     does_not_sweep: "wallet-does-not-sweep" breaks W1,
+    forgets_endings: "wallet-forgets-endings" breaks W2,
     ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2,
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1,
+    ignores_listed_formers: "wallet-ignores-listed-formers" breaks W1,
+    ignores_moves_in: "wallet-ignores-moves-in" breaks W1,
     ignores_other_spenders: "wallet-ignores-other-spenders" breaks W2,
+    ignores_stops: "wallet-ignores-stops" breaks W2,
     never_gives_way: "wallet-never-gives-way" breaks W3,
+    pays_after_moving: "wallet-pays-after-moving" breaks W1,
     reads_one_page: "wallet-reads-one-page" breaks W1,
     reads_only_before_sweep: "wallet-reads-only-before-sweep" breaks W1,
     signs_early: "wallet-signs-early" breaks W1 | W2,

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use crate::{IdHash, Memory, Record};
 
 const MEMORY_KEY: &[u8] = b"m";
+const LINEAGES_KEY: &[u8] = b"l";
 const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
 /// Rows with no value, which keep the records in the order of history.
@@ -107,11 +108,19 @@ impl<R: Rows> Cache<R> {
     }
 
     pub fn memory(&self) -> io::Result<Option<Memory>> {
-        self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()
+        let memory = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
+        let lineages = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
+        Ok(memory.map(|memory| Memory { lineages: lineages.unwrap_or_default(), ..memory }))
     }
 
     pub fn set_memory(&mut self, memory: &Memory) -> io::Result<()> {
+        self.put(LINEAGES_KEY.into(), &memory.lineages)?;
         self.put(MEMORY_KEY.into(), memory)
+    }
+
+    /// Tells this content from any other, such as what is left when the newest writes are lost.
+    pub fn sum(&self) -> u128 {
+        self.sum
     }
 
     pub fn write(&mut self, is_durable: bool) -> io::Result<()> {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, Transfer, TransferId, encode};
 
-use crate::Coin;
 use crate::mark::returns_to;
+use crate::{Coin, IdHash, Mark};
 
 const FIRST_PAUSE_MS: u64 = 50;
 const LONGEST_PAUSE_MS: u64 = 2000;
@@ -17,16 +17,28 @@ pub struct Signed {
 }
 
 impl Signed {
+    /// What it leaves free to spend.
     pub fn change(&self, account: Address) -> Vec<Coin> {
         let outputs = self.transfer.body.outputs.iter().enumerate();
-        let own = outputs.filter(|(_, output)| returns_to(account, output));
+        let own = outputs.filter(|(_, it)| {
+            returns_to(account, it)
+                && !matches!(Mark::on(it, account), Some(Mark::Earmarked { .. }))
+        });
         own.map(|(at, it)| Coin { id: EntryId::of_output(self.id, at), amount: it.amount })
             .collect()
     }
 }
 
+/// A payment's id, and the number of the flight that makes its entry.
+#[derive(Clone, Copy)]
+pub struct Pays {
+    pub key: IdHash,
+    pub split: u64,
+}
+
 pub struct Flight {
     pub account: usize,
+    pub pays: Option<Pays>,
     pub first: Signed,
     /// Spends the same inputs, so at most one of the two is saved. It is sent in place of the first.
     pub cancellation: Option<Signed>,
@@ -59,12 +71,17 @@ impl Flights {
         self.tags.get(transfer).copied()
     }
 
+    /// The split that this flight waits for.
+    pub fn split_before(&self, flight: &Flight) -> Option<&Flight> {
+        self.get(flight.pays?.split)
+    }
+
     /// Returns the flight's number.
-    pub fn launch(&mut self, account: usize, first: Signed) -> u64 {
+    pub fn launch(&mut self, account: usize, first: Signed, pays: Option<Pays>) -> u64 {
         self.launched += 1;
         let (number, pause_ms) = (self.launched, FIRST_PAUSE_MS);
         self.tags.insert(first.id, 2 * number);
-        let flight = Flight { account, first, cancellation: None, answer: None, pause_ms };
+        let flight = Flight { account, pays, first, cancellation: None, answer: None, pause_ms };
         self.open.insert(number, flight);
         self.due.insert((0, number));
         number
@@ -81,6 +98,11 @@ impl Flights {
     pub fn land(&mut self, tag: u64) -> Option<(Flight, Option<Signed>)> {
         let mut flight = self.open.remove(&(tag / 2))?;
         self.tags.remove(&flight.first.id);
+        // Its payments are the next flights. Those that got ahead of it need pause no longer.
+        let next = self.open.range(tag / 2..);
+        let payments = next.take_while(|(_, it)| it.pays.is_some_and(|it| it.split == tag / 2));
+        let refused = payments.filter(|(_, it)| it.answer.is_some_and(|it| it != Answer::Pending));
+        self.due.extend(refused.map(|(number, _)| (0, *number)));
         let cancellation = flight.cancellation.take().inspect(|it| _ = self.tags.remove(&it.id));
         Some((flight, cancellation.filter(|_| tag % 2 == 1)))
     }

@@ -1,7 +1,8 @@
 //! What goes into an engine, and what comes out.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use headwater_format::{Address, Answer, EntryId, Output, SecretKey, Transfer, TransferId};
+use headwater_format::{Address, Answer, EntryId, HeadId, Output, SecretKey, Transfer, TransferId};
 
 use crate::{Ending, IdHash, Order, Task};
 
@@ -12,6 +13,9 @@ pub const MAX_PENDING: usize = 65_536;
 pub struct Signer {
     pub key: SecretKey,
     pub address: Address,
+    /// The account's addresses before a change of key. History may show more, unless the list is
+    /// given and empty.
+    pub formers: Option<Vec<Address>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +33,8 @@ pub struct Config {
     pub signers: Vec<Signer>,
     /// Random, and new at every start.
     pub seed: [u8; 16],
+    /// The cache may have lost endings that callers were told.
+    pub may_have_forgotten: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,7 +62,10 @@ pub type Reply = Result<Report, Refusal>;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
+    /// It is from the account's present address.
     pub order: Option<Order>,
+    /// The address that the account had when this order ended, if that was another.
+    pub former: Option<Address>,
     pub state: State,
 }
 
@@ -104,10 +113,29 @@ pub enum Refusal {
     HistoryGone {
         until_ms: u64,
     },
+    /// An account has a new address, from which its ids are paid now.
+    Moved(Box<Move>),
+    /// Only for a command: a wallet service pays this account's ids, also from other accounts.
+    Served,
+    /// Only for a command: its journal has the id for another head or account.
+    Elsewhere(Box<Scope>),
     /// Only for a command: the account has only this much.
     TooLittle {
         has: u128,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Move {
+    pub from: Address,
+    pub to: Address,
+}
+
+/// Where a command pays its ids.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scope {
+    pub head: HeadId,
+    pub account: Address,
 }
 
 impl Action {
@@ -140,16 +168,18 @@ pub struct HeadStatus {
 }
 
 /// The shell asks members until it can give the event of the same name. Every read is behind the
-/// read barrier. `account` is an index into [`Config::signers`].
+/// read barrier. `account` is the engine's own number for `address`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Question {
     Entries {
         account: usize,
+        address: Address,
         sweep: u64,
     },
     /// [`Event::Gone`] answers it too.
     Feed {
         account: usize,
+        address: Address,
         from: Option<String>,
     },
     Clock,
@@ -203,6 +233,11 @@ pub struct Page {
     pub is_last: bool,
 }
 
+/// The last snapshot that is wholly before a feed's cursor.
+pub fn read_through(cursor: &str) -> Option<u64> {
+    Some(cursor.split('.').next()?.parse::<u64>().ok()?.saturating_sub(1))
+}
+
 /// A transfer's `Spent` comes before its other items.
 #[derive(Debug, Clone)]
 pub struct Item {
@@ -219,6 +254,8 @@ pub enum ItemKind {
     },
     /// A new entry: a deposit, a payment or change.
     Entry(Coin),
+    /// A new entry with [`Mark::Moved`](crate::Mark::Moved), and its one payer.
+    MovedIn(Coin, Address),
     Withdrawal {
         number: u64,
     },
@@ -247,6 +284,10 @@ pub enum Notice {
         account: usize,
     },
     Replaced,
+    /// History shows that `to` replaces `from`, whose ids it now shares.
+    Succeeds(Move),
+    /// The wallet pays no more, as it does not list `to`.
+    Left(Move),
     HistoryGone {
         until_ms: u64,
     },

@@ -8,6 +8,9 @@
 //! 3. It spends only descendants of its sweep, so another wallet's sweep leaves it nothing to sign with.
 //! 4. At any surprise it starts again at 1.
 //!
+//! It also reads the addresses that its accounts had before a change of key, and pays nothing where
+//! ids may be paid from accounts that it cannot see.
+//!
 //! No signed transfer is therefore ever stored. The journal is a [`Cache`] of history, and an
 //! [order log](order_log) of what is yet to be done.
 
@@ -25,5 +28,5 @@ pub use cache::{Cache, Place, Rows};
 pub use engine::Engine;
 pub use interface::*;
 pub use mark::{IdHash, Mark, short_hash};
-pub use memory::{Bookmark, Memory};
+pub use memory::{Bookmark, Lineage, Memory};
 pub use payment::*;

@@ -15,7 +15,7 @@ use crate::{Ending, Order, Record, Unpaid};
 const MAGIC: &[u8] = b"\xffw";
 
 /// Keeps apart the transfers of two wallets that list the same entries.
-pub(crate) type Nonce = [u8; 7];
+type Nonce = [u8; 7];
 
 /// Stands for a payment id, which is too long for a reference.
 #[derive(
@@ -32,9 +32,9 @@ impl IdHash {
 /// Histories store these by position, so new ones go last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mark {
-    /// This transfer's first output is the payment.
+    /// This transfer's first output is the payment. Only releases before 0.6.0 wrote it.
     Paid(IdHash),
-    /// A payment with no change has no room for a mark. It spends this entry into that output.
+    /// The payment spends this entry alone into that output. So its receipt shows no change.
     Earmarked {
         id: IdHash,
         output: [u8; 10],
@@ -46,6 +46,9 @@ pub enum Mark {
         wallet: [u8; 8],
         is_service: bool,
     },
+    Stopped(IdHash),
+    /// On what leaves for the account's new address, at a change of key.
+    Moved,
 }
 
 impl Mark {
@@ -57,17 +60,21 @@ impl Mark {
         match why {
             Unpaid::Cancelled => Self::Cancelled(id),
             Unpaid::TooLittle => Self::TooLittle(id),
+            Unpaid::Stopped => Self::Stopped(id),
         }
     }
 
-    pub(crate) fn reference(self, nonce: Nonce) -> Vec<u8> {
+    pub fn reference(self, nonce: Nonce) -> Vec<u8> {
         [MAGIC, &encode(&(self, nonce))].concat()
     }
 
     /// The mark on an output of a transfer that spends from `account`.
     pub fn on(output: &Output, account: Address) -> Option<Self> {
-        let bytes = output.reference.strip_prefix(MAGIC).filter(|_| returns_to(account, output))?;
-        decode::<(Self, Nonce)>(bytes).ok().map(|(mark, _)| mark)
+        Self::in_reference(&output.reference).filter(|_| returns_to(account, output))
+    }
+
+    pub fn in_reference(reference: &[u8]) -> Option<Self> {
+        decode::<(Self, Nonce)>(reference.strip_prefix(MAGIC)?).ok().map(|(mark, _)| mark)
     }
 }
 
@@ -85,6 +92,14 @@ pub(crate) struct Spend<'a> {
     pub outputs: &'a [Output],
 }
 
+impl Spend<'_> {
+    /// The account's new address, if this is part of a change of key.
+    pub fn moves_to(&self) -> Option<Address> {
+        let [only] = self.outputs else { return None };
+        (Mark::in_reference(&only.reference) == Some(Mark::Moved)).then_some(only.address)
+    }
+}
+
 /// One account's unspent earmarked entries.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Earmarks(BTreeMap<EntryId, (IdHash, [u8; 10])>);
@@ -92,10 +107,6 @@ pub(crate) struct Earmarks(BTreeMap<EntryId, (IdHash, [u8; 10])>);
 impl Earmarks {
     pub fn insert(&mut self, entry: EntryId, id: IdHash, output: &Output) {
         self.0.insert(entry, (id, output_hash(output)));
-    }
-
-    pub fn has(&self, entry: &EntryId, id: IdHash, output: &Output) -> bool {
-        self.0.get(entry) == Some(&(id, output_hash(output)))
     }
 
     /// The ids that `spend` ended. It needs to have read the spends that made its inputs.
@@ -109,7 +120,6 @@ impl Earmarks {
         let spent: Vec<_> = inputs.iter().filter_map(|input| self.0.remove(input)).collect();
         if let ([(id, earmarked)], [only]) = (&spent[..], outputs)
             && *earmarked == output_hash(only)
-            && !mutant("wallet-ignores-earmarks")
         {
             return vec![(*id, paid())];
         }
@@ -119,11 +129,13 @@ impl Earmarks {
                 Some(Mark::Paid(id)) => Some((id, paid())),
                 Some(Mark::Cancelled(id)) => Some((id, record(Ending::Unpaid(Unpaid::Cancelled)))),
                 Some(Mark::TooLittle(id)) => Some((id, record(Ending::Unpaid(Unpaid::TooLittle)))),
+                Some(Mark::Stopped(id)) => Some((id, record(Ending::Unpaid(Unpaid::Stopped)))),
+                Some(Mark::Earmarked { .. }) if mutant("wallet-ignores-earmarks") => None,
                 Some(Mark::Earmarked { id, output }) => {
                     self.0.insert(EntryId::of_output(transfer, index), (id, output));
                     None
                 }
-                Some(Mark::Sweep { .. }) | None => None,
+                Some(Mark::Sweep { .. } | Mark::Moved) | None => None,
             });
         }
         ended

@@ -1,13 +1,13 @@
-//! How much of history the cache covers. It is one row, so it is never ahead of the records.
+//! How much of history the cache covers. It is written at once, so it is never ahead of the records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, EntryId, HeadId, Output};
 use headwater_mutants::mutant;
 
 use crate::mark::Earmarks;
-use crate::{IdHash, Payout, Record};
+use crate::{IdHash, Payout, Record, read_through};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
@@ -17,11 +17,27 @@ pub struct Memory {
     /// The cache lacks a part of history that is gone. No header of that part is later than this.
     pub(crate) gone_until_ms: Option<u64>,
     pub(crate) payouts: Payouts,
+    /// For each bookmark. They have a row of their own, which a cache of release 0.5.0 lacks.
+    #[borsh(skip)]
+    pub lineages: BTreeMap<Address, Lineage>,
 }
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        Self { head, bookmarks: BTreeMap::new(), gone_until_ms: None, payouts: Payouts::default() }
+        let (bookmarks, payouts, lineages) = Default::default();
+        Self { head, bookmarks, gone_until_ms: None, payouts, lineages }
+    }
+
+    /// Has every feed read again that was read with no eye for its lineage. History that has gone
+    /// since is not missed.
+    pub fn rewind_for_lineages(&mut self) {
+        for (address, bookmark) in &mut self.bookmarks {
+            if !self.lineages.contains_key(address)
+                && let Some(through) = bookmark.cursor.take().as_deref().and_then(read_through)
+            {
+                bookmark.known_through = bookmark.known_through.max(through);
+            }
+        }
     }
 
     /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
@@ -50,6 +66,19 @@ impl Bookmark {
     pub fn earmark(&mut self, entry: EntryId, id: IdHash, output: &Output) {
         self.earmarks.insert(entry, id, output);
     }
+}
+
+/// What history shows of who else has paid, or may pay, an address's ids.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The addresses that this one replaces.
+    pub formers: BTreeSet<Address>,
+    /// From then on, money that is moved here brings no ids with it.
+    pub(crate) has_spent: bool,
+    /// The addresses that replace this one.
+    pub(crate) moved_to: BTreeSet<Address>,
+    /// A wallet service has swept it.
+    pub(crate) is_served: bool,
 }
 
 /// How far the main ledger has paid the head's withdrawals for good. It pays them in order.

@@ -12,11 +12,13 @@ pub struct Order {
     pub output: Output,
 }
 
-/// Why an id is never to be paid.
+/// Why an id is never to be paid from now on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Unpaid {
     Cancelled,
     TooLittle,
+    /// It was cancelled, but history that is gone may have paid it before.
+    Stopped,
 }
 
 /// An id that the wallet has taken, and history does not show yet.

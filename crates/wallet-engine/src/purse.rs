@@ -1,6 +1,6 @@
 //! One account's entries since its sweep: which may be spent, and when to split or merge.
 //!
-//! Each transfer spends only saved entries of its own, so none depends on another.
+//! Only saved entries are free. So a payment depends on the split that makes its entry, and on no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,9 +21,8 @@ const MAX_FREE: usize = 1024;
 
 /// How an amount can be paid just now.
 pub enum Plan {
-    WithChange(Vec<Coin>),
-    /// It is all that the account has.
-    Exact(Vec<Coin>),
+    /// They leave change, unless it is all that the account has.
+    Ready(Vec<Coin>),
     /// The free entries cover it, but one transfer cannot hold enough of them.
     MergeFirst(Vec<Coin>),
     /// Change or new money will cover it.
@@ -86,10 +85,8 @@ impl Purse {
             before <= amount
         };
         let coins: Vec<_> = self.largest().take(MAX_INPUTS).take_while(is_needed).collect();
-        if total(&coins) > amount {
-            Plan::WithChange(coins)
-        } else if coins.len() == self.free.len() {
-            Plan::Exact(coins)
+        if total(&coins) > amount || coins.len() == self.free.len() {
+            Plan::Ready(coins)
         } else {
             Plan::MergeFirst(coins)
         }

@@ -2,18 +2,22 @@
 
 mod survey;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use headwater_client::Client;
 use headwater_files::{Readers, create_folder};
-use headwater_format::{HeadId, Transfer, hash_of};
+use headwater_format::{HeadId, Transfer};
 use headwater_wallet_engine::*;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{Contents, try_lock};
 
@@ -24,6 +28,7 @@ pub struct Command {
     head: HeadId,
     signer: Signer,
     contents: Contents,
+    claims: Claims,
     _lock: File,
 }
 
@@ -36,7 +41,8 @@ impl Command {
         journal: &Path,
         deadline: Instant,
     ) -> Result<Self> {
-        let folder = journal.join(hash_of("account cache", &(head, signer.address)).to_string());
+        let scope = Scope { head, account: signer.address };
+        let folder = Claims::folder(journal, scope);
         create_folder(&folder, Readers::OwnerOnly)?;
         let locking = async {
             loop {
@@ -49,7 +55,12 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        Ok(Self { client, head, signer, contents: Contents::of_cache(&folder, head)?, _lock })
+        let mut claims = Claims::open(journal, scope)?;
+        let mut contents = Contents::of_cache(&folder, head)?;
+        contents.memory.rewind_for_lineages();
+        let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
+        claims.formers = known.chain(signer.formers.iter().flatten()).copied().collect();
+        Ok(Self { client, head, signer, contents, claims, _lock })
     }
 
     /// What was wrong with the cache.
@@ -64,11 +75,21 @@ impl Command {
         self,
         requests: Vec<Request>,
         patience: Duration,
-        mut signed: impl FnMut(&Transfer) -> Result<()> + Send + 'static,
+        mut signed: impl FnMut(&Transfer) + Send + 'static,
         decided: impl FnMut(usize),
     ) -> Result<Vec<Reply>> {
+        let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
+        let claimed = self.claims.claim(&keys)?;
+        let mut replies: Vec<_> = keys
+            .iter()
+            .map(|key| Err(claimed.refusal(key).unwrap_or(Refusal::CatchingUp)))
+            .collect();
+        let has_signed = Arc::new(AtomicBool::new(false));
+        let signs = has_signed.clone();
         let keeper = Box::new(move |_: &mut _, effects: &Effects| {
-            effects.signed.iter().try_for_each(&mut signed)
+            signs.fetch_or(!effects.signed.is_empty(), Relaxed);
+            effects.signed.iter().for_each(&mut signed);
+            Ok(())
         });
         let core = Core::new(Role::Command, vec![self.signer], self.contents, keeper)?;
         let work = async |core: Handle| {
@@ -76,25 +97,46 @@ impl Command {
             let is_hopeless =
                 |it: &crate::link::LinkState| matches!(it.complaint, Some((_, false)));
             tokio::select! {
-                replies = decide_all(&core, requests, patience, decided) => replies,
+                done = decide_all(&core, &requests, &mut replies, patience, decided) => done,
                 Ok(state) = link.wait_for(is_hopeless) => {
                     bail!(state.complaint.clone().unwrap_or_default().0)
                 }
             }
         };
-        core.run(vec![self.client], self.head, work).await
+        let outcome = core.run(vec![self.client], self.head, work).await;
+        let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
+        self.claims.release(&free_ids(&keys, &replies, is_unsigned))?;
+        outcome.map(|()| replies)
     }
 }
 
+/// Those that are not paid in this scope, and that nothing signed so far can pay.
+fn free_ids(
+    keys: &[IdHash],
+    replies: &[Reply],
+    is_unsigned: impl Fn(&IdHash) -> bool,
+) -> BTreeSet<IdHash> {
+    let is_free = |(key, reply): &(&IdHash, &Reply)| match reply.as_ref().map(|it| it.state) {
+        Ok(State::Ended { ending: Ending::Rejected(_), .. })
+        | Err(Refusal::TooLittle { .. } | Refusal::NotFound) => true,
+        Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => false,
+        _ => is_unsigned(key),
+    };
+    keys.iter().zip(replies).filter(is_free).map(|(key, _)| *key).collect()
+}
+
+/// Asks for each reply that is still [`Refusal::CatchingUp`].
 async fn decide_all(
     core: &Handle,
-    requests: Vec<Request>,
+    requests: &[Request],
+    replies: &mut [Reply],
     patience: Duration,
     mut decided: impl FnMut(usize),
-) -> Result<Vec<Reply>> {
-    let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
-    let mut untaken: Vec<_> = (0..requests.len()).collect();
-    let (mut waiting, mut count, mut moved_at) = (FuturesUnordered::new(), 0, Instant::now());
+) -> Result<()> {
+    let mut untaken: Vec<_> =
+        (0..requests.len()).filter(|index| replies[*index] == Err(Refusal::CatchingUp)).collect();
+    let (mut waiting, mut moved_at) = (FuturesUnordered::new(), Instant::now());
+    let mut count = requests.len() - untaken.len();
     while count < requests.len() && moved_at.elapsed() <= patience {
         let before = count;
         let batch = untaken.iter().map(|index| requests[*index].clone()).collect();
@@ -124,5 +166,5 @@ async fn decide_all(
             decided(count);
         }
     }
-    Ok(replies)
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_format::{Address, HeadId, PublicKey};
+use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
 use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
 use headwater_wallet_engine::Signer;
 use serde::Deserialize;
@@ -61,6 +61,8 @@ struct AccountFiles {
     key: PathBuf,
     /// Without it, the key is its own owner.
     owner: Option<PublicKey>,
+    /// Its addresses before a change of key.
+    former: Option<Vec<HeadAddress>>,
 }
 
 /// A checked configuration, with its keys and tokens read.
@@ -98,7 +100,7 @@ impl Setup {
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        for (name, AccountFiles { key, owner }) in file.accounts {
+        for (name, AccountFiles { key, owner, former }) in file.accounts {
             let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
                 Some(owner) => Address { owner, account: Some(key.public()) },
@@ -109,7 +111,16 @@ impl Setup {
                 "`accounts.{name}`: anyone could sign for `owner`"
             );
             ensure!(addresses.insert(address), "`accounts.{name}` repeats another account");
-            signers.insert(name, Signer { key, address });
+            let in_head =
+                |all: Vec<HeadAddress>| all.into_iter().map(|it| it.in_head(head)).collect();
+            let formers: Option<Vec<_>> = former
+                .map(in_head)
+                .transpose()
+                .with_context(|| format!("`accounts.{name}.former`"))?;
+            for former in formers.iter().flatten() {
+                ensure!(addresses.insert(*former), "`accounts.{name}.former` repeats {former}");
+            }
+            signers.insert(name, Signer { key, address, formers });
         }
         let within = |file: Option<PathBuf>| file.map(|file| folder.join(file));
         let partner = file.partner.map(|Endpoint { url, token_file, ca_file }| {
@@ -129,6 +140,12 @@ impl Setup {
     pub fn check(&self) -> Result<()> {
         Server::check(&self.api).context("`api`")?;
         Journal::check_exists(&self.journal)
+    }
+
+    /// Those that the file names, former ones too.
+    pub(crate) fn listed(&self) -> Vec<Address> {
+        let signers = self.signers.values();
+        signers.flat_map(|it| it.formers.iter().flatten().chain([&it.address])).copied().collect()
     }
 
     /// Each account's name and address.

@@ -93,7 +93,8 @@ impl Core {
         keeper: Keeper,
     ) -> Result<Self> {
         let accounts = signers.iter().map(|signer| signer.address).collect();
-        let config = Config { role, signers, seed: rand::random() };
+        let may_have_forgotten = contents.may_have_forgotten;
+        let config = Config { role, signers, seed: rand::random(), may_have_forgotten };
         let wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
         Ok(Self { wallet, role, accounts, keeper, waiting: HashMap::new() })
     }
@@ -110,7 +111,7 @@ impl Core {
         let (questions, to_ask) = mpsc::unbounded_channel();
         let (state, watched) = watch::channel(LinkState::default());
         let handle = Handle { messages, members: Members::new(clients, head, watched) };
-        let (role, accounts) = (self.role, self.accounts.clone());
+        let role = self.role;
         let mut thread = spawn_blocking(move || self.work(inbox, Outlets { transfers, questions }));
         let ticking = async {
             while handle.messages.send(Message::Tick).await.is_ok() {
@@ -120,7 +121,7 @@ impl Core {
         // As tasks of their own, so that reading a long page does not hold up the answers.
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(link::keep_linked(handle.clone(), to_send, state));
-        tasks.spawn(crate::questions::answer_all(handle.clone(), role, accounts, to_ask));
+        tasks.spawn(crate::questions::answer_all(handle.clone(), role, to_ask));
         let outcome = tokio::select! {
             biased;
             () = ticking => None,
@@ -149,7 +150,10 @@ impl Core {
                     }
                     Message::Inspect(look) => looks.push(look),
                     Message::Tick => {}
-                    Message::Stop => return Ok(self.wallet.save().map(drop)?),
+                    Message::Stop => {
+                        self.wallet.save()?;
+                        return (self.keeper)(&mut self.wallet, &Effects::default());
+                    }
                 }
             }
             let effects = self.wallet.poll(now_ms)?;
@@ -195,6 +199,13 @@ impl Core {
             Notice::Replaced => error!(
                 "another wallet has taken these accounts over, so this one has stopped paying"
             ),
+            Notice::Succeeds(Move { from, to }) => {
+                warn!(account = %to, former = %from, "an account was swept here, and its ids come with it")
+            }
+            Notice::Left(Move { from, to }) => error!(
+                account = %from, new = %to,
+                "an account was swept to a new address, so this wallet has stopped paying: give it the new key"
+            ),
             Notice::HistoryGone { until_ms } => warn!(
                 until = %Time(until_ms),
                 "history that the journal lacks is gone: an order now needs a later `created_at`"
@@ -224,7 +235,7 @@ mod tests {
             let saved = transfers.iter().map(|(tag, _)| (*tag, Answer::Saved { snapshot: 2 }));
             events.push(Event::Answers(saved.collect()));
             events.extend(questions.into_iter().map(|question| match question {
-                Question::Entries { account, sweep } => {
+                Question::Entries { account, sweep, .. } => {
                     let coins = vec![Coin { id: EntryId([2; 32]), amount: 100 }];
                     Event::Entries { account, sweep, snapshot: 1, coins }
                 }
@@ -246,7 +257,7 @@ mod tests {
                 assert_eq!(effects.tasks.len(), 1);
                 is_written.then_some(()).context("the disk is full")
             });
-            let core = paying(folder.path(), Signer { key, address }, keeper);
+            let core = paying(folder.path(), Signer { key, address, formers: None }, keeper);
 
             let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(1), oneshot::channel());
             let action = Action::Pay(Order { from: address, output: Output::new(5, address) });

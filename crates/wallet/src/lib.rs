@@ -4,6 +4,7 @@
 //! One thread, the core, runs the engine and owns the journal. It works in batches, and nothing
 //! leaves before the batch's orders are on disk.
 
+mod claims;
 mod command;
 mod config;
 mod core;
@@ -25,6 +26,6 @@ pub use config::Setup;
 pub use headwater_wallet_engine as engine;
 pub use journal::Journal;
 pub use remote::RemoteWallet;
-pub use report::explain_refusal;
+pub use report::{STOPPED, explain_refusal};
 pub use service::Service;
 pub use time::Time;

@@ -85,7 +85,7 @@ async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()>
     let pending =
         service.core.inspect(|wallet| wallet.list_pending(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
-    for (Task { id, order, created_at_ms, verdict, .. }, _) in pending {
+    for (Task { id, order, created_at_ms, verdict, .. }, _) in pending.unwrap_or_default() {
         let created_at = created_at_ms.map(Time);
         let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
             Some(order) => {

@@ -8,7 +8,9 @@ use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question, Role};
+use headwater_wallet_engine::{
+    Coin, Event, Item, ItemKind, Mark, Page, Question, Role, read_through,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -97,18 +99,16 @@ pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
 pub async fn answer_all(
     core: Handle,
     role: Role,
-    accounts: Vec<Address>,
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
-    let (accounts, mut asking) = (Arc::<[_]>::from(accounts), JoinSet::new());
+    let mut asking = JoinSet::new();
     while let Some(question) = questions.recv().await {
         while asking.try_join_next().is_some() {}
-        let (core, accounts) = (core.clone(), accounts.clone());
+        let core = core.clone();
         asking.spawn(async move {
             let mut retry = Retry::new("history", LONGEST_PAUSE);
             loop {
-                if let Some(event) =
-                    retry.check(answer(&core.members, role, &accounts, &question).await).await
+                if let Some(event) = retry.check(answer(&core.members, role, &question).await).await
                 {
                     return core.tell(event).await;
                 }
@@ -117,22 +117,16 @@ pub async fn answer_all(
     }
 }
 
-async fn answer(
-    members: &Members,
-    role: Role,
-    accounts: &[Address],
-    question: &Question,
-) -> Result<Event> {
+async fn answer(members: &Members, role: Role, question: &Question) -> Result<Event> {
     match *question {
-        Question::Entries { account, sweep } => {
-            let (snapshot, coins) =
-                members.ask(|client| entries(client, accounts[account])).await?;
+        Question::Entries { account, address, sweep } => {
+            let (snapshot, coins) = members.ask(|client| entries(client, address)).await?;
             Ok(Event::Entries { account, sweep, snapshot, coins })
         }
-        Question::Feed { account, ref from } => {
+        Question::Feed { account, address, ref from } => {
             let query =
                 PaymentsQuery { from: from.clone(), limit: Some(MAX_LIMIT), ..Default::default() };
-            let error = match members.feed(accounts[account], &query).await {
+            let error = match members.feed(address, &query).await {
                 Ok(payments) => return Ok(Event::Feed { account, page: page(payments)? }),
                 Err(error) => error,
             };
@@ -177,14 +171,18 @@ fn page(Payments { payments, next, caught_up }: Payments) -> Result<Page> {
         let kind = match kind {
             PaymentKind::Spent { inputs, outputs } => ItemKind::Spent { inputs, outputs },
             PaymentKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
+            PaymentKind::Received { entry, reference, from }
+                if from.len() == 1 && Mark::in_reference(&reference) == Some(Mark::Moved) =>
+            {
+                ItemKind::MovedIn(Coin { id: entry, amount }, from[0])
+            }
             PaymentKind::Deposit { entry, .. }
             | PaymentKind::Received { entry, .. }
             | PaymentKind::Change { entry, .. } => ItemKind::Entry(Coin { id: entry, amount }),
         };
         Item { snapshot, transfer: id, kind }
     };
-    let snapshot = next.split('.').next().and_then(|it| it.parse::<u64>().ok());
-    let through = snapshot.context("a feed's cursor names no snapshot")?.saturating_sub(1);
+    let through = read_through(&next).context("a feed's cursor names no snapshot")?;
     Ok(Page { items: payments.into_iter().map(item).collect(), next, through, is_last: caught_up })
 }
 

@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
+use headwater_files::fingerprint;
 use headwater_format::{Address, Answer, EntryId, HeadId, Output, TransferId};
 use headwater_wallet_engine::*;
 use serde::Serialize;
@@ -11,6 +12,8 @@ use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_
 use crate::Time;
 
 const MAX_ID_CHARS: usize = 128;
+pub const STOPPED: &str = "this id will not be paid from now on, but history that is gone may have \
+     paid it: look it up in a statement from an archive, and use a new id only if it is unpaid";
 
 /// The caller's name for a payment. It needs no escaping in a URL.
 #[derive(Debug, Clone, DeserializeFromStr)]
@@ -64,7 +67,7 @@ struct PayoutJson {
 }
 
 impl PaymentJson {
-    pub fn new(id: Option<String>, Report { order, state }: &Report, head: HeadId) -> Self {
+    pub fn new(id: Option<String>, Report { order, former, state }: &Report, head: HeadId) -> Self {
         let (status, code, message) = describe(state);
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
@@ -77,7 +80,7 @@ impl PaymentJson {
             id,
             status,
             is_final: state.is_final(),
-            from: order.as_ref().map(|order| order.from),
+            from: former.or(order.as_ref().map(|order| order.from)),
             to: output.map(|output| output.address),
             amount: output.map(|output| output.amount),
             reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
@@ -119,6 +122,9 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::Cancelled), .. } => {
             ("cancelled", None, "nothing was paid, and this id never will be".into())
+        }
+        State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. } => {
+            ("stopped", None, STOPPED.into())
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => {
             failed(Some("insufficient_funds"), &"the account has too little")
@@ -179,14 +185,30 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             "every account is empty, so the head could not record how this ends: \
              pay something in, and send it again",
         ),
+        Refusal::Moved(moved) => not_ready(&format!(
+            "{} was swept to {}, which has its ids now: pay from there, under the same id",
+            moved.from, moved.to
+        )),
+        Refusal::Served => not_ready(&format!(
+            "a wallet service has used this account, and may have paid {id} from another: \
+             pay through the service, under the same id"
+        )),
+        Refusal::Elsewhere(scope) => {
+            let (account, head) = (scope.account, fingerprint(scope.head));
+            let message = format!(
+                "the id {id} belongs to {account} in the head {head}, and may be paid: run it there \
+                 to find out. If this account is that one with a new key, add --former {account}"
+            );
+            (ErrorCode::Conflict, message)
+        }
         Refusal::TooLittle { has } => {
             not_ready(&format!("the account has {has}: deposit more, or pay less"))
         }
         Refusal::HistoryGone { until_ms } => {
             let message = format!(
                 "history from the head's start until {} is gone, and may have paid {id}. If its \
-                 order was first made after that, say when, as `created_at`. If not, look it up \
-                 in a statement from an archive, and use a new id if it is unpaid",
+                 order was first made after that, say when, as `created_at`. If not, cancel \
+                 it: until it is `stopped`, another wallet may still pay it",
                 Time(*until_ms)
             );
             let history_from_ms = Some(*until_ms);

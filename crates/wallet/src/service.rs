@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
+use headwater_format::Address;
 use headwater_http::Server;
 use headwater_wallet_engine::{Effects, Role};
 use tracing::{error, warn};
@@ -27,17 +28,24 @@ pub struct Service {
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
-        let addresses: Vec<_> = setup.addresses().into_values().collect();
+        let addresses = setup.listed();
         let (mut journal, contents) = Journal::open(&setup.journal, setup.head, &addresses)?;
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&setup.journal, &mut damage);
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
-        for account in contents.memory.bookmarks.keys().filter(|it| !addresses.contains(it)) {
+        let is_read = |address: &Address| {
+            addresses.contains(address)
+                || contents.memory.lineages.values().any(|it| it.formers.contains(address))
+        };
+        for account in contents.memory.bookmarks.keys().filter(|it| !is_read(it)) {
             warn!(%account, "not in `accounts`: an id that it has paid since this journal last listed it can be paid again");
         }
         let keeper = Box::new(move |wallet: &mut Wallet, effects: &Effects| {
             journal.append(&effects.tasks)?;
-            if journal.is_full() { journal.keep_only(&wallet.save()?) } else { Ok(()) }
+            if journal.is_full() {
+                journal.keep_only(&wallet.save()?)?;
+            }
+            journal.seal.set(wallet.whole_sum())
         });
         let signers = setup.signers.values().cloned().collect();
         let role = if setup.partner.is_some() { Role::Standby } else { Role::Service };

@@ -3,12 +3,12 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal};
 use headwater_format::{self as format, Address, Answer, HeadId, Transfer};
 use headwater_wallet::engine::*;
-use headwater_wallet::{Command, Time, explain_refusal};
+use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
 use tokio::time::Instant;
 
 use super::payer::{PayerArgs, Payment, give_up};
@@ -23,8 +23,10 @@ impl PayerArgs {
         out: Output,
     ) -> Result<Command> {
         let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
-        let command =
-            Command::open(client.clone(), head, Signer { key, address }, &folder, deadline).await?;
+        let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
+        let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
+        let signer = Signer { key, address, formers };
+        let command = Command::open(client.clone(), head, signer, &folder, deadline).await?;
         for what in command.damage() {
             out.progress(format_args!("the journal was damaged: {what}"));
         }
@@ -46,11 +48,10 @@ pub async fn pay_once(
     patience: Duration,
     out: Output,
 ) -> Result<Payment> {
-    let (journal, last) = (Arc::new(journal), Arc::new(Mutex::new(None::<Transfer>)));
-    let (recorder, latest) = (journal.clone(), last.clone());
+    let last = Arc::new(Mutex::new(None::<Transfer>));
+    let latest = last.clone();
     let signed = move |transfer: &Transfer| {
         *latest.lock().expect("nothing panics under the lock") = Some(transfer.clone());
-        recorder.record(transfer)
     };
     let id = request.id.clone();
     let outcome = command.run(vec![request], patience, signed, |_| {}).await;
@@ -95,20 +96,24 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
         Ok(State::Ended { ending: Ending::Rejected(why), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(why)))
         }
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. }) => STOPPED.into(),
         Ok(State::Ended { .. }) => {
             format!(
                 "nothing was paid: a wallet service has ended the id {id} unpaid, so choose another"
             )
         }
         Ok(State::Pending(_)) | Err(Refusal::CatchingUp | Refusal::Busy) => format!(
-            "there is no outcome yet: the head is not saving, or a wallet service is paying from \
-             this account. {RUN_AGAIN}"
+            "there is no outcome yet: the head is not saving, or the history of this account or of a \
+             former one cannot be read. {RUN_AGAIN}"
         ),
         Err(Refusal::HistoryGone { until_ms }) => format!(
             "history from the head's start until {} is gone, and may have paid {id}. If this payment \
              was first tried after that, say when with --created-at, and keep that for every try",
             Time(*until_ms)
         ),
+        Err(refusal @ (Refusal::Moved(_) | Refusal::Served | Refusal::Elsewhere(_))) => {
+            explain_refusal(id, refusal).to_string()
+        }
         Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),
     }
 }

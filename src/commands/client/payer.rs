@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use headwater_client::api::{TransferAnswer, explain};
-use headwater_client::{Client, Journal, wallet::Wallet};
+use headwater_client::{Client, Journal, Signed, wallet::Wallet};
 use headwater_files::read_key;
 use headwater_format::{
     self as format, Address, Answer, HeadAddress, HeadId, Rejection, SecretKey, Transfer,
@@ -22,6 +22,8 @@ use crate::output::Output;
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a payment that waits for the main ledger is followed, by default.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// For this long after a run that failed, a like one with no id is taken for its retry.
+const RETRY_TIME: Duration = Duration::from_secs(600);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Payer")]
@@ -32,9 +34,15 @@ pub struct PayerArgs {
     /// The address to spend from [default: the key's own]. Needed with an account key.
     #[arg(long, value_name = "ADDRESS")]
     from: Option<HeadAddress>,
+    /// An address that --from replaces, whose ids it keeps. Give it once for each.
+    #[arg(long, value_name = "ADDRESS")]
+    pub(super) former: Vec<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long, value_parser = id)]
     id: Option<String>,
+    /// Take up the like payment with no id that an earlier run left unfinished, however long ago.
+    #[arg(long, conflicts_with = "id")]
+    resume: bool,
     /// When a payment with an id was first tried. Needed only if members have dropped old history.
     #[arg(long, value_name = "TIME")]
     pub(super) created_at: Option<Time>,
@@ -99,6 +107,17 @@ impl PayerArgs {
         self.from.map_or_else(|| Ok(self.signer()?.1), |from| Ok(from.plain()))
     }
 
+    /// `done` says what the payment did. With no id, the user may have meant another.
+    pub fn headline(&self, payment: &Payment, done: impl Display) -> String {
+        match payment.resumed && !self.has_id() {
+            true => format!(
+                "this run made NO new payment: it finished an earlier run's. To make another, \
+                 run it again\nthe earlier run: {done}"
+            ),
+            false => done.to_string(),
+        }
+    }
+
     pub fn has_id(&self) -> bool {
         self.id.is_some()
     }
@@ -115,7 +134,8 @@ impl PayerArgs {
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
         let details = format!("{what}, from {}, in head {head}", self.address()?);
-        Journal::open(&self.journal_folder(head)?, self.id.clone(), details)
+        let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
+        Journal::open(&self.journal_folder(head)?, self.id.clone(), details, retry_time)
     }
 
     pub fn ledger_deadline(&self) -> Instant {
@@ -152,7 +172,7 @@ impl PayerArgs {
         let mut earlier = journal.recall()?;
         loop {
             let resumed = earlier.is_some();
-            let (transfer, saved_in) = match (earlier.take(), &self.id) {
+            let signed = match (earlier.take(), &self.id) {
                 (Some(recalled), _) => {
                     out.progress("an earlier run signed this payment: asking about that one");
                     recalled
@@ -166,13 +186,15 @@ impl PayerArgs {
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
-                    let prepared = wallet.prepare(vec![output.clone()], deadline).await;
-                    let transfer = prepared.context("nothing was paid")?;
-                    journal.record(&transfer)?;
-                    (transfer, None)
+                    let prepared = wallet.prepare_with_split(output.clone(), deadline).await;
+                    let (split, transfer) = prepared.context("nothing was paid")?;
+                    let signed = Signed { split: Some(split), ..transfer.into() };
+                    journal.record(&signed)?;
+                    signed
                 }
             };
-            let answer = follow_up(client, &journal, &transfer, saved_in, deadline, out).await?;
+            let answer = follow_up(client, &journal, &signed, deadline, out).await?;
+            let transfer = signed.transfer;
             let report = TransferAnswer::new(Some(transfer.id()), answer);
             let payment = Payment { answer: report, resumed, transfer: Some(transfer) };
             match answer {
@@ -192,15 +214,18 @@ impl PayerArgs {
 async fn follow_up(
     client: &Client,
     journal: &Journal,
-    transfer: &Transfer,
-    saved_in: Option<u64>,
+    Signed { split, transfer, saved_in }: &Signed,
     deadline: Instant,
     out: Output,
 ) -> Result<Answer> {
-    if let Some(snapshot) = saved_in {
+    if let Some(snapshot) = *saved_in {
         return Ok(Answer::Saved { snapshot });
     }
-    let answer = client.deliver(&format::encode(transfer), deadline).await;
+    let bytes = format::encode(transfer);
+    let answer = match split {
+        Some(split) => client.deliver_after(&format::encode(split), &bytes, deadline).await,
+        None => client.deliver(&bytes, deadline).await,
+    };
     let answer = answer.map_err(|cause| still_open(transfer.id(), cause))?;
     // The payment is made either way, and the bytes on disk stop a second one.
     if let Answer::Saved { snapshot } = answer

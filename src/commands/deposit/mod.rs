@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use headwater_client::api::DepositStage;
-use headwater_client::{Client, Journal};
+use headwater_client::{Client, Journal, Signed};
 use headwater_format::{Address, DepositId, Entry, HeadAddress, Manifest, SecretKey, Transfer};
 use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views};
 use serde_json::json;
@@ -125,7 +125,7 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
     let (purse, view) = (&order.purse, order.purse.look().await?);
     let journal = order.journal(&args.payer)?;
     let (transfer, journal) = match journal.recall()? {
-        Some((transfer, _)) => {
+        Some(Signed { transfer, .. }) => {
             out.progress("an earlier run signed this deposit: following that one");
             // That run may have only prepared it.
             (purse.signed(transfer), journal)
@@ -150,7 +150,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     let (purse, view) = (&order.purse, order.purse.look().await?);
     let journal = args.payer.has_id().then(|| order.journal(&args.payer)).transpose()?;
     let transfer = match journal.as_ref().map(Journal::recall).transpose()?.flatten() {
-        Some((earlier, _)) if !purse.is_dead(&earlier, &view).await? => {
+        Some(Signed { transfer: earlier, .. }) if !purse.is_dead(&earlier, &view).await? => {
             out.progress("an earlier run made this deposit: sending it again adds nothing");
             earlier
         }
@@ -158,7 +158,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             let valid_until = view.tip.height + u64::from(args.valid_blocks);
             let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
             let draft = purse.draft(&order.manifest, order.entry, heights, &view).await?;
-            journal.iter().try_for_each(|journal| journal.record(&draft))?;
+            journal.iter().try_for_each(|journal| journal.record(&draft.clone().into()))?;
             draft
         }
     };

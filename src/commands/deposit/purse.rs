@@ -72,7 +72,7 @@ impl Purse {
 
     /// Journals and offers a new deposit.
     pub async fn lock(&self, transfer: Transfer, journal: Journal) -> Result<(Transfer, Journal)> {
-        journal.record(&transfer)?;
+        journal.record(&transfer.clone().into())?;
         let refusal = match self.ledger().offer(&transfer).await {
             Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })

@@ -140,7 +140,7 @@ impl<'a> Batch<'a> {
             }
         };
         let command = self.engine(out).await?;
-        let replies = command.run(self.requests, payer.head_patience(), |_| Ok(()), progress).await;
+        let replies = command.run(self.requests, payer.head_patience(), |_| {}, progress).await;
         for (row, reply) in self.fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
             outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
         }

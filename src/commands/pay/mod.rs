@@ -67,7 +67,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
     let (payment, journal) = super::block_on(payer.pay(&node.client()?, to, output, out))?;
     let (saved, id) = (&payment.answer.message, payment.id());
-    out.result(&payment, format_args!("paid {amount} to {to}\n{saved}\ntransfer {id}"));
+    let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));
+    out.result(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"));
     journal.map_or(Ok(()), Journal::finish)
 }
 

@@ -20,13 +20,17 @@ pub fn review(
     repeats: &[(usize, TransferId)],
     available: u128,
 ) -> Result<Due> {
-    let mut unpaid = Vec::new();
+    let (mut unpaid, mut refused) = (Vec::new(), Vec::new());
     for (row, reply) in rows.iter().zip(replies) {
         if *reply == Err(Refusal::NotFound) {
             unpaid.push(*row);
         } else if saved_by(reply).is_none() {
-            bail!("line {}: {}", row.line, why_unpaid(&row.id, reply));
+            refused.push((row, reply));
         }
+    }
+    if let Some((row, reply)) = refused.first() {
+        let lines: Vec<_> = refused.iter().map(|(row, _)| row.line).collect();
+        bail!("line {}: {}{}", row.line, why_unpaid(&row.id, reply), others(&lines));
     }
     if let Some((first, transfer)) = repeats.first() {
         bail!(
@@ -46,4 +50,18 @@ pub fn review(
         amount - available
     );
     Ok(Due { amount, available })
+}
+
+/// Names every refused line, as a file that another head paid in part is finished without them.
+fn others(lines: &[usize]) -> String {
+    let range = |run: &[usize]| match run {
+        [first, .., last] => format!("{first} to {last}"),
+        _ => run[0].to_string(),
+    };
+    let runs: Vec<_> = lines.chunk_by(|line, next| line + 1 == *next).map(range).collect();
+    if lines.len() > 1 {
+        format!(". The refused lines are {}", runs.join(", "))
+    } else {
+        String::new()
+    }
 }

@@ -108,7 +108,8 @@ async fn a_token_that_is_limited_to_an_account_neither_sees_nor_touches_another(
 
     // The token is added while the wallet runs.
     let (token, mut config) = (Token::create(&at.join("shop.token")).unwrap(), firm.config.clone());
-    let limited = json!({ "file": "../shop.token", "scope": "pay", "accounts": [shop] });
+    let limited =
+        json!({ "file": "../shop.token", "scope": "pay", "accounts": [shop], "id_prefix": "own" });
     config["api"]["tokens"].as_array_mut().unwrap().push(limited);
     std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
     firm.process.signal(Signal::HUP);
@@ -133,12 +134,24 @@ async fn a_token_that_is_limited_to_an_account_neither_sees_nor_touches_another(
         "100"
     );
 
+    let unseen = "/v1/payments/own-unseen/cancel?wait_ms=60000";
+    assert_eq!(
+        checker.call("/v1/payments/{id}/cancel", unseen, &null).await["status"],
+        "cancelled"
+    );
+    // An id from before it had a prefix is still its own.
+    let mut older = firm.order("older", 5);
+    older["account"] = json!("shop");
+    let paid = firm.until(Method::POST, "/v1/payments", &older, |it| it["final"] == true).await;
+    assert_eq!(checker.call("/v1/payments", "/v1/payments", &older).await, paid);
+
     let (forbidden, bad) = ((403, "forbidden"), (400, "bad_request"));
     for (method, path, body, expected) in [
         (Method::POST, "/v1/payments", &order, bad),
         (Method::POST, "/v1/batches", &json!({ "payments": [order] }), bad),
         (Method::GET, "/v1/incoming?account=desk", &null, bad),
         (Method::POST, "/v1/payments", &firm.order("secret", 1), (409, "conflict")),
+        (Method::POST, "/v1/payments", &firm.order("future", 1), forbidden),
         (Method::GET, "/v1/payments/secret", &null, forbidden),
         (Method::POST, "/v1/payments/secret/cancel", &null, forbidden),
         (Method::POST, "/v1/payments/future/cancel", &null, (404, "not_found")),
@@ -150,4 +163,13 @@ async fn a_token_that_is_limited_to_an_account_neither_sees_nor_touches_another(
         assert!(!reply.1.contains("4321") && !reply.1.contains("desk"), "{reply:?}");
         checker.assert_error(reply, expected);
     }
+    let batch = json!({ "payments": [firm.order("future", 1)] });
+    let refused = checker.call("/v1/batches", "/v1/batches", &batch).await;
+    assert_eq!(refused["payments"][0]["error"]["code"], "forbidden");
+
+    Token::create(&at.join("rival.token")).unwrap();
+    let rival = json!({ "file": "../rival.token", "scope": "pay", "accounts": [firm.account], "id_prefix": "o" });
+    config["api"]["tokens"].as_array_mut().unwrap().push(rival);
+    std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    assert_fails(&firm.home, "wallet serve --check", "could take the ids of");
 }

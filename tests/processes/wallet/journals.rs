@@ -8,7 +8,7 @@ use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, init};
 use crate::support::*;
 
 fn copy_folder(at: &Path, from: &str, to: &str) {
@@ -119,10 +119,55 @@ async fn history_that_is_gone_stops_only_old_orders_and_only_at_an_outdated_jour
         let refused = order(id, created_at).await;
         assert!(text(&refused["error"]["message"]).contains(text(&until)), "{refused}");
     }
-    assert_eq!(firm.cancel("paid").await["error"]["code"], "pruned");
+    firm.cancel("paid").await;
+    assert_eq!(order("paid", Some(long_ago)).await["status"], "stopped");
     let Time(until_ms) = text(&until).parse().unwrap();
     assert_eq!(order("new", Some(Time(until_ms + 1))).await["status"], "saved");
     assert_eq!(firm.net.balance(member(1)).await.unwrap(), DEPOSIT + 15);
+}
+
+#[tokio::test]
+async fn a_new_id_is_advised_only_once_no_other_wallet_can_pay_the_old_one() {
+    let firm = Firm::prepare_in(forgetful(), FUNDS).await.started().await;
+    assert_eq!(firm.pay("first", 1).await["status"], "saved");
+    firm.process.stop().await.unwrap();
+    lose_history(&firm.net).await;
+    firm.net.members().for_each(|(_, process)| process.kill());
+    firm.crash().await;
+    assert_eq!(firm.submit("invoice", 100).await["status"], "pending");
+    firm.process.stop().await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+
+    let new = firm.serve("new", &firm.config, init).await;
+    let is_pruned = |it: &Value| it["error"]["code"] == "pruned";
+    let refused =
+        new.until(Method::POST, "/v1/payments", &new.order("invoice", 100), is_pruned).await;
+    assert!(!text(&refused["error"]["message"]).contains("new id"), "{refused}");
+    new.cancel("invoice").await;
+    let stopped = new.pay("invoice", 100).await;
+    assert!(stopped["status"] == "stopped" && text(&stopped["message"]).contains("new id"));
+    new.process.stop().await.unwrap();
+
+    firm.crash().await;
+    assert_eq!(firm.pay("invoice", 100).await["status"], "stopped");
+    assert_eq!(firm.net.balance(member(1)).await.unwrap(), DEPOSIT + 1);
+}
+
+#[tokio::test]
+async fn an_id_that_has_ended_is_not_pending_while_a_damaged_cache_is_filled_again() {
+    let firm = Firm::start(FUNDS).await;
+    let paid = firm.pay("invoice", 5).await;
+    firm.net.members().for_each(|(_, process)| process.kill());
+    // The second start finds nothing wrong with the new, empty cache.
+    for damage in [flip_bit as fn(&Path), |_| {}] {
+        firm.crash_and(damage).await;
+        let look = firm.call(Method::GET, "/v1/payments/invoice", &Value::Null).await;
+        for reply in [look, firm.submit("invoice", 6).await] {
+            assert_eq!(reply["error"]["code"], "not_ready", "{reply}");
+        }
+    }
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    assert_eq!(firm.pay("invoice", 5).await, paid);
 }
 
 fn forgetful() -> Spec {

@@ -6,6 +6,7 @@ mod firm;
 mod incoming;
 mod journals;
 mod partners;
+mod scopes;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -45,7 +45,7 @@ class Report(Model):
     """Until it is `final`, send the same order again, and never pay another way."""
 
     id: str | None = None
-    status: Literal["pending", "saved", "cancelled", "failed"]
+    status: Literal["pending", "saved", "cancelled", "failed", "stopped"]
     final: bool
     message: str
     payer: AddressField | None = Field(default=None, alias="from")

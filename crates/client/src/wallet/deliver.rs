@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use headwater_format::Answer;
 use headwater_http::retry::Backoff;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{Client, Error};
 
@@ -44,5 +44,24 @@ impl Client {
             sleep_until(resend_at).await;
             wait *= 2;
         }
+    }
+
+    /// As [`Client::deliver`], for a transfer whose input `split` makes. One round can save both,
+    /// and what rejects the split rejects the transfer.
+    pub async fn deliver_after(
+        &self,
+        split: &[u8],
+        transfer: &[u8],
+        deadline: Instant,
+    ) -> Result<Answer, Error> {
+        // A head start, as a transfer that arrives before its input is refused for now.
+        let _ = timeout(GRACE, self.submit(split, Duration::ZERO)).await;
+        let failing = async {
+            match self.deliver(split, deadline).await? {
+                rejected @ Answer::Rejected(_) => Ok(rejected),
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! { failed = failing => failed, answer = self.deliver(transfer, deadline) => answer }
     }
 }

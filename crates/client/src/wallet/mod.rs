@@ -77,6 +77,21 @@ impl Wallet {
         }
     }
 
+    /// Signs a split that makes an entry of just the amount, and the payment that spends it. So the
+    /// payee's receipt shows no change. Keep both on disk before [`Client::deliver_after`].
+    pub async fn prepare_with_split(
+        &self,
+        output: Output,
+        deadline: Instant,
+    ) -> Result<(Transfer, Transfer), WalletError> {
+        let split = self.prepare(vec![Output::new(output.amount, self.address)], deadline).await?;
+        let inputs = vec![EntryId::of_output(split.id(), 0)];
+        let payment =
+            Body { inputs, outputs: vec![output], ..split.body.clone() }.sign([&self.key]);
+        check_shape(&payment, Venue::Head)?;
+        Ok((split, payment))
+    }
+
     /// A merge pays only this address, so losing track of one costs nothing.
     async fn merge(
         &self,

@@ -5,17 +5,18 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{Address, Output, TransferId};
-use headwater_wallet_engine::{Ending, Order, Refusal, Reply, Report, State};
+use headwater_wallet_engine::{Ending, Order, Refusal, Reply, Report, State, Unpaid};
 
 use super::head::Head;
 use crate::{Paths, Verdict};
 
 pub struct Invoice {
-    /// A caller may send an id again with another account.
+    /// A caller may send an id again with another account. Each is from its account's first address.
     pub orders: Vec<Order>,
     pub created_at_ms: Option<u64>,
     paid: Option<Paid>,
     told: Option<Ending>,
+    is_stopped: bool,
 }
 
 struct Paid {
@@ -25,35 +26,73 @@ struct Paid {
 }
 
 #[derive(Default)]
-pub struct Books(pub BTreeMap<String, Invoice>);
+pub struct Books {
+    pub invoices: BTreeMap<String, Invoice>,
+    /// For each later address of an account, its first.
+    pub origins: BTreeMap<Address, Address>,
+}
 
 impl Books {
-    pub fn open(&mut self, id: String, order: Order, created_at_ms: Option<u64>) {
-        let invoice = Invoice { orders: vec![order], created_at_ms, paid: None, told: None };
-        self.0.insert(id, invoice);
+    pub fn origin(&self, address: Address) -> Address {
+        self.origins.get(&address).copied().unwrap_or(address)
     }
 
-    pub fn on_output(
+    fn was_ordered(&self, id: &str, order: &Order) -> bool {
+        let order = Order { from: self.origin(order.from), ..order.clone() };
+        self.invoices.get(id).is_some_and(|invoice| invoice.orders.contains(&order))
+    }
+
+    pub fn open(&mut self, id: String, order: Order, created_at_ms: Option<u64>) {
+        let invoice = Invoice {
+            orders: vec![order],
+            created_at_ms,
+            paid: None,
+            told: None,
+            is_stopped: false,
+        };
+        self.invoices.insert(id, invoice);
+    }
+
+    pub fn on_transfer(
         &mut self,
         transfer: TransferId,
         from: Address,
-        output: &Output,
+        outputs: &[Output],
         withdrawal: Option<u64>,
     ) -> Verdict {
-        let id = String::from_utf8_lossy(&output.reference);
-        let Some(invoice) = self.0.get_mut(&*id) else { return Ok(()) };
-        let order = Order { from, output: output.clone() };
+        let named = |it: &Output| String::from_utf8_lossy(&it.reference).into_owned();
+        let Some(output) = outputs.iter().find(|it| self.invoices.contains_key(&named(it))) else {
+            return Ok(());
+        };
+        let (id, order) = (named(output), Order { from, output: output.clone() });
+        require!(W1, self.was_ordered(&id, &order), "{id} is paid as nobody ordered it");
+        require!(W6, outputs.len() == 1, "the receipt for {id} shows other money");
+        let invoice = self.invoices.get_mut(&id).expect("it was ordered");
         require!(W1, invoice.paid.is_none(), "{id} is paid twice");
-        require!(W1, invoice.orders.contains(&order), "{id} is paid as nobody ordered it");
+        require!(W2, !invoice.is_stopped, "{id} is paid after it was stopped");
         require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
         invoice.paid = Some(Paid { transfer, order, withdrawal });
         Ok(())
     }
 
     pub fn on_reply(&mut self, id: &str, reply: &Reply, head: &Head, paths: &mut Paths) -> Verdict {
-        let invoice = self.0.get_mut(id).expect("callers ask about their own ids");
+        let is_known =
+            !matches!(reply, Err(Refusal::Conflict(first)) if !self.was_ordered(id, first));
+        let invoice = self.invoices.get_mut(id).expect("callers ask about their own ids");
         let (order, ending, snapshot, payout) = match reply {
-            Ok(Report { order, state: State::Ended { ending, snapshot, payout } }) => {
+            Ok(Report {
+                state: State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. },
+                ..
+            }) => {
+                paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
+                let is_due = head.gone().is_some_and(|it| invoice.created_at_ms <= Some(it.1));
+                require!(W3, is_due, "{id} is stopped for history that cannot hold it");
+                invoice.is_stopped = true;
+                return Ok(());
+            }
+            Ok(Report { order, former, state: State::Ended { ending, snapshot, payout } }) => {
+                paths.reach_if(former.is_some(), "wallet: an id ended under a former key");
+                let order = order.clone().map(|it| Order { from: former.unwrap_or(it.from), ..it });
                 (order, *ending, *snapshot, *payout)
             }
             Err(Refusal::HistoryGone { until_ms }) => {
@@ -63,13 +102,13 @@ impl Books {
                 require!(W3, is_due, "{id} is refused for history that cannot hold it");
                 return Ok(());
             }
-            Err(Refusal::Conflict(first)) => {
+            Err(Refusal::Conflict(_)) => {
                 paths.reach("wallet: an id is sent again for another account");
-                require!(
-                    W2,
-                    invoice.orders.contains(first),
-                    "{id} is said to have an order that nobody made"
-                );
+                require!(W2, is_known, "{id} is said to have an order that nobody made");
+                return Ok(());
+            }
+            Err(Refusal::Served) => {
+                paths.reach("wallet: a command leaves an account to the service");
                 return Ok(());
             }
             _ => return Ok(()),

@@ -18,6 +18,8 @@ pub struct Disk {
     synced: Table,
     unsynced: Vec<Table>,
     pub orders: Vec<u8>,
+    /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
+    pub seal: Option<Option<u128>>,
 }
 
 impl Disk {
@@ -25,10 +27,12 @@ impl Disk {
         let kept = dice.index(self.unsynced.len() + 1);
         self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
         self.rows = self.synced.clone();
+        self.seal = self.seal.map(|_| None);
     }
 
     pub fn forget_rows(&mut self) {
-        *self = Self { orders: std::mem::take(&mut self.orders), ..Self::default() };
+        *self =
+            Self { orders: std::mem::take(&mut self.orders), seal: Some(None), ..Self::default() };
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.

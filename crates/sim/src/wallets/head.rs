@@ -1,13 +1,13 @@
 //! A head as a wallet sees it: entries, rounds, feeds, and history that can go. Its members tell
 //! the truth, which the rest of the simulator checks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{
     Address, Answer, Entry, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, Venue,
     check_shape, check_spend, hash_of,
 };
-use headwater_wallet_engine::{Coin, Item, ItemKind, Page};
+use headwater_wallet_engine::{Coin, Item, ItemKind, Mark, Page};
 
 #[derive(Default)]
 pub struct Head {
@@ -19,6 +19,8 @@ pub struct Head {
     feeds: BTreeMap<Address, Vec<Item>>,
     /// The last snapshot whose history is gone.
     gone_through: u64,
+    /// What a wallet service has swept.
+    pub served: BTreeSet<Address>,
     pub height: u64,
     pub withdrawals: u64,
     /// So many of them are paid for good.
@@ -42,13 +44,21 @@ impl Head {
     pub fn deposit(&mut self, entry: Entry) {
         let id =
             TransferId(hash_of("simulated deposit", &(self.saved(), self.entries.len() as u64)).0);
-        self.create(id, 0, entry);
+        self.create(id, 0, entry, None);
     }
 
-    fn create(&mut self, transfer: TransferId, index: usize, entry: Entry) {
+    fn create(
+        &mut self,
+        transfer: TransferId,
+        index: usize,
+        entry: Entry,
+        moved_from: Option<Address>,
+    ) {
         let id = EntryId::of_output(transfer, index);
         self.entries.insert(id, entry);
-        self.note(entry.address, transfer, ItemKind::Entry(Coin { id, amount: entry.amount }));
+        let coin = Coin { id, amount: entry.amount };
+        let kind = moved_from.map_or(ItemKind::Entry(coin), |from| ItemKind::MovedIn(coin, from));
+        self.note(entry.address, transfer, kind);
     }
 
     fn note(&mut self, address: Address, transfer: TransferId, kind: ItemKind) {
@@ -102,7 +112,16 @@ impl Head {
                 );
                 self.withdrawals += 1;
             } else {
-                self.create(id, index, output.entry());
+                let mark = Mark::in_reference(&output.reference);
+                if let Some(Mark::Sweep { is_service: true, .. }) = mark {
+                    self.served.insert(payer);
+                }
+                self.create(
+                    id,
+                    index,
+                    output.entry(),
+                    (mark == Some(Mark::Moved)).then_some(payer),
+                );
             }
         }
         (payer, withdrawal)

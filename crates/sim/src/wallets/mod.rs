@@ -5,13 +5,14 @@
 mod books;
 mod disk;
 mod head;
+mod keys;
 mod world;
 
 use headwater_format::{Address, Body, Entry, Output};
 use headwater_wallet_engine::{Action, Event, Order, Refusal, Request, Role, Standing};
 
 use crate::{Outcome, Verdict, cast};
-use disk::{Disk, SharedDisk};
+use disk::Disk;
 use world::{VALID_BLOCKS, World};
 
 const SECOND_US: u64 = 1_000_000;
@@ -22,7 +23,7 @@ pub fn simulate_wallets(seed: u64) -> Outcome {
     Outcome { verdict, fingerprint: world.fingerprint.value(), paths: world.paths }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Trouble {
     Restarts,
     Freezes,
@@ -32,22 +33,38 @@ enum Trouble {
     OwnerSpends,
     Stalls,
     GoneHistory,
+    NewKeys,
+    NarrowCommands,
 }
 
 impl World {
     fn live(&mut self) -> Verdict {
         use Trouble::*;
-        let mut troubles =
-            vec![Restarts, Freezes, TakeOvers, OldJournals, Rot, OwnerSpends, Stalls, GoneHistory];
+        let mut troubles = vec![
+            Restarts,
+            Freezes,
+            TakeOvers,
+            OldJournals,
+            Rot,
+            OwnerSpends,
+            Stalls,
+            GoneHistory,
+            NewKeys,
+            NarrowCommands,
+        ];
         let share = self.dice.one_of(&[25, 50, 100]);
         troubles.retain(|_| self.dice.percent(share));
+        self.loses_history = troubles.contains(&GoneHistory);
         (0..self.dice.index(4)).for_each(|_| self.pay_in());
         (0..self.wallets.len()).for_each(|wallet| self.restart(wallet));
         let (fault_percent, longest_pause_us) =
             (self.dice.one_of(&[3, 10, 30]), self.dice.up_to(3 * SECOND_US));
         for _ in 0..self.dice.within(20..=120) {
             match self.dice.index(21) {
-                0..6 => self.open_invoice()?,
+                0..6 => {
+                    let id = self.open_invoice();
+                    self.ask_about(id)?
+                }
                 6..17 => self.ask_again()?,
                 17 => self.pay_in(),
                 18 => {
@@ -70,10 +87,27 @@ impl World {
                     .into_iter()
                     .for_each(|trouble| self.cause(trouble));
             }
+            self.forge_mark();
             let pause_us = self.dice.up_to(longest_pause_us.max(20_000));
             self.run_us(pause_us)?;
         }
-        Ok(())
+        if self.loses_history && self.dice.percent(30) { self.give_up_an_order() } else { Ok(()) }
+    }
+
+    /// A wallet with no journal cancels an order that is older than history. The first one, which
+    /// has missed nothing, gets it later.
+    fn give_up_an_order(&mut self) -> Verdict {
+        let (id, last) = (self.open_invoice(), self.wallets.len() - 1);
+        let created_at_ms = self.books.invoices[&id].created_at_ms;
+        for _ in 0..3 {
+            self.pay_in();
+            self.run_us(SECOND_US)?;
+        }
+        self.head.forget_through(self.head.saved());
+        self.replace_journal(last, Disk::default());
+        self.start(last, Role::Service);
+        self.request(last, Request { id, action: Action::Cancel, created_at_ms })?;
+        self.run_us(2 * SECOND_US)
     }
 
     fn any_account(&mut self) -> Address {
@@ -88,8 +122,8 @@ impl World {
         }
     }
 
-    fn open_invoice(&mut self) -> Verdict {
-        let (id, from) = (format!("invoice-{}", self.books.0.len()), self.any_account());
+    fn open_invoice(&mut self) -> String {
+        let (id, from) = (format!("invoice-{}", self.books.invoices.len()), self.any_account());
         let all = self.head.balance(from);
         let amount = if self.dice.percent(15) { all.max(1) } else { self.dice.up_to(300) };
         let outsider = Address::owner_only(cast::key("payee", 0).public());
@@ -101,12 +135,12 @@ impl World {
             to_main_ledger: self.dice.percent(10),
         };
         let created_at_ms = self.dice.percent(70).then_some(self.wall_ms());
-        self.books.open(id.clone(), Order { from, output }, created_at_ms);
-        self.ask_about(id)
+        self.books.open(id.clone(), Order { from: self.books.origin(from), output }, created_at_ms);
+        id
     }
 
     fn ask_again(&mut self) -> Verdict {
-        let count = self.books.0.len();
+        let count = self.books.invoices.len();
         let how_many = if self.dice.percent(60) { count.min(3) } else { count };
         if how_many == 0 {
             return Ok(());
@@ -118,8 +152,9 @@ impl World {
     /// Callers send an id to any wallets, at once, and now and then with another account.
     fn ask_about(&mut self, id: String) -> Verdict {
         for wallet in 0..self.wallets.len() {
-            let (from, invoice) =
-                (self.any_account(), self.books.0.get_mut(&id).expect("it is open"));
+            let from = self.any_account();
+            let from = self.books.origin(from);
+            let invoice = self.books.invoices.get_mut(&id).expect("it is open");
             let action = match self.dice.index(20) {
                 0..4 => continue,
                 4..6 => Action::Cancel,
@@ -148,7 +183,9 @@ impl World {
         match trouble {
             Trouble::Restarts if self.dice.percent(20) => self.wallets[wallet].engine = None,
             Trouble::Restarts => {
-                disk.borrow_mut().lose_power(&mut self.dice);
+                if self.dice.percent(70) {
+                    disk.borrow_mut().lose_power(&mut self.dice);
+                }
                 self.restart(wallet);
             }
             Trouble::Freezes if self.wallets[wallet].is_frozen => self.thaw(wallet),
@@ -161,7 +198,7 @@ impl World {
                 let all: Vec<_> =
                     running.chain(self.backups.clone()).chain([Disk::default()]).collect();
                 let copy = self.dice.pick(all).expect("the empty one is there");
-                self.wallets[wallet].disk = SharedDisk(std::rc::Rc::new(copy.into()));
+                self.replace_journal(wallet, copy);
                 self.restart(wallet);
             }
             Trouble::Rot => {
@@ -184,6 +221,9 @@ impl World {
                 self.stalled_until_us = self.now_us() + lasts_us;
                 self.head.height += self.dice.one_of(&[1, VALID_BLOCKS + 1]);
             }
+            Trouble::NewKeys if self.old_keys.len() < 3 => self.change_key(),
+            Trouble::NewKeys => self.restart(wallet),
+            Trouble::NarrowCommands => self.run_narrow_command(wallet),
             Trouble::GoneHistory => {
                 let kept = self.dice.up_to(self.head.saved() + 1) - 1;
                 self.head.forget_through(self.head.saved() - kept);
@@ -202,7 +242,10 @@ impl World {
         self.paths.reach_if(self.head.is_settled, "wallet: the head settles");
         // A command that never ended would never give way.
         for wallet in 0..self.wallets.len() {
-            if self.wallets[wallet].role != Some(Role::Service) || wallet == 0 {
+            if self.wallets[wallet].role != Some(Role::Service)
+                || wallet == 0
+                || !self.is_up_to_date(wallet)
+            {
                 self.start(wallet, Role::Service);
             }
         }
@@ -249,8 +292,8 @@ impl World {
             return Ok(Some(format!("no wallet pays: {standings:?}")));
         };
         let mut unended = None;
-        for id in self.books.0.keys().cloned().collect::<Vec<_>>() {
-            let invoice = &self.books.0[&id];
+        for id in self.books.invoices.keys().cloned().collect::<Vec<_>>() {
+            let invoice = &self.books.invoices[&id];
             let (action, created_at_ms) =
                 (Action::Pay(invoice.orders[0].clone()), invoice.created_at_ms);
             match self.request(payer, Request { id: id.clone(), action, created_at_ms })? {
@@ -263,7 +306,11 @@ impl World {
                         "{id} has ended, and a look gives {seen:?}"
                     );
                 }
-                Some(Err(Refusal::HistoryGone { .. } | Refusal::Conflict(_))) => {}
+                Some(Err(Refusal::HistoryGone { .. })) => {
+                    unended = Some(format!("{id} cannot be stopped"));
+                    self.request(payer, Request { id, action: Action::Cancel, created_at_ms })?;
+                }
+                Some(Err(Refusal::Conflict(_))) => {}
                 other => unended = Some(format!("{id} stays {other:?}")),
             }
         }

@@ -1,9 +1,11 @@
 //! Wallets that share their accounts, their shells, and the loop that moves them.
 
+use std::collections::BTreeSet;
+
 use headwater_format::{Address, Answer, Entry, HeadId, Refusal, SecretKey, Transfer, decode};
 use headwater_wallet_engine::{
-    Cache, Config, Effects, Engine, Event, HeadStatus, IdHash, Memory, Notice, Question, Request,
-    Role, Signer, order_log,
+    Cache, Config, Effects, Engine, Event, HeadStatus, IdHash, Memory, Notice, Question, Reply,
+    Request, Role, Signer, State, order_log,
 };
 
 use super::books::Books;
@@ -42,6 +44,10 @@ pub struct Wallet {
     pub disk: SharedDisk,
     pub is_frozen: bool,
     pub role: Option<Role>,
+    /// As at its start.
+    pub accounts: Vec<Address>,
+    /// What it has called ended since it got its journal.
+    pub ended: BTreeSet<String>,
     runs: u64,
     commits: u64,
     backlog: Vec<Action>,
@@ -55,6 +61,9 @@ pub struct World {
     pub books: Books,
     pub owner: SecretKey,
     pub signers: Vec<Signer>,
+    /// The keys that accounts had before, and whether history shows each change.
+    pub old_keys: Vec<(Signer, bool)>,
+    pub loses_history: bool,
     pub wallets: Vec<Wallet>,
     pub backups: Vec<Disk>,
     /// What now and then comes on top of a message's delay.
@@ -74,15 +83,21 @@ pub struct World {
     is_round_due: bool,
 }
 
+pub fn account(owner: &SecretKey, number: usize) -> Signer {
+    let key = cast::key("wallet account", number);
+    let address = Address { owner: owner.public(), account: Some(key.public()) };
+    Signer { address, key, formers: None }
+}
+
 impl World {
     pub fn new(seed: u64) -> Self {
         let (mut dice, owner) = (Dice::new(seed), cast::key("wallet owner", 0));
-        let signer = |number| {
-            let key = cast::key("wallet account", number);
-            Signer { address: Address { owner: owner.public(), account: Some(key.public()) }, key }
-        };
         Self {
-            signers: (0..dice.one_of(&[1, 2, 2, 3])).map(signer).collect(),
+            signers: (0..dice.one_of(&[1, 2, 2, 3]))
+                .map(|number| account(&owner, number))
+                .collect(),
+            old_keys: Vec::new(),
+            loses_history: false,
             wallets: (0..dice.one_of(&[1, 2, 2, 3, 3])).map(|_| Wallet::default()).collect(),
             hiccup_us: dice.up_to(1_000_000),
             page_items: dice.one_of(&[1, 3, 1000]),
@@ -122,8 +137,18 @@ impl World {
         Ok(())
     }
 
-    /// Ends the wallet's process, if it has one, and opens its journal as the shell does.
     pub fn start(&mut self, index: usize, role: Role) {
+        let signers = self.signers_for(index);
+        self.start_with(index, role, signers);
+    }
+
+    pub fn replace_journal(&mut self, index: usize, disk: Disk) {
+        self.wallets[index].disk = SharedDisk(std::rc::Rc::new(disk.into()));
+        self.wallets[index].ended.clear();
+    }
+
+    /// Ends the wallet's process, if it has one, and opens its journal as the shell does.
+    pub fn start_with(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
         let wallet = &mut self.wallets[index];
         let cache = Cache::open(wallet.disk.clone()).unwrap_or_else(|_| {
             self.paths.reach("wallet: a damaged cache is set aside");
@@ -134,7 +159,10 @@ impl World {
         let tasks = order_log::read(&wallet.disk.0.borrow().orders).tasks;
         wallet.disk.0.borrow_mut().orders = order_log::commit(HEAD, 0, &tasks);
         let seed = u128::from(self.dice.any()).to_le_bytes();
-        let config = Config { role, signers: self.signers.clone(), seed };
+        let may_have_forgotten =
+            wallet.disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
+        wallet.accounts = signers.iter().map(|signer| signer.address).collect();
+        let config = Config { role, signers, seed, may_have_forgotten };
         wallet.engine = Some(Engine::new(config, cache, memory, tasks).expect(ENGINE_WORKS));
         (wallet.runs, wallet.commits, wallet.is_frozen) = (wallet.runs + 1, 1, false);
         wallet.role = Some(role);
@@ -151,20 +179,38 @@ impl World {
             .after(0, Action::Deliver(Run { wallet, number: self.wallets[wallet].runs }, event));
     }
 
-    /// None if the wallet does not answer.
-    pub fn request(
-        &mut self,
-        index: usize,
-        request: Request,
-    ) -> Verdict<Option<headwater_wallet_engine::Reply>> {
+    /// None if the wallet does not answer, or lacks the account.
+    pub fn request(&mut self, index: usize, mut request: Request) -> Verdict<Option<Reply>> {
+        if let headwater_wallet_engine::Action::Pay(order) = &mut request.action {
+            let mut accounts = self.wallets[index].accounts.iter();
+            let Some(from) = accounts.find(|it| self.books.origin(**it) == order.from) else {
+                return Ok(None);
+            };
+            order.from = *from;
+        }
         let wallet = &mut self.wallets[index];
         let Some(engine) = wallet.engine.as_mut().filter(|_| !wallet.is_frozen) else {
             return Ok(None);
         };
         let (id, reply) = (request.id.clone(), engine.request(request).expect(ENGINE_WORKS));
+        self.on_reply(index, &id, &reply)?;
         self.poll(index)?;
-        self.books.on_reply(&id, &reply, &self.head, &mut self.paths)?;
         Ok(Some(reply))
+    }
+
+    fn on_reply(&mut self, index: usize, id: &str, reply: &Reply) -> Verdict {
+        let ended = &mut self.wallets[index].ended;
+        match reply.as_ref().map(|report| report.state) {
+            Ok(State::Ended { .. }) => _ = ended.insert(id.into()),
+            Ok(State::Pending(_)) => {
+                // If its ending is gone from both the cache and history, it is being stopped.
+                let created_at_ms = self.books.invoices[id].created_at_ms;
+                let is_gone = self.head.gone().is_some_and(|it| created_at_ms <= Some(it.1));
+                require!(W2, !ended.contains(id) || is_gone, "{id} is pending again");
+            }
+            Err(_) => {}
+        }
+        self.books.on_reply(id, reply, &self.head, &mut self.paths)
     }
 
     pub fn deposit(&mut self, entry: Entry) {
@@ -253,9 +299,7 @@ impl World {
                 let (id, (from, withdrawal)) = (transfer.id(), self.head.apply(&transfer));
                 self.fingerprint.mix((self.now_us(), id));
                 self.paths.reach_if(transfer.body.inputs.len() == 128, "wallet: a merge is full");
-                for output in &transfer.body.outputs {
-                    self.books.on_output(id, from, output, withdrawal)?;
-                }
+                self.books.on_transfer(id, from, &transfer.body.outputs, withdrawal)?;
             }
             self.answer(sender, judged.unwrap_or(Answer::Saved { snapshot: self.head.saved() }));
         }
@@ -266,8 +310,7 @@ impl World {
     fn look_up(&mut self, question: &Question) -> Option<Event> {
         let (head, snapshot) = (&self.head, self.head.saved());
         Some(match *question {
-            Question::Entries { account, sweep } => {
-                let address = self.signers[account].address;
+            Question::Entries { account, address, sweep } => {
                 let coins = head.coins(address);
                 if !self.is_calm && self.dice.percent(self.tease_percent) {
                     self.head.begin_round(0);
@@ -284,8 +327,8 @@ impl World {
                 self.paths.reach("wallet: history is not here yet");
                 return None;
             }
-            Question::Feed { account, ref from } => {
-                match head.page(self.signers[account].address, from.as_deref(), self.page_items) {
+            Question::Feed { account, address, ref from } => {
+                match head.page(address, from.as_deref(), self.page_items) {
                     Some(mut page) => {
                         page.is_last &= self.now_us() >= self.stalled_until_us;
                         Event::Feed { account, page }
@@ -311,6 +354,7 @@ impl World {
         let engine = wallet.engine.as_mut().expect("it runs");
         let Effects { tasks, transfers, questions, decided, notices, .. } =
             engine.poll(now_ms).expect(ENGINE_WORKS);
+        wallet.disk.0.borrow_mut().seal = Some(engine.whole_sum());
         let run = Run { wallet: index, number: wallet.runs };
         if !tasks.is_empty() {
             wallet.disk.0.borrow_mut().orders.extend(order_log::commit(
@@ -327,18 +371,20 @@ impl World {
         for (key, reply) in decided {
             let id = self
                 .books
-                .0
+                .invoices
                 .keys()
                 .find(|id| IdHash::of(id) == key)
                 .expect("an ordered id")
                 .clone();
-            self.books.on_reply(&id, &reply, &self.head, &mut self.paths)?;
+            self.on_reply(index, &id, &reply)?;
         }
         for notice in notices {
             self.paths.reach(match notice {
                 Notice::CaughtUp => "wallet: caught up",
                 Notice::OtherSpender { .. } => "wallet: another spender took its entries",
                 Notice::Replaced => "wallet: replaced by another",
+                Notice::Succeeds(_) => "wallet: history shows a former address",
+                Notice::Left(_) => "wallet: its key has been replaced",
                 Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
                 Notice::Dropped { .. } => "wallet: a pending order is given up",
             });

@@ -1,5 +1,6 @@
 //! The engine's state, and the order of its stages.
 
+mod lineage;
 mod reading;
 mod signing;
 mod sweeping;
@@ -9,6 +10,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 
 use headwater_format::Address;
+use headwater_mutants::mutant;
 
 use crate::flights::Flights;
 use crate::purse::Purse;
@@ -20,8 +22,11 @@ use sweeping::Phase;
 const SAVE_INTERVAL_MS: u64 = 1000;
 const PAYOUTS_INTERVAL_MS: u64 = 500;
 
+/// A former address is one too, whose purse and queue stay empty.
 struct Account {
-    signer: Signer,
+    address: Address,
+    /// The index of the signer that pays its ids.
+    heir: usize,
     purse: Purse,
     /// Ids to pay, oldest first. One that no longer waits is dropped when it gets to the front.
     queue: VecDeque<IdHash>,
@@ -35,6 +40,8 @@ struct Open {
     arrival: u64,
     /// Of the transfer that pays it, or that writes its verdict.
     flight: Option<u64>,
+    /// An earlier run took it.
+    is_inherited: bool,
     /// Funds count as too little only after this read of the feed.
     first_read: u64,
 }
@@ -71,7 +78,13 @@ pub struct Engine<R> {
     status: Option<HeadStatus>,
     phase: Phase,
     attempts: sweeping::Attempts,
+    signers: Vec<Signer>,
+    /// The signers' come first.
     accounts: Vec<Account>,
+    /// Until history has been read again, no id is called pending.
+    may_have_forgotten: bool,
+    /// Why it stands by for good.
+    bar: Option<Refusal>,
     /// Numbers the reads of all feeds.
     reads: u64,
     open: HashMap<IdHash, Open>,
@@ -89,23 +102,21 @@ pub struct Engine<R> {
 
 impl<R: Rows> Engine<R> {
     /// `memory` is the cache's own, or new. `tasks` are the order log's; those that pay must do so
-    /// from a signer's address.
+    /// from a signer's address, or a former one.
     pub fn new(
         config: Config,
         cache: Cache<R>,
-        mut memory: Memory,
+        memory: Memory,
         tasks: Vec<Task>,
     ) -> io::Result<Self> {
-        let account = |signer: Signer| {
-            memory.bookmarks.entry(signer.address).or_default();
-            let (purse, queue, feed) = Default::default();
-            Account { signer, purse, queue, feed, swept_at: 0 }
-        };
         let mut engine = Self {
             role: config.role,
             seed: config.seed,
             draws: 0,
-            accounts: config.signers.into_iter().map(account).collect(),
+            signers: config.signers,
+            accounts: Vec::new(),
+            may_have_forgotten: config.may_have_forgotten && !mutant("wallet-forgets-endings"),
+            bar: None,
             cache,
             memory,
             save_due_ms: 0,
@@ -124,9 +135,11 @@ impl<R: Rows> Engine<R> {
             counts: Counts::default(),
             effects: Effects::default(),
         };
-        for task in tasks {
+        engine.list_accounts();
+        for mut task in tasks {
             if engine.named_record(task.key, &task.id)?.is_none() {
-                engine.keep(task);
+                task.order = task.order.map(|order| engine.as_of_now(order));
+                engine.keep(task, true);
             }
         }
         if engine.role != Role::Standby {
@@ -185,6 +198,11 @@ impl<R: Rows> Engine<R> {
         Ok(self.open_in_order().into_iter().map(|key| self.open[&key].task.clone()).collect())
     }
 
+    /// The cache's sum after the last poll, if it has every ending that was ever told.
+    pub fn whole_sum(&self) -> Option<u128> {
+        (!self.may_have_forgotten).then(|| self.cache.sum())
+    }
+
     /// False if the cache has it already.
     fn note_memory(&mut self) -> io::Result<bool> {
         self.save_due_ms = self.now_ms + SAVE_INTERVAL_MS;
@@ -197,7 +215,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub fn summary(&self) -> Summary {
-        let mut accounts: Vec<_> = (self.accounts.iter())
+        let mut accounts: Vec<_> = (self.paying_accounts().iter())
             .map(|Account { purse, .. }| AccountSummary {
                 available: purse.worth(),
                 free_entries: purse.free_entries(),
@@ -212,8 +230,11 @@ impl<R: Rows> Engine<R> {
     }
 
     fn account_of(&self, task: &Task) -> Option<usize> {
-        let from = task.order.as_ref()?.from;
-        self.accounts.iter().position(|account| account.signer.address == from)
+        self.heir_of(task.order.as_ref()?.from)
+    }
+
+    fn paying_accounts(&self) -> &[Account] {
+        &self.accounts[..self.signers.len()]
     }
 
     fn bookmark(&mut self, address: Address) -> &mut Bookmark {

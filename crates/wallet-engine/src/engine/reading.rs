@@ -1,6 +1,6 @@
 //! Following each account's feed: endings, new money, other spenders, and history that is gone.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::io;
 
 use headwater_format::TransferId;
@@ -29,8 +29,8 @@ pub struct Feed {
     not_before_ms: u64,
     /// The last snapshot that has been read whole.
     through: u64,
-    /// The wallet's transfers that were answered before the feed got to them, with the ids that they pay.
-    unread: HashMap<TransferId, Option<IdHash>>,
+    /// The wallet's transfers that were answered before the feed got to them.
+    unread: HashSet<TransferId>,
     /// The last spend that was read. The items after it may be its outputs.
     last: Option<LastSpend>,
 }
@@ -55,8 +55,8 @@ impl Feed {
         self.wanted = self.wanted.max(read);
     }
 
-    pub fn expect(&mut self, transfer: TransferId, pays: Option<IdHash>) {
-        self.unread.insert(transfer, pays);
+    pub fn expect(&mut self, transfer: TransferId) {
+        self.unread.insert(transfer);
     }
 }
 
@@ -92,14 +92,18 @@ impl<R: Rows> Engine<R> {
         if matches!(self.phase, Phase::Listing(_)) {
             return;
         }
-        for (index, account) in self.accounts.iter_mut().enumerate() {
+        // The present addresses go first, so that a thief's later marks do not stand for theirs.
+        let has_begun = self.paying_accounts().iter().all(|it| it.feed.tried > 0);
+        let count = if has_begun { self.accounts.len() } else { self.signers.len() };
+        for (index, account) in self.accounts[..count].iter_mut().enumerate() {
             let feed = &mut account.feed;
             let is_due = self.now_ms >= feed.due_ms || feed.wanted > feed.tried;
             if feed.asked.is_none() && is_due && self.now_ms >= feed.not_before_ms {
                 self.reads += 1;
                 feed.asked = Some(self.reads);
-                let from = self.memory.bookmarks[&account.signer.address].cursor.clone();
-                self.effects.questions.push(Question::Feed { account: index, from });
+                let address = account.address;
+                let from = self.memory.bookmarks[&address].cursor.clone();
+                self.effects.questions.push(Question::Feed { account: index, address, from });
             }
         }
     }
@@ -119,7 +123,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn on_page(&mut self, index: usize, page: Page) -> io::Result<()> {
         let Some(read) = self.end_read(index) else { return Ok(()) };
         page.items.into_iter().try_for_each(|item| self.on_item(index, item))?;
-        let cursor = &mut self.bookmark(self.accounts[index].signer.address).cursor;
+        let cursor = &mut self.bookmark(self.accounts[index].address).cursor;
         let is_stuck = cursor.replace(page.next) == *cursor;
         let feed = &mut self.accounts[index].feed;
         (feed.through, feed.due_ms) = (page.through, 0);
@@ -137,9 +141,14 @@ impl<R: Rows> Engine<R> {
         let last = account.feed.last.filter(|last| last.transfer == transfer);
         match kind {
             ItemKind::Spent { inputs, outputs } => {
-                let (from, inputs, outputs) = (account.signer.address, &inputs, &outputs);
+                let (from, inputs, outputs) = (account.address, &inputs, &outputs);
                 self.on_spend(index, Spend { from, transfer, snapshot, inputs, outputs })?;
             }
+            ItemKind::MovedIn(coin, from) => {
+                self.on_moved_in(index, from);
+                self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
+            }
+            ItemKind::Entry(_) if self.is_former(index) => {}
             ItemKind::Entry(_) if last.is_some_and(|last| last.is_own) => {}
             ItemKind::Entry(_) if !self.has_swept() || snapshot <= account.swept_at => {}
             // Another wallet may have swept it, and there is no entry of ours that it had to spend.
@@ -168,18 +177,27 @@ impl<R: Rows> Engine<R> {
         if let Some(tag) = self.flights.tag_of(&transfer) {
             self.on_saved(tag, spend.snapshot)?;
         }
-        let own = self.accounts[index].feed.unread.remove(&transfer);
-        let pays = match own {
-            Some(pays) => pays,
-            None => self.on_other_spend(index, spend)?,
-        };
-        self.accounts[index].feed.last = Some(LastSpend { transfer, is_own: own.is_some(), pays });
+        let is_own = self.accounts[index].feed.unread.remove(&transfer);
+        let mut pays = None;
+        for (key, record) in self.bookmark(spend.from).earmarks.read(spend) {
+            if self.believes(index, key, &record) {
+                pays = pays.or(record.is_paid().then_some(key));
+                let is_stop = record.ending == Ending::Unpaid(Unpaid::Stopped);
+                if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
+                    self.end(key, record, false)?;
+                }
+            }
+        }
+        self.note_lineage(spend);
+        if !is_own && !self.is_former(index) {
+            self.on_other_spend(index, spend);
+        }
+        self.accounts[index].feed.last = Some(LastSpend { transfer, is_own, pays });
         Ok(())
     }
 
-    /// For one that is not of this sweep. Returns the id that it pays.
-    fn on_other_spend(&mut self, index: usize, spend: Spend) -> io::Result<Option<IdHash>> {
-        let pays = self.learn(spend, false)?;
+    /// For one that is not of this sweep.
+    fn on_other_spend(&mut self, index: usize, spend: Spend) {
         let account = &mut self.accounts[index];
         let is_later = spend.snapshot > account.swept_at;
         spend.inputs.iter().for_each(|input| account.purse.forget_arrival(input));
@@ -192,23 +210,12 @@ impl<R: Rows> Engine<R> {
         if let Some(Mark::Sweep { wallet, is_service }) = mark.filter(|_| is_later) {
             self.on_later_sweep(wallet, is_service);
         }
-        Ok(pays)
-    }
-
-    /// Records the endings that a saved transfer shows. Returns the id that it pays.
-    pub(super) fn learn(&mut self, spend: Spend, is_own: bool) -> io::Result<Option<IdHash>> {
-        let mut pays = None;
-        for (key, record) in self.bookmark(spend.from).earmarks.read(spend) {
-            pays = pays.or(record.is_paid().then_some(key));
-            self.end(key, record, is_own)?;
-        }
-        Ok(pays)
     }
 
     pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: Option<u64>) {
         let Some(read) = self.end_read(index) else { return };
         let (account, last) = (&self.accounts[index], first.saturating_sub(1));
-        let address = account.signer.address;
+        let address = account.address;
         if self.has_swept() && last > account.swept_at {
             // It has missed what became of its own entries.
             return self.start_again();

@@ -3,14 +3,16 @@
 use std::io;
 
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Answer, Body, Output, Rejection, Transfer, Witness};
+use headwater_format::{Answer, Body, EntryId, Output, Rejection, Transfer, Witness};
 
-use super::{Engine, Phase, Recurring};
-use crate::flights::Signed;
-use crate::mark::Spend;
+use super::{Engine, Open, Phase, Recurring};
+use crate::flights::{Pays, Signed};
+use crate::mark::{Earmarks, Spend};
 use crate::purse::{MAX_PIECES, Plan, total};
 use crate::*;
 
+/// With the most inputs and change, a split for this many payments still fits one transfer.
+const MAX_EARMARKS: usize = 64;
 const FIRST_NUDGE_PAUSE_MS: u64 = 10;
 const LONGEST_NUDGE_PAUSE_MS: u64 = 1000;
 
@@ -31,13 +33,13 @@ impl HeadClock {
 
 impl<R: Rows> Engine<R> {
     pub(super) fn sign_all(&mut self) {
-        for index in 0..self.accounts.len() {
+        for index in 0..self.signers.len() {
             self.take_in_arrivals(index);
             while self.pay_first(index) {}
         }
         while self.write_verdicts() {}
         self.move_head_clock();
-        for index in 0..self.accounts.len() {
+        for index in 0..self.signers.len() {
             while let Some(coins) = self.accounts[index].purse.surplus() {
                 self.merge(index, &coins, None);
             }
@@ -57,41 +59,63 @@ impl<R: Rows> Engine<R> {
 
     /// Strictly in order, so that a large payment is not starved by small ones. False if it must wait.
     fn pay_first(&mut self, index: usize) -> bool {
-        let account = &self.accounts[index];
-        let Some(&key) = account.queue.front() else { return false };
-        let open =
-            self.open.get(&key).filter(|it| it.flight.is_none() && it.task.verdict.is_none());
-        let Some((open, Order { from, output })) =
-            open.and_then(|it| Some((it, it.task.order.clone()?)))
-        else {
-            return self.accounts[index].queue.pop_front().is_some();
-        };
-        let (coins, outputs) = match account.purse.plan(output.amount) {
-            Plan::WithChange(coins) => {
-                let change = amount_of(&coins) - output.amount;
-                let mut marks =
-                    vec![None; account.purse.pieces(change, output.amount) as usize - 1];
-                marks.push(Some(Mark::Paid(key)));
-                (coins, [vec![output], self.split(index, change, &marks)].concat())
-            }
-            Plan::Exact(coins) => {
-                let earmarks = &self.memory.bookmarks[&from].earmarks;
-                if !matches!(&coins[..], [only] if earmarks.has(&only.id, key, &output)) {
-                    self.merge(index, &coins, Some(Mark::earmark(key, &output)));
-                    return false;
+        let (mut batch, mut coins, mut sum) = (Vec::new(), Vec::new(), 0u64);
+        while batch.len() < MAX_EARMARKS
+            && let Some((key, open)) = self.first_in_line(index)
+        {
+            let output = open.task.order.as_ref().expect("only orders queue").output.clone();
+            let first_read = open.first_read;
+            let purse = &self.accounts[index].purse;
+            match sum.checked_add(output.amount).map_or(Plan::Wait, |all| purse.plan(all)) {
+                Plan::Ready(enough) => (coins, sum) = (enough, sum + output.amount),
+                _ if !batch.is_empty() => break,
+                Plan::MergeFirst(coins) => {
+                    self.merge(index, &coins, None);
+                    return true;
                 }
-                (coins, vec![output])
+                Plan::Wait => return false,
+                Plan::TooLittle => return self.judge_too_little(index, key, first_read),
             }
-            Plan::MergeFirst(coins) => {
-                self.merge(index, &coins, None);
-                return true;
-            }
-            Plan::Wait => return false,
-            Plan::TooLittle => return self.judge_too_little(index, key, open.first_read),
-        };
-        let flight = self.launch(index, &coins, outputs, Some(key));
-        self.open.entry(key).and_modify(|open| open.flight = Some(flight));
-        true
+            self.accounts[index].queue.pop_front();
+            batch.push((key, output));
+        }
+        if !batch.is_empty() {
+            self.pay(index, &coins, sum, batch);
+        }
+        sum > 0
+    }
+
+    fn first_in_line(&mut self, index: usize) -> Option<(IdHash, &Open)> {
+        let queue = &mut self.accounts[index].queue;
+        loop {
+            let key = *queue.front()?;
+            match self.open.get(&key) {
+                Some(open) if open.flight.is_none() && open.task.verdict.is_none() => {
+                    return Some((key, open));
+                }
+                _ => queue.pop_front(),
+            };
+        }
+    }
+
+    /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The
+    /// payments follow the split at once, and the head saves them all in one round.
+    fn pay(&mut self, index: usize, coins: &[Coin], sum: u64, batch: Vec<(IdHash, Output)>) {
+        let (mut outputs, change) = (Vec::new(), amount_of(coins) - sum);
+        for (key, output) in &batch {
+            outputs.extend(self.split(index, output.amount, &[Some(Mark::earmark(*key, output))]));
+        }
+        if change > 0 {
+            let pieces = self.accounts[index].purse.pieces(change, sum) as usize;
+            outputs.extend(self.split(index, change, &vec![None; pieces]));
+        }
+        let split = self.launch(index, coins, outputs, None);
+        let made_by = self.flights.get(split).expect("it has just been launched").first.id;
+        for (at, (key, output)) in batch.into_iter().enumerate() {
+            let coin = Coin { id: EntryId::of_output(made_by, at), amount: output.amount };
+            let flight = self.launch(index, &[coin], vec![output], Some(Pays { key, split }));
+            self.open.entry(key).and_modify(|open| open.flight = Some(flight));
+        }
     }
 
     /// False if it cannot be sure yet, or could not write that down.
@@ -116,10 +140,12 @@ impl<R: Rows> Engine<R> {
     /// Writes the oldest verdicts with one transfer. False if there is none, or no free entry.
     fn write_verdicts(&mut self) -> bool {
         let Some(first) = self.verdicts.front() else { return false };
-        // In the id's own account if it can be, where a command that lists only that one finds it.
+        // In the id's own account if it can be, where it outlasts the others.
         let own = self.open.get(first).and_then(|open| self.account_of(&open.task));
-        let has_entries = |index: &usize| !self.accounts[*index].purse.own().is_empty();
-        let Some(index) = own.into_iter().chain(0..self.accounts.len()).find(has_entries) else {
+        let has_entries = |index: &usize| {
+            !self.accounts[*index].purse.own().is_empty() && self.takes_verdicts(*index)
+        };
+        let Some(index) = own.into_iter().chain(0..self.signers.len()).find(has_entries) else {
             return false;
         };
         let Some(coin) = self.accounts[index].purse.largest().next() else { return false };
@@ -128,7 +154,9 @@ impl<R: Rows> Engine<R> {
             && let Some(&key) = self.verdicts.front()
         {
             let open = self.open.get(&key).filter(|it| it.flight.is_none() && !keys.contains(&key));
-            if let Some((open, why)) = open.and_then(|open| Some((open, open.task.verdict?))) {
+            if let Some((open, why)) =
+                open.and_then(|open| Some((open, self.verdict_on(&open.task)?)))
+            {
                 if self.account_of(&open.task) != own {
                     break;
                 }
@@ -194,7 +222,7 @@ impl<R: Rows> Engine<R> {
 
     /// Returns `amount` to the account, in one even piece for each of `marks`.
     fn split(&mut self, index: usize, amount: u64, marks: &[Option<Mark>]) -> Vec<Output> {
-        let (address, count) = (self.accounts[index].signer.address, marks.len() as u64);
+        let (address, count) = (self.accounts[index].address, marks.len() as u64);
         let piece = |(mark, number): (&Option<Mark>, u64)| Output {
             reference: mark.map_or_else(Vec::new, |mark| mark.reference(self.draw())),
             ..Output::new(amount / count + u64::from(number < amount % count), address)
@@ -208,7 +236,7 @@ impl<R: Rows> Engine<R> {
         index: usize,
         coins: &[Coin],
         outputs: Vec<Output>,
-        pays: Option<IdHash>,
+        pays: Option<Pays>,
     ) -> u64 {
         assert!(pays.is_none() || matches!(self.phase, Phase::Paying), "paying before catching up");
         let status = self.status.expect("a sweep waits for the head's status");
@@ -222,13 +250,13 @@ impl<R: Rows> Engine<R> {
             self.effects.signed.push(signed.transfer.clone());
         }
         let account = &mut self.accounts[index];
-        account.purse.reserve(coins, &signed.change(account.signer.address));
-        self.flights.launch(index, signed)
+        account.purse.reserve(coins, &signed.change(account.address));
+        self.flights.launch(index, signed, pays)
     }
 
     fn sign(&self, index: usize, body: Body) -> Signed {
         let id = body.id();
-        let witnesses = vec![Witness::new(&self.accounts[index].signer.key, id)];
+        let witnesses = vec![Witness::new(&self.signers[index].key, id)];
         Signed { id, transfer: Transfer { body, witnesses } }
     }
 
@@ -249,14 +277,24 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn on_saved(&mut self, tag: u64, snapshot: u64) -> io::Result<()> {
         let Some((flight, cancellation)) = self.flights.land(tag) else { return Ok(()) };
+        // The bookmark's earmarks stay as of its cursor.
+        let mut earmarks = Earmarks::default();
+        if let Some(Pays { key, split }) = flight.pays {
+            // Its answer may be lost, or late.
+            self.on_saved(2 * split, snapshot)?;
+            let body = &flight.first.transfer.body;
+            earmarks.insert(body.inputs[0], key, &body.outputs[0]);
+        }
         let account = &mut self.accounts[flight.account];
-        let (from, saved) =
-            (account.signer.address, cancellation.as_ref().unwrap_or(&flight.first));
+        let (from, saved) = (account.address, cancellation.as_ref().unwrap_or(&flight.first));
         let Body { inputs, outputs, .. } = &saved.transfer.body;
         account.purse.exchange(inputs, &flight.first.change(from), &saved.change(from));
-        let pays =
-            self.learn(Spend { from, transfer: saved.id, snapshot, inputs, outputs }, true)?;
-        self.accounts[flight.account].feed.expect(saved.id, pays);
+        account.feed.expect(saved.id);
+        for (key, record) in
+            earmarks.read(Spend { from, transfer: saved.id, snapshot, inputs, outputs })
+        {
+            self.end(key, record, true)?;
+        }
         if self.clock.pause_ms <= FIRST_NUDGE_PAUSE_MS {
             // The head's time has moved, and there is no sign yet that it lags.
             self.clock.question.due_ms = 0;

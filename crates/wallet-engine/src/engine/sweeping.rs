@@ -65,7 +65,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn take_over(&mut self) {
-        if matches!(self.phase, Phase::StandingBy { .. }) {
+        if matches!(self.phase, Phase::StandingBy { .. }) && self.bar.is_none() {
             self.attempts = Attempts { sweeps: self.attempts.sweeps, ..Attempts::default() };
             self.start_again();
         }
@@ -158,13 +158,16 @@ impl<R: Rows> Engine<R> {
             && self.accounts.iter().all(|account| account.feed.has_tried(read))
             && self.now_ms >= self.attempts.not_before_ms
             && self.status.is_some()
+            && !self.stop_if_barred()
         {
             self.attempts.sweeps += 1;
-            let (sweep, accounts) = (self.attempts.sweeps, 0..self.accounts.len());
-            self.effects
-                .questions
-                .extend(accounts.map(|account| Question::Entries { account, sweep }));
-            self.phase = Phase::Listing(vec![None; self.accounts.len()]);
+            let (sweep, signers) = (self.attempts.sweeps, self.signers.iter().enumerate());
+            self.effects.questions.extend(signers.map(|(account, it)| Question::Entries {
+                account,
+                address: it.address,
+                sweep,
+            }));
+            self.phase = Phase::Listing(vec![None; self.signers.len()]);
         }
         if let Phase::Listing(listings) = &mut self.phase
             && listings.iter().all(Option::is_some)
@@ -179,13 +182,36 @@ impl<R: Rows> Engine<R> {
         }
         if let Phase::Reading { read } = self.phase
             && self.accounts.iter().all(|account| account.feed.has_read(read))
+            && !self.stop_if_barred()
         {
+            self.may_have_forgotten = false;
             self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
             self.attempts.has_caught_up = true;
             self.effects.notices.push(Notice::CaughtUp);
             self.take_up_tasks()?;
         }
+        // Only a wallet that has swept can end the ids that no history shows.
+        if matches!(self.phase, Phase::StandingBy { .. })
+            && self.has_read_all(1)
+            && self.memory.gone_until_ms.is_none()
+            && self.status.is_some_and(|status| !status.is_settled)
+        {
+            self.may_have_forgotten = false;
+        }
         Ok(())
+    }
+
+    /// A service keeps what is pending, which its successor's marks or its partner may yet end.
+    fn stop_if_barred(&mut self) -> bool {
+        self.bar = self.find_bar();
+        let Some(bar) = self.bar.clone() else { return false };
+        self.lay_down(Phase::StandingBy { was_replaced: true });
+        if self.role == Role::Command {
+            self.open_in_order().into_iter().for_each(|key| self.decide(key, Err(bar.clone())));
+        } else if let Refusal::Moved(moved) = bar {
+            self.effects.notices.push(Notice::Left(*moved));
+        }
+        true
     }
 
     /// Whether an account has paid out its last own entry, and has new money that only a sweep can take in.
@@ -199,7 +225,8 @@ impl<R: Rows> Engine<R> {
         let mark = Mark::Sweep { wallet: self.name(), is_service: self.role != Role::Command };
         let accounts = if mutant("wallet-sweeps-one-account") { 1 } else { usize::MAX };
         for (index, (snapshot, coins)) in listings.into_iter().enumerate() {
-            self.accounts[index].swept_at = snapshot;
+            let with_formers = self.accounts.iter_mut().filter(|it| it.heir == index);
+            with_formers.for_each(|account| account.swept_at = snapshot);
             if mutant("wallet-does-not-sweep") || index >= accounts {
                 self.accounts[index].purse.exchange(&[], &[], &coins);
             } else if !self.is_settled() {
@@ -212,7 +239,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn note_held_entries(&mut self) {
         if matches!(self.phase, Phase::Paying) && self.flights.is_empty() {
             for (address, bookmark) in &mut self.memory.bookmarks {
-                let account = self.accounts.iter().find(|it| it.signer.address == *address);
+                let account = self.accounts.iter().find(|it| it.address == *address);
                 bookmark.held = account.map(|it| it.purse.own().iter().copied().collect());
             }
         }

@@ -13,11 +13,18 @@ impl<R: Rows> Engine<R> {
     pub fn request(&mut self, request: Request) -> io::Result<Reply> {
         let key = IdHash::of(&request.id);
         let reply = if self.open.contains_key(&key) {
-            Ok(self.amend(key, &request.action))
+            let report = self.amend(key, &request.action);
+            if self.may_have_forgotten { Err(Refusal::CatchingUp) } else { Ok(report) }
         } else if let Some(record) = self.named_record(key, &request.id)? {
             // A crash can keep a record, and lose the memory that it is to be followed.
             self.memory.follow(&record);
-            Ok(self.report_record(record))
+            // History may yet show that its address is a former one.
+            let is_strange =
+                record.order.as_ref().is_some_and(|it| self.heir_of(it.from).is_none());
+            match is_strange && !self.has_read_all(1) {
+                true => Err(Refusal::CatchingUp),
+                false => Ok(self.report_record(record)),
+            }
         } else {
             self.take(key, &request)?
         };
@@ -53,7 +60,7 @@ impl<R: Rows> Engine<R> {
             return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
-        self.keep(task);
+        self.keep(task, false);
         if matches!(self.phase, Phase::Paying) {
             self.enqueue(key);
         }
@@ -61,10 +68,12 @@ impl<R: Rows> Engine<R> {
     }
 
     fn refuse(&mut self, task: &Task, is_look: bool) -> Option<Refusal> {
-        let doubt = self.doubt(task);
+        let doubt = self.doubt(task).filter(|_| task.verdict.is_none());
         match self.standing() {
-            Standing::StandingBy { .. } => Some(Refusal::StandingBy),
-            Standing::CatchingUp if is_look || doubt.is_some() => Some(Refusal::CatchingUp),
+            Standing::StandingBy { .. } => self.bar.clone().or(Some(Refusal::StandingBy)),
+            Standing::CatchingUp if is_look || doubt.is_some() || self.may_have_forgotten => {
+                Some(Refusal::CatchingUp)
+            }
             _ if doubt.is_some() || matches!(self.phase, Phase::Ended) => doubt,
             _ if is_look => Some(Refusal::NotFound),
             Standing::Current if self.role != Role::Command && !self.has_own_entry() => {
@@ -77,8 +86,11 @@ impl<R: Rows> Engine<R> {
 
     /// History has ended without the id, which shows as much as a mark would. It is listed last.
     fn settled(&self, task: Task) -> Record {
-        let record =
-            Record::new(Ending::Rejected(Rejection::Settled), Some(self.read_through() + 1));
+        let ending = match self.doubt(&task) {
+            Some(_) => Ending::Unpaid(Unpaid::Stopped),
+            None => Ending::Rejected(Rejection::Settled),
+        };
+        let record = Record::new(ending, Some(self.read_through() + 1));
         Record { id: Some(task.id), order: task.order, ..record }
     }
 
@@ -94,11 +106,17 @@ impl<R: Rows> Engine<R> {
         (task.created_at_ms <= Some(until_ms)).then_some(Refusal::HistoryGone { until_ms })
     }
 
-    pub(super) fn keep(&mut self, task: Task) {
+    /// What history is to show of an id that is not to be paid.
+    pub(super) fn verdict_on(&self, task: &Task) -> Option<Unpaid> {
+        let is_in_doubt = self.doubt(task).is_some() && !mutant("wallet-cancels-in-doubt");
+        task.verdict.map(|why| if is_in_doubt { Unpaid::Stopped } else { why })
+    }
+
+    pub(super) fn keep(&mut self, task: Task, is_inherited: bool) {
         self.arrivals += 1;
         let arrival = self.open.get(&task.key).map_or(self.arrivals, |open| open.arrival);
         let first_read = self.reads + 1;
-        self.open.insert(task.key, Open { task, arrival, flight: None, first_read });
+        self.open.insert(task.key, Open { task, arrival, flight: None, is_inherited, first_read });
     }
 
     fn amend(&mut self, key: IdHash, action: &Action) -> Report {
@@ -142,7 +160,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn take_up_tasks(&mut self) -> io::Result<()> {
         for key in self.open_in_order() {
             let task = &self.open[&key].task;
-            if let Some(doubt) = self.doubt(task) {
+            if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.decide(key, Err(doubt));
             } else if matches!(self.phase, Phase::Ended) {
@@ -163,7 +181,9 @@ impl<R: Rows> Engine<R> {
     pub(super) fn end(&mut self, key: IdHash, mut record: Record, is_own: bool) -> io::Result<()> {
         let task = self.open.get(&key).map(|open| &open.task);
         record.id = task.map(|task| task.id.clone());
-        if is_own && !record.is_paid() {
+        let is_recalled =
+            self.may_have_forgotten && self.open.get(&key).is_some_and(|it| it.is_inherited);
+        if (is_own || is_recalled) && !record.is_paid() {
             record.order = task.and_then(|task| task.order.clone());
         }
         let is_pending = task.is_some();
@@ -173,7 +193,7 @@ impl<R: Rows> Engine<R> {
         if is_pending {
             match record.ending {
                 Ending::Saved(_) => self.counts.saved += 1,
-                Ending::Unpaid(Unpaid::Cancelled) => self.counts.cancelled += 1,
+                Ending::Unpaid(Unpaid::Cancelled | Unpaid::Stopped) => self.counts.cancelled += 1,
                 Ending::Unpaid(Unpaid::TooLittle) | Ending::Rejected(_) => self.counts.failed += 1,
             }
             self.attempts.note_progress();
@@ -185,13 +205,16 @@ impl<R: Rows> Engine<R> {
     pub(super) fn report_record(&self, record: Record) -> Report {
         let (ending, snapshot) = (record.ending, record.snapshot);
         let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
-        Report { order: record.order, state }
+        let from = record.order.as_ref().map(|order| order.from);
+        let order = record.order.map(|order| self.as_of_now(order));
+        Report { former: from.filter(|_| from != order.as_ref().map(|it| it.from)), order, state }
     }
 
-    /// The oldest pending ids.
-    pub fn list_pending(&self, limit: usize) -> Vec<(Task, Report)> {
+    /// The oldest pending ids. None while some of them may have ended.
+    pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
         let keys = self.open_in_order().into_iter().take(limit);
-        keys.map(|key| (self.open[&key].task.clone(), self.report_open(key))).collect()
+        let pending = keys.map(|key| (self.open[&key].task.clone(), self.report_open(key)));
+        (!self.may_have_forgotten).then(|| pending.collect())
     }
 
     fn report_open(&self, key: IdHash) -> Report {
@@ -200,7 +223,8 @@ impl<R: Rows> Engine<R> {
             (Standing::StandingBy { .. }, _) => Delay::StandingBy,
             (Standing::CatchingUp, _) => Delay::CatchingUp,
             (_, Some(flight)) => {
-                Delay::Head { answer: flight.answer, is_ending_unpaid: task.verdict.is_some() }
+                let answer = self.flights.split_before(flight).unwrap_or(flight).answer;
+                Delay::Head { answer, is_ending_unpaid: task.verdict.is_some() }
             }
             _ if self.is_early(task) => Delay::Clock,
             _ => Delay::Entries,
@@ -209,6 +233,6 @@ impl<R: Rows> Engine<R> {
             Some(why) => State::Ended { ending: Ending::Unpaid(why), snapshot: None, payout: None },
             None => State::Pending(delay),
         };
-        Report { order: task.order.clone(), state }
+        Report { order: task.order.clone(), former: None, state }
     }
 }

@@ -8,7 +8,7 @@ use headwater_format::{Output, TransferId, encode};
 use headwater_wallet_engine::*;
 use tokio::time::{sleep, timeout};
 
-use super::{Command, PAUSE};
+use super::{Command, PAUSE, free_ids};
 use crate::core::{Core, Handle};
 
 const PAGE: usize = 10_000;
@@ -34,12 +34,15 @@ impl Command {
         patience: Duration,
     ) -> Result<Survey> {
         let own_ids = own_ids.map(IdHash::of).collect();
+        let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
+        let claimed = self.claims.look(&keys)?;
         let work = async |core: Handle| {
             let core = &core;
             timeout(patience, caught_up(core)).await.context(NOT_CAUGHT_UP)??;
             let looks = orders.iter().map(|it| Request { action: Action::Look, ..it.clone() });
             let found = core.request(looks.collect()).await.context("the wallet stopped")?;
-            let found = found.into_iter().map(|ticket| ticket.reply);
+            let found = (found.into_iter().zip(&keys))
+                .map(|(ticket, key)| claimed.refusal(key).map_or(ticket.reply, Err));
             let replies: Vec<_> = orders
                 .iter()
                 .zip(found)
@@ -57,7 +60,9 @@ impl Command {
         };
         let keeper = Box::new(|_: &mut _, _: &Effects| Ok(()));
         let core = Core::new(Role::Command, vec![self.signer], self.contents, keeper)?;
-        core.run(vec![self.client], self.head, work).await
+        let survey = core.run(vec![self.client], self.head, work).await?;
+        self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;
+        Ok(survey)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Neither can make an id be paid twice, whatever it holds. Damage is named, and the wallet goes on.
 
 mod released;
+mod seal;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -17,10 +18,11 @@ use headwater_format::{Address, HeadId};
 use headwater_wallet_engine::order_log::{self, Damage};
 use headwater_wallet_engine::{Cache, Memory, Task};
 
+use seal::Seal;
 pub(crate) use store::Store;
 
 const ORDERS_FILE: &str = "orders";
-const CACHE_FOLDER: &str = "cache";
+pub(crate) const CACHE_FOLDER: &str = "cache";
 /// The file of orders is written afresh once it has grown by this much, and has doubled.
 const ORDERS_GROWTH_BYTES: usize = 16 << 20;
 
@@ -31,6 +33,7 @@ pub struct Journal {
     commits: u64,
     /// What the file of orders may still take.
     room: usize,
+    pub(crate) seal: Seal,
     _lock: File,
 }
 
@@ -39,6 +42,8 @@ pub(crate) struct Contents {
     pub cache: Cache<Store>,
     pub memory: Memory,
     pub tasks: Vec<Task>,
+    /// The cache may have lost endings that callers were told.
+    pub may_have_forgotten: bool,
     /// What was wrong with it, for the operator.
     pub damage: Vec<String>,
 }
@@ -84,17 +89,22 @@ impl Journal {
                 .damage
                 .push("its cache was missing or empty, and is filled from history".into());
         }
+        let seal = Seal::open(folder, contents.damage.is_empty().then(|| contents.cache.sum()))?;
+        contents.may_have_forgotten = seal.is_broken();
         contents.read_orders(folder, head)?;
         for Task { id, order, .. } in &contents.tasks {
             if let Some(from) = order.as_ref().map(|it| it.from).filter(|it| !accounts.contains(it))
                 && contents.cache.record(headwater_wallet_engine::IdHash::of(id))?.is_none()
             {
-                bail!("payment {id} is pending from {from}: put that account back in `accounts`");
+                bail!(
+                    "payment {id} is pending from {from}: put that account back in `accounts`, \
+                     or list it as `former` if it has a new key"
+                );
             }
         }
         // After a failed sync, only bytes that are written again are known to be on the disk.
         let (orders, room) = write_orders(folder, head, &contents.tasks)?;
-        Ok((Self { folder: folder.into(), head, orders, commits: 1, room, _lock }, contents))
+        Ok((Self { folder: folder.into(), head, orders, commits: 1, room, seal, _lock }, contents))
     }
 
     /// Durable on return.
@@ -143,7 +153,7 @@ impl Contents {
         let (memory, cache) = opened.with_context(|| format!("cannot open {}", path.display()))?;
         let memory = memory.unwrap_or_else(|| Memory::new(head));
         check_head(folder, memory.head, head)?;
-        Ok(Self { cache, memory, tasks: Vec::new(), damage })
+        Ok(Self { cache, memory, tasks: Vec::new(), may_have_forgotten: false, damage })
     }
 
     fn read_orders(&mut self, folder: &Path, head: HeadId) -> Result<()> {

@@ -22,12 +22,13 @@ fn paid_journal() -> tempfile::TempDir {
     Journal::create(folder.path(), HEAD).unwrap();
     let account = Address::owner_only(headwater_format::SecretKey::generate().public());
     for (id, snapshot) in IDS.into_iter().zip(1..) {
-        let (_journal, Contents { mut cache, mut memory, .. }) = open(folder.path()).unwrap();
+        let (mut journal, Contents { mut cache, mut memory, .. }) = open(folder.path()).unwrap();
         let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(snapshot));
         cache.add(IdHash::of(id), record).unwrap();
         memory.bookmarks.entry(account).or_default().known_through = snapshot;
         cache.set_memory(&memory).unwrap();
         cache.write(true).unwrap();
+        journal.seal.set(Some(cache.sum())).unwrap();
         drop(cache);
         if id == IDS[0] {
             Store::open(&folder.path().join(CACHE_FOLDER), CACHE_FOLDER).unwrap().flush();
@@ -63,7 +64,10 @@ fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
         anyhow::Ok(contents)
     };
     // Damage that shows only in a look-up stops the wallet once.
-    let Contents { cache, memory, tasks, damage } = use_it().or_else(|_| use_it()).unwrap();
+    let Contents { cache, memory, tasks, may_have_forgotten, damage } =
+        use_it().or_else(|_| use_it()).unwrap();
+    let has_all = IDS.iter().all(|id| cache.record(IdHash::of(id)).unwrap().is_some());
+    assert!(has_all || may_have_forgotten, "{file:?} would have an ended id called pending");
     let claimed = memory.bookmarks.values().map(|it| it.known_through).max().unwrap_or(0);
     for id in &IDS[..claimed as usize] {
         assert!(cache.record(IdHash::of(id)).unwrap().is_some(), "{file:?} lost {id} in silence");
@@ -141,5 +145,6 @@ fn orders_outlast_the_rewriting_of_their_file() {
     journal.append(&[task("later")]).unwrap();
     drop(journal);
     let (_, contents) = open(folder.path()).unwrap();
+    assert!(!contents.may_have_forgotten);
     assert_eq!((contents.tasks, contents.damage), (vec![task("kept"), task("later")], vec![]));
 }

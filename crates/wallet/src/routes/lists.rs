@@ -7,12 +7,13 @@ use axum::{Extension, Json, extract::State, routing::get};
 use headwater_client::api::ErrorCode;
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_wallet_engine::{IdHash, Place};
+use headwater_wallet_engine::{IdHash, Place, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, skip_serializing_none};
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared};
+use crate::explain_refusal;
 use crate::incoming::{self, IncomingPage};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
@@ -64,6 +65,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     let (limit, head) = (extract::limit(query.limit)?, service.core.members.head);
     if query.pending {
         let found = service.inspect(move |wallet| wallet.list_pending(limit)).await?;
+        let found = found.ok_or_else(|| explain_refusal("", &Refusal::CatchingUp))?;
         let payments: Vec<_> = found
             .into_iter()
             .map(|(task, it)| PaymentJson::new(Some(task.id), &it, head))

@@ -98,8 +98,13 @@ async fn cancel(
     Query(query): Query<IdQuery>,
 ) -> Result<Json<PaymentJson>> {
     if grant.accounts().is_some() {
-        // All accounts share their ids, so it may end only one that is known to be its own.
-        let _own = service.answer(&grant, query.request(id.clone(), Action::Look), 0).await?;
+        // All accounts share their ids, so it may end only its own, or one that it could create.
+        let look = query.request(id.clone(), Action::Look);
+        let reply = service.settle(&grant, std::slice::from_ref(&look), Instant::now()).await?;
+        let is_unknown = matches!(reply[0], Err(Refusal::NotFound | Refusal::HistoryGone { .. }));
+        if !(is_unknown && grant.may_create(&id.0)) {
+            service.show(&grant, &look, reply[0].clone())?;
+        }
     }
     service
         .answer(&grant, query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
@@ -128,7 +133,7 @@ async fn batch(
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     let allowed = grant.allow_transfers(requests.len());
-    let replies = service.settle(&requests[..allowed], Instant::now() + wait).await?;
+    let replies = service.settle(&grant, &requests[..allowed], Instant::now() + wait).await?;
     // As an error, so that a caller with the partner's URL turns to that.
     if replies.contains(&Err(Refusal::StandingBy)) {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
@@ -185,7 +190,7 @@ impl ServiceState {
         wait_ms: u64,
     ) -> Result<Json<PaymentJson>> {
         let deadline = Instant::now() + extract::wait(wait_ms)?;
-        let reply = self.settle(std::slice::from_ref(&request), deadline).await?.remove(0);
+        let reply = self.settle(grant, std::slice::from_ref(&request), deadline).await?.remove(0);
         self.show(grant, &request, reply).map(Json)
     }
 
@@ -199,26 +204,43 @@ impl ServiceState {
                     format!("the id {id} is another account's: choose another"),
                 )
             }
+            Refusal::NotFound if request.action != Action::Look => Problem::new(
+                ErrorCode::Forbidden,
+                "a token that is limited to some accounts creates only ids that start with its \
+                 `id_prefix`: ask the wallet's operator for yours",
+            ),
             refusal => explain_refusal(id, &refusal).into(),
         })?;
         match (&report.order, &request.action) {
             (Some(order), _) | (None, Action::Pay(order)) => grant.require_account(&order.from)?,
-            (None, _) if grant.accounts().is_some() => return Err(Problem::beyond_accounts()),
+            (None, _) if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
             (None, _) => {}
         }
         Ok(PaymentJson::new(Some(id.clone()), &report, self.core.members.head))
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.
-    async fn settle(&self, requests: &[Request], deadline: Instant) -> Result<Vec<Reply>> {
+    async fn settle(
+        &self,
+        grant: &Grant,
+        requests: &[Request],
+        deadline: Instant,
+    ) -> Result<Vec<Reply>> {
         let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
         let mut open: Vec<_> = (0..requests.len()).collect();
+        // An order that the token could not create is still answered if the wallet has it.
+        let allowed = |request: &Request| match request.action {
+            Action::Pay(_) if !grant.may_create(&request.id) => {
+                Request { action: Action::Look, ..request.clone() }
+            }
+            _ => request.clone(),
+        };
         loop {
             let is_last = Instant::now() >= deadline;
-            let batch = open.iter().map(|index| requests[*index].clone()).collect();
+            let batch = open.iter().map(|index| allowed(&requests[*index])).collect();
             let tickets = self.core.request(batch).await.ok_or_else(stopping)?;
             for (&index, Ticket { reply, decided }) in open.iter().zip(tickets) {
-                replies[index] = reply;
+                replies[index] = requests[index].action.checked(reply);
                 if let Some(decided) = decided.filter(|_| !is_last)
                     && let Ok(Ok(reply)) = timeout_at(deadline, decided).await
                 {

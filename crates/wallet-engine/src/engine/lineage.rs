@@ -1,0 +1,126 @@
+//! An id's scope: which addresses share the wallet's ids, and when it must leave them to another.
+
+use headwater_format::Address;
+use headwater_mutants::mutant;
+
+use super::{Account, Engine};
+use crate::mark::Spend;
+use crate::*;
+
+/// Bounds what strangers and thieves can have a wallet read and keep.
+const MAX_FORMERS: usize = 64;
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn list_accounts(&mut self) {
+        let signers = self.signers.clone();
+        signers.iter().enumerate().for_each(|(heir, it)| self.add_account(it.address, heir));
+        for (heir, Signer { address, formers, .. }) in signers.into_iter().enumerate() {
+            match formers.filter(|_| !mutant("wallet-ignores-listed-formers")) {
+                Some(none) if none.is_empty() => self.lineage(address).formers.clear(),
+                listed => self.lineage(address).formers.extend(listed.into_iter().flatten()),
+            }
+            self.add_formers(address, heir);
+        }
+    }
+
+    fn add_account(&mut self, address: Address, heir: usize) {
+        let has_spent = self.memory.bookmarks.entry(address).or_default().cursor.is_some();
+        self.memory.lineages.entry(address).or_insert(Lineage { has_spent, ..Lineage::default() });
+        let (purse, queue, feed) = Default::default();
+        let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
+        self.accounts.push(Account { address, heir, purse, queue, feed, swept_at });
+    }
+
+    fn add_formers(&mut self, address: Address, heir: usize) {
+        for former in self.lineage(address).formers.clone() {
+            if self.heir_of(former).is_none() {
+                self.add_account(former, heir);
+                self.add_formers(former, heir);
+            }
+        }
+    }
+
+    fn lineage(&mut self, address: Address) -> &mut Lineage {
+        self.memory.lineages.get_mut(&address).expect("every account has a lineage")
+    }
+
+    pub(super) fn is_former(&self, index: usize) -> bool {
+        index >= self.signers.len()
+    }
+
+    pub(super) fn heir_of(&self, address: Address) -> Option<usize> {
+        self.accounts.iter().find(|it| it.address == address).map(|it| it.heir)
+    }
+
+    /// A change of key does not make it another order.
+    pub(super) fn as_of_now(&self, order: Order) -> Order {
+        let from = self.heir_of(order.from).map_or(order.from, |heir| self.signers[heir].address);
+        Order { from, ..order }
+    }
+
+    /// Anyone can send such money, so it counts only for an address that is still new.
+    pub(super) fn on_moved_in(&mut self, index: usize, from: Address) {
+        let Account { address: to, heir, .. } = self.accounts[index];
+        let wants_none = self
+            .signers
+            .get(index)
+            .is_some_and(|it| it.formers.as_ref().is_some_and(Vec::is_empty));
+        let is_full = self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
+        let lineage = self.lineage(to);
+        if lineage.has_spent || wants_none || is_full || mutant("wallet-ignores-moves-in") {
+            return;
+        }
+        if lineage.formers.insert(from) {
+            self.add_formers(to, heir);
+            self.effects.notices.push(Notice::Succeeds(Move { from, to }));
+            if self.has_swept() {
+                self.start_again();
+            }
+        }
+    }
+
+    pub(super) fn note_lineage(&mut self, spend: Spend) {
+        let mark = spend.outputs.last().and_then(|output| Mark::on(output, spend.from));
+        let lineage = self.lineage(spend.from);
+        lineage.has_spent = true;
+        lineage.is_served |= matches!(mark, Some(Mark::Sweep { is_service: true, .. }));
+        if lineage.moved_to.len() < MAX_FORMERS {
+            lineage.moved_to.extend(spend.moves_to());
+        }
+    }
+
+    /// Whether another of the wallet's addresses replaces this one.
+    fn is_replaced(&self, index: usize) -> bool {
+        let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
+        moved_to.iter().any(|to| self.heir_of(*to).is_some())
+    }
+
+    /// Not where they will not be believed, if there is any other place.
+    pub(super) fn takes_verdicts(&self, index: usize) -> bool {
+        !self.is_replaced(index) || (0..self.signers.len()).all(|it| self.is_replaced(it))
+    }
+
+    /// A former key may be a thief's. Once it is replaced only its payments count, and never against
+    /// one that is on its way.
+    pub(super) fn believes(&self, index: usize, key: IdHash, record: &Record) -> bool {
+        let is_in_flight = || self.open.get(&key).is_some_and(|open| open.flight.is_some());
+        !self.is_former(index)
+            || (!is_in_flight() && (record.is_paid() || !self.is_replaced(index)))
+            || mutant("wallet-believes-a-thief")
+    }
+
+    /// Whether ids may be paid from an account that this wallet does not read.
+    pub(super) fn find_bar(&self) -> Option<Refusal> {
+        let lineage = |account: &Account| &self.memory.lineages[&account.address];
+        let moved = self.paying_accounts().iter().find_map(|account| {
+            let to = *lineage(account).moved_to.iter().find(|to| self.heir_of(**to).is_none())?;
+            Some(Refusal::Moved(Move { from: account.address, to }.into()))
+        });
+        let is_served = self.role == Role::Command
+            && self.accounts.iter().any(|account| lineage(account).is_served)
+            && !mutant("wallet-command-pays-for-a-service");
+        moved
+            .filter(|_| !mutant("wallet-pays-after-moving"))
+            .or(is_served.then_some(Refusal::Served))
+    }
+}

@@ -1,0 +1,50 @@
+//! Tells a cache that has every ending that callers were told from one that has lost some.
+//!
+//! A store can drop its newest writes and still add up. So a file beside it names the cache's
+//! content. Neither is synced for each answer, so the seal holds only until the machine restarts.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use headwater_format::{Hash, hash_of};
+
+const FILE: &str = "seal";
+const BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
+
+pub struct Seal {
+    file: File,
+    boot: Vec<u8>,
+    sum: Option<u128>,
+}
+
+impl Seal {
+    /// `sum` is None for a cache that is known to have lost something. A journal with no seal has
+    /// never run under this release.
+    pub fn open(folder: &Path, sum: Option<u128>) -> Result<Self> {
+        let (path, boot) = (folder.join(FILE), fs::read(BOOT_FILE).unwrap_or_default());
+        let is_intact = !path.exists() || fs::read(&path).is_ok_and(|it| it == stamp(&boot, sum).0);
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let seal = Self { file, boot, sum: sum.filter(|_| is_intact) };
+        seal.write()?;
+        Ok(seal)
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.sum.is_none()
+    }
+
+    pub fn set(&mut self, sum: Option<u128>) -> Result<()> {
+        if std::mem::replace(&mut self.sum, sum) == sum { Ok(()) } else { self.write() }
+    }
+
+    fn write(&self) -> Result<()> {
+        Ok(self.file.write_all_at(&stamp(&self.boot, self.sum).0, 0)?)
+    }
+}
+
+fn stamp(boot: &[u8], sum: Option<u128>) -> Hash {
+    hash_of("wallet seal", &(boot, sum))
+}

@@ -1,0 +1,200 @@
+//! Ids that leave their head, their account or their key, and what a payment shows its payee.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use headwater_files::write_key;
+use headwater_format::{Address, Output, SecretKey};
+use serde_json::{Value, json};
+
+use super::firm::{FUNDS, Firm, init};
+use crate::support::*;
+
+/// Runs commands at member 0, with keys of its own.
+struct Desk<'a> {
+    net: &'a Net,
+    folder: PathBuf,
+    node: String,
+}
+
+impl<'a> Desk<'a> {
+    fn new(net: &'a Net, folder: &std::path::Path) -> Self {
+        let (url, token) =
+            (net.plan().member(member(0)).api_url(), net.folder(member(0)).join("token"));
+        Self {
+            net,
+            folder: folder.into(),
+            node: format!("--url {url} --token-file {}", token.display()),
+        }
+    }
+
+    async fn account(&self, name: &str, funds: u64) -> Address {
+        let key = SecretKey::generate();
+        let address = Address::owner_only(key.public());
+        write_key(&self.folder.join(format!("{name}.key")), &key).unwrap();
+        if funds > 0 {
+            self.net.pay(member(0), Output::new(funds, address)).await.unwrap();
+        }
+        address
+    }
+
+    /// Each row pays member 1.
+    fn sheet(&self, rows: &[(&str, u64)]) {
+        let payee = self.net.address(member(1));
+        let rows: String =
+            rows.iter().map(|(id, amount)| format!("{id},{payee},{amount}\n")).collect();
+        std::fs::write(self.folder.join("wages.csv"), format!("id,to,amount\n{rows}")).unwrap();
+    }
+
+    fn run(&self, command: &str) -> Result<Value, String> {
+        try_run(&self.folder, &format!("{command} {}", self.node))
+    }
+
+    #[track_caller]
+    fn fails(&self, command: &str, with: &str) {
+        assert_fails(&self.folder, &format!("{command} {}", self.node), with);
+    }
+
+    async fn paid(&self) -> u64 {
+        self.net.balance(member(1)).await.unwrap() - DEPOSIT
+    }
+}
+
+#[tokio::test]
+async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
+    let (net, next, folder) =
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (desk, later) = (Desk::new(&net, folder.path()), Desk::new(&next, folder.path()));
+    let (first, payee) = (desk.account("first", 1000).await, net.address(member(1)));
+    desk.account("second", 1000).await;
+    next.pay(member(0), Output::new(1000, first)).await.unwrap();
+    desk.sheet(&[("march-a", 100), ("march-b", 101)]);
+    desk.run("pay --csv wages.csv --key first.key --journal j").unwrap();
+    desk.fails(
+        &format!("pay {payee} 1000 --id large --key first.key --journal j"),
+        "nothing was paid",
+    );
+
+    desk.fails("pay --csv wages.csv --key second.key --journal j", "belongs to");
+    later.fails("pay --csv wages.csv --key first.key --journal j --check", "lines are 2 to 3");
+    later.fails("pay --csv wages.csv --key first.key --journal j", "belongs to");
+    desk.fails(&format!("pay {payee} 100 --id march-a --key second.key --journal j"), "belongs to");
+    assert_eq!(next.client(member(0)).unwrap().balance(&first).await.unwrap().amount, 1000);
+    assert_eq!(desk.paid().await, 201);
+
+    // What was never signed may go elsewhere.
+    desk.run(&format!("pay {payee} 1000 --id large --key second.key --journal j")).unwrap();
+}
+
+#[tokio::test]
+async fn a_file_is_paid_once_across_changes_of_key() {
+    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (desk, payee) = (Desk::new(&net, folder.path()), net.address(member(1)));
+    let old = desk.account("old", 1000).await;
+    let (new, newest) = (desk.account("new", 0).await, desk.account("newest", 0).await);
+    desk.sheet(&[("march-a", 100)]);
+    desk.run("pay --csv wages.csv --key old.key --journal j").unwrap();
+    desk.run(&format!("sweep --from {old} --to {new} --key old.key")).unwrap();
+
+    desk.sheet(&[("march-a", 100), ("march-b", 101)]);
+    assert_eq!(desk.run("pay --csv wages.csv --key new.key").unwrap()["paid"], 2);
+    let listed = format!("pay --csv wages.csv --key new.key --journal j --former {old}");
+    assert_eq!(desk.run(&listed).unwrap()["paid"], 2);
+    desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
+    assert_eq!(desk.run("pay --csv wages.csv --key newest.key").unwrap()["paid"], 2);
+    desk.fails(&format!("pay {payee} 99 --id march-a --key newest.key"), "a payment of 100");
+
+    net.pay(member(0), Output::new(1000, old)).await.unwrap();
+    desk.fails(&format!("pay {payee} 101 --id march-b --key old.key"), "was swept to");
+    assert_eq!(desk.paid().await, 201);
+
+    // An account that is in use takes no ids from whoever sweeps money into it.
+    desk.run(&format!("pay {payee} 3 --id first --key newest.key")).unwrap();
+    let stranger = desk.account("stranger", 10).await;
+    desk.run(&format!("pay {stranger} 1 --id april --key stranger.key")).unwrap();
+    desk.run(&format!("sweep --from {stranger} --to {newest} --key stranger.key")).unwrap();
+    desk.run(&format!("pay {payee} 7 --id april --key newest.key")).unwrap();
+}
+
+#[tokio::test]
+async fn a_wallet_with_a_new_key_and_a_new_journal_pays_nothing_again() {
+    let firm = Firm::start(FUNDS).await;
+    let (desk, old) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let paid = firm.pay("invoice", 5).await;
+    firm.process.stop().await.unwrap();
+    let new = desk.account("new", 0).await;
+    desk.run(&format!("sweep --from {old} --to {new} --key desk.key")).unwrap();
+    // After a thief has taken all, there is no sweep to show the change.
+    desk.account("refilled", 100).await;
+    for (name, account) in [
+        ("found", json!({ "key": "../new.key" })),
+        ("listed", json!({ "key": "../refilled.key", "former": [old] })),
+    ] {
+        let mut config = firm.config.clone();
+        config["accounts"]["desk"] = account;
+        let wallet = firm.serve(name, &config, init).await;
+        assert_eq!(wallet.pay("invoice", 5).await, paid);
+        assert_eq!(wallet.pay(name, 5).await["status"], "saved");
+    }
+
+    firm.net.pay(member(0), Output::new(100, old)).await.unwrap();
+    firm.crash().await;
+    firm.status_when(|it| it["role"] == "replaced").await;
+    assert!(text(&firm.submit("found", 5).await["error"]["message"]).contains("was swept to"));
+    assert_eq!(firm.received().await.len(), 3);
+}
+
+#[tokio::test]
+async fn a_command_leaves_a_service_its_accounts() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    Desk::new(&firm.net, firm.folder.path()).account("side", 100).await;
+    firm.config["accounts"]["side"] = json!({ "key": "../side.key" });
+    let firm = firm.started().await;
+    let mut order = firm.order("invoice", 5);
+    order["account"] = json!("desk");
+    firm.until(reqwest::Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
+
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    desk.fails(&format!("pay {} 5 --id invoice --key side.key", firm.payee), "through the service");
+    desk.sheet(&[("invoice", 5)]);
+    desk.fails("pay --csv wages.csv --key side.key", "through the service");
+    assert_eq!((desk.paid().await, &firm.status_when(|_| true).await["conflicts"]), (5, &json!(0)));
+}
+
+#[tokio::test]
+async fn a_receipt_shows_the_payment_and_no_change() {
+    let firm = Firm::start(FUNDS).await;
+    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.payee);
+    desk.account("own", 1000).await;
+    let by_command =
+        |id| desk.run(&format!("pay {payee} 5 {id} --key own.key")).unwrap()["id"].clone();
+    for id in [firm.pay("a", 5).await["transfer"].clone(), by_command("--id b"), by_command("")] {
+        let receipt = firm.net.client(member(1)).unwrap().receipt(text(&id).parse().unwrap()).await;
+        let outputs = receipt.unwrap().transfer.unwrap().outputs;
+        assert_eq!(
+            outputs.iter().map(Output::entry).collect::<Vec<_>>(),
+            [Output::new(5, payee).entry()]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_payment_with_no_id_is_not_taken_for_one_that_timed_out_long_ago() {
+    let (net, folder) = (Net::funded(spec(3)).await, tempfile::tempdir().unwrap());
+    let desk = Desk::new(&net, folder.path());
+    desk.account("own", 1000).await;
+    let pay = format!("pay {} 10 --key own.key --journal j", net.address(member(1)));
+    net.ledger().unwrap().pause();
+    net.wait_for_status(member(0), |status| status.obstacle.is_some()).await;
+    desk.fails(&format!("{pay} --timeout 1"), "run the same command again");
+    net.ledger().unwrap().resume();
+    for entry in std::fs::read_dir(folder.path().join("j")).unwrap() {
+        let last_month = SystemTime::now() - Duration::from_secs(30 * 86_400);
+        std::fs::File::open(entry.unwrap().path()).unwrap().set_modified(last_month).unwrap();
+    }
+
+    (0..2).for_each(|_| desk.fails(&pay, "--resume"));
+    assert_eq!(desk.run(&format!("{pay} --resume")).unwrap()["resumed"], true);
+    assert_eq!(desk.run(&pay).unwrap()["resumed"], false);
+    assert_eq!(desk.paid().await, 20);
+}
