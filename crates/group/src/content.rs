@@ -174,6 +174,7 @@ impl Content {
         records.extend(ending.then_some(Record::Ending));
         let owed = self.facts.least_to_publish.filter(|_| !mutant("image-without-loss"));
         records.extend(owed.map(Record::Publish));
+        records.extend(self.facts.marks.clone().map(Record::Marks));
         Some(records)
     }
 
@@ -202,6 +203,7 @@ impl Content {
             Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),
             Record::Closing => new_if(!facts.closing),
             Record::Ending => new_if(!facts.ending),
+            Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             _ => Admitted::New,
         };
@@ -272,6 +274,14 @@ mod tests {
     use super::*;
     use crate::consensus::Position;
     use crate::mark::Mark;
+
+    #[test]
+    fn an_image_has_the_marks_of_a_node_that_was_a_lone_member() {
+        let facts = Summary { marks: Some(vec![7]), ..Summary::default() };
+        let (old, mut new) = (Content::new(facts, 0), Content::new(Summary::default(), 0));
+        old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
+        assert_eq!(new.facts(), old.facts());
+    }
 
     #[test]
     fn a_log_with_nothing_after_its_checkpoint_ranks_as_an_empty_one() {

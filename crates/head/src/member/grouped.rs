@@ -38,6 +38,7 @@ impl Member {
         self.votes.save_as_logged(&mut self.out);
         self.change_role(now, Role::Leader { term, outranked_by: None });
         self.proposes_end = facts.ending;
+        self.votes.on_leading(facts);
         self.countdown.restart();
         self.reads.trust_group();
         self.intake.restore(facts.pending.clone(), &mut self.lanes, now.mono_us);

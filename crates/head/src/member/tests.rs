@@ -208,3 +208,12 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     // Or it would settle without having closed, which it asserts against.
     assert!(member.life.is_closing());
 }
+
+#[test]
+fn a_leader_is_bound_by_the_doubt_of_the_lone_node_that_its_group_grew_from() {
+    let mut memory = headwater_marks::Memory::default();
+    [1, 2].into_iter().for_each(|version| _ = memory.mark(3, Hash([version; 32])));
+    let mut member = Member::follower(two_members().0, Summary::default(), at(0));
+    member.lead(at(0), 1, &Summary { marks: Some(encode(&memory)), ..Summary::default() });
+    assert_eq!(member.votes.least_to_publish(), Some(3));
+}

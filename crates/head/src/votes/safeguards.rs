@@ -6,8 +6,9 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Hash, HeadView};
 use headwater_marks::Reply as TowerReply;
+use headwater_store::Summary;
 
-use super::Votes;
+use super::{Tower, Votes};
 use crate::ledger::LedgerView;
 use crate::links::Links;
 use crate::notice::Notice;
@@ -36,6 +37,11 @@ impl Votes {
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
         self.tower.on_reply(reply, self.certificates.own(life), out);
         true
+    }
+
+    /// A group keeps no marks, but is bound by those of the lone node that it grew from.
+    pub fn on_leading(&mut self, facts: &Summary) {
+        self.tower = Tower::new(false, facts);
     }
 
     pub fn ask_tower(&mut self, asked_us: Option<u64>, out: &mut Outbox) {
