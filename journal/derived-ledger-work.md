@@ -32,10 +32,8 @@ what batches the work.
 Never outbidding is a little cheaper here, but a withdrawal has no deadline, so any lasting flood, or
 the pages of other heads, would hold it up for as long as they last. We pay 22% more in fees to avoid that.
 
-One case was missed at first, and found by reading the ledger's queue rules: all Syncs that only raise a
-head's header share one place in the queue. A liar can keep that place with old certificates at a slightly
-higher fee, and the ledger does not report that as crowding. Bids now also double once all members have
-offered in vain while blocks had room.
+Bids once also doubled when all members had offered in vain while blocks had room, against a liar who held a head's one place for
+a `Sync`. That only set the liar's price at one dispute fee a block. [The ledger has no such place now](rival-syncs.md).
 
 ## Who sends
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS};
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{DepositId, HeadView, Terms};
 
 use crate::fuel::dispute_fee;
@@ -16,8 +16,6 @@ const CEILING_GROWTH: u64 = 8;
 const CROWDED_TAKEOVER_BLOCKS: u64 = PATIENCE_BLOCKS + 3;
 /// The number of members on duty grows by this factor with each block that they let pass.
 const TAKEOVER_GROWTH: u64 = 4;
-/// By then all members of the largest head are on duty.
-const FULL_TAKEOVER_BLOCKS: u64 = (MAX_MEMBERS as u64).ilog(TAKEOVER_GROWTH) as u64;
 /// This near a deadline, work is every member's duty and is worth any routine fee.
 const URGENT_BLOCKS: u64 = FINALITY_BLOCKS;
 
@@ -58,10 +56,7 @@ impl Fees {
             }
             urgency => self.crowded_out_fee.saturating_add(step.saturating_mul(urgency)),
         };
-        // Work that all members offer in vain, though blocks have room, is losing to a rival that
-        // excludes it, such as a liar's `Sync` that pays nothing.
-        let rivalry = power(2, wait.blocks_with_room.saturating_sub(FULL_TAKEOVER_BLOCKS));
-        bid.max(step.saturating_mul(rivalry)).clamp(self.min_fee, self.max_routine_fee)
+        bid.clamp(self.min_fee, self.max_routine_fee)
     }
 }
 

@@ -157,7 +157,9 @@ impl<'a> SyncPlan<'a> {
 
     fn wait(&self, context: &Context, paid: u64, waits: &mut Waits) -> Wait {
         let absorbs = self.effect.absorbs.iter().map(|id| Work::Absorb(*id));
-        let work = absorbs.chain(self.effect.pays_through.map(|_| Work::Withdrawal(paid)));
+        // Each has its own age, or a liar who has the oldest paid in every block would keep them young.
+        let withdrawals = (paid..self.effect.pays_through.unwrap_or(paid)).map(Work::Withdrawal);
+        let work = absorbs.chain(withdrawals);
         let wait = work.map(|work| waits.of(work)).fold(Wait::default(), Wait::longer);
         self.first_deadline
             .map_or(wait, |last| wait.with_blocks_left(last - context.view.tip.height))

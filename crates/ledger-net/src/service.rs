@@ -40,7 +40,9 @@ enum Record {
     },
     RolledBack(Rollback),
     /// The calls before this were made under [`Rules::V1`].
-    Upgraded,
+    UpgradedToV2,
+    /// The calls before this were made under older rules than [`Rules::V3`].
+    UpgradedToV3,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -86,8 +88,8 @@ impl Service {
             disk_error: watch::Sender::new(None),
             slowest_block_ms: AtomicU64::new(0),
         };
-        if service.read(Ledger::rules)? == Rules::V1 {
-            service.commit(|ledger| Ok((ledger.upgrade(), vec![Record::Upgraded])))?;
+        if service.read(Ledger::rules)? < Rules::V3 {
+            service.commit(|ledger| Ok((ledger.upgrade(Rules::V3), vec![Record::UpgradedToV3])))?;
         }
         // A plain restart keeps what was changed while running.
         if config != launched_with {
@@ -233,7 +235,8 @@ fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Re
             "it gives another block than before; use the version that wrote this journal"
         ),
         Record::RolledBack(rollback) => _ = ledger.roll_back(&rollback)?,
-        Record::Upgraded => ledger.upgrade(),
+        Record::UpgradedToV2 => ledger.upgrade(Rules::V2),
+        Record::UpgradedToV3 => ledger.upgrade(Rules::V3),
     }
     Ok(())
 }

@@ -59,6 +59,9 @@ pub struct Included {
     pub transfer: Arc<Transfer>,
     /// The entries that its operation made, besides the transfer's own outputs.
     pub payouts: Vec<Payout>,
+    /// It paid for its room in a full queue, though others had left its operation nothing to do.
+    #[serde(default)]
+    pub is_void: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,6 +98,11 @@ impl Candidate {
         self.operation()?.is_dispute().then(|| self.head())?
     }
 
+    /// An `Open`, `Sync`, `Recover` or `Fanout`: work that anyone may do, and that is done once.
+    pub(crate) fn is_routine_work(&self) -> bool {
+        self.operation().is_some_and(|it| !it.is_dispute() && !matches!(it, Operation::Deposit(_)))
+    }
+
     /// The deposits that a `Sync` absorbs, in order.
     pub(crate) fn absorbs(&self) -> impl Iterator<Item = DepositId> + '_ {
         let (approved, absorb) = match self.operation() {

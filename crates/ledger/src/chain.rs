@@ -15,13 +15,16 @@ use crate::window::run_windows;
 use crate::{Block, Candidate, Config, ControlError, Flood, LedgerEntry};
 
 /// The rules for windows and the queue. A journal replays each call under those of its time.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     /// A bid that was left out stops a window, disputes compete for room in the queue, and one that
     /// turns void wastes its room in the block. Bids can be taken back, so this is unsafe.
     V1,
-    /// Only what was paid stops a window.
+    /// Only what was paid stops a window. But operations with one effect share a place in the
+    /// queue, so one fee a block keeps a head's `Sync`, or any other routine work, out for good.
     V2,
+    /// Routine operations exclude each other only through what they have done in a block.
+    V3,
 }
 
 #[derive(Debug, Clone)]
@@ -43,7 +46,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(id: LedgerId, config: Config) -> Result<Self, ControlError> {
-        Self::under(Rules::V2, id, config)
+        Self::under(Rules::V3, id, config)
     }
 
     pub fn under(rules: Rules, id: LedgerId, config: Config) -> Result<Self, ControlError> {
@@ -71,9 +74,9 @@ impl Ledger {
         self.rules
     }
 
-    /// Goes on under the newest rules. No running window gets shorter, and none opens again.
-    pub fn upgrade(&mut self) {
-        self.rules = Rules::V2;
+    /// Goes on under newer rules. No running window gets shorter, and none opens again.
+    pub fn upgrade(&mut self, rules: Rules) {
+        self.rules = rules;
         self.queue.exempt_disputes();
     }
 

@@ -27,14 +27,47 @@ pub(crate) struct Plan {
     payouts: Vec<(PayoutReason, Entry)>,
     events: Vec<EventKind>,
     page: Option<u64>,
+    is_void: bool,
 }
 
 impl Plan {
     pub fn new(state: &State, candidate: &Candidate, height: u64) -> Result<Self, OfferError> {
+        Self::with(state, candidate, height, false)
+    }
+
+    /// For a transfer that was valid before its block began: a `Sync` passes over the deposits
+    /// that earlier ones in the block have absorbed, or have left no room for.
+    pub fn of_the_rest(
+        state: &State,
+        candidate: &Candidate,
+        height: u64,
+    ) -> Result<Self, OfferError> {
+        Self::with(state, candidate, height, true)
+    }
+
+    /// Moves the transfer's own money, and leaves its operation undone.
+    pub fn without_effect(
+        state: &State,
+        candidate: &Candidate,
+        height: u64,
+    ) -> Result<Self, OfferError> {
         check_spend(&candidate.transfer, height, |id| Some(state.entries.get(id)?.entry))?;
-        let plan =
-            Self { height, head_id: candidate.head().unwrap_or_default(), ..Self::default() };
-        let mut planner = Planner { state, candidate, plan };
+        Ok(Self {
+            height,
+            head_id: candidate.head().unwrap_or_default(),
+            is_void: true,
+            ..Self::default()
+        })
+    }
+
+    fn with(
+        state: &State,
+        candidate: &Candidate,
+        height: u64,
+        takes_the_rest: bool,
+    ) -> Result<Self, OfferError> {
+        let plan = Self { is_void: false, ..Self::without_effect(state, candidate, height)? };
+        let mut planner = Planner { state, candidate, takes_the_rest, plan };
         if let Some(operation) = candidate.operation() {
             planner.operate(operation)?;
         }
@@ -66,13 +99,14 @@ impl Plan {
         }
         self.deposits.into_iter().for_each(|(id, record)| state.set_deposit(id, record));
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
-        Included { id, transfer, payouts }
+        Included { id, transfer, payouts, is_void: self.is_void }
     }
 }
 
 struct Planner<'a> {
     state: &'a State,
     candidate: &'a Candidate,
+    takes_the_rest: bool,
     plan: Plan,
 }
 
@@ -126,10 +160,17 @@ impl<'a> Planner<'a> {
     fn sync(&mut self, certificate: &Certificate) -> Checked<HeadRecord> {
         let mut head = self.head()?;
         require(head.stage == Stage::Open, Violation::NotOpen)?;
-        let has_effect =
-            self.raise(&mut head, Some(certificate))? || self.candidate.absorbs().next().is_some();
+        let is_raised = self.raise(&mut head, Some(certificate))?;
+        let room =
+            MAX_UNCREDITED - (head.absorbed - head.certificate.header.deposits.count) as usize;
+        let mut absorbs: Vec<_> = self.candidate.absorbs().collect();
+        if self.takes_the_rest {
+            absorbs.retain(|&id| self.open_deposit(id).is_ok());
+            absorbs.truncate(room);
+        }
+        let has_effect = is_raised || !absorbs.is_empty();
         require(has_effect, Violation::NotHigher { number: head.certificate.number() })?;
-        for id in self.candidate.absorbs() {
+        for &id in &absorbs {
             let record = self.open_deposit(id)?;
             require(record.terms.head == self.plan.head_id, Violation::DepositUnavailable(id))?;
             require(self.plan.height <= record.terms.deadline, Violation::DepositExpired(id))?;
@@ -139,8 +180,7 @@ impl<'a> Planner<'a> {
             head.balance += refund_of(record).amount;
             head.absorbed += 1;
         }
-        let uncredited = head.absorbed - head.certificate.header.deposits.count;
-        require(uncredited <= MAX_UNCREDITED as u64, Violation::TooManyUncredited)?;
+        require(absorbs.len() <= room, Violation::TooManyUncredited)?;
         Ok(head)
     }
 

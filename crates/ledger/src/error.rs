@@ -15,7 +15,7 @@ pub enum OfferError {
     TooLarge { limit_bytes: u32 },
     #[error("the fee must be at least {least}")]
     FeeTooLow { least: u64 },
-    #[error("a queued transfer has the same input or effect; wait, or bid at least {least_fee}")]
+    #[error("a queued transfer has the same input; wait, or bid at least {least_fee}")]
     Outbid { least_fee: u64 },
     #[error("a dispute with snapshot {number} at fee {fee} is already queued for this head")]
     DisputeQueued { number: u64, fee: u64 },

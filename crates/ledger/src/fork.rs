@@ -88,6 +88,8 @@ impl Ledger {
     /// A ledger made anew from this one's grants and its blocks up to `height`, with no queue.
     #[cfg(feature = "testkit")]
     pub fn replayed(&self, height: u64) -> Self {
+        use crate::contract::Plan;
+
         let mut copy = Self::new(self.id(), self.config).expect("the settings were checked");
         let grants: Vec<_> = self.grants.iter().map(|grant| grant.entry).collect();
         copy.faucet(&grants).expect("the grants were checked");
@@ -97,8 +99,10 @@ impl Ledger {
                 let terms = self.state.deposits[&diversion.deposit].terms.clone();
                 copy.divert(diversion, terms);
             }
-            for candidate in old.transactions.iter().map(|included| reverified(included).0) {
-                let plan = crate::contract::Plan::new(&copy.state, &candidate, block.height);
+            for included in &old.transactions {
+                let candidate = reverified(included).0;
+                let plan = if included.is_void { Plan::without_effect } else { Plan::of_the_rest };
+                let plan = plan(&copy.state, &candidate, block.height);
                 let plan = plan.expect("a block's transactions are valid");
                 block.transactions.push(plan.apply(&mut copy.state, &candidate));
             }

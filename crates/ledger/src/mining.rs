@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::contract::Plan;
 use crate::queue::{Queue, Rank};
-use crate::{Block, Ledger, Rules};
+use crate::{Block, Candidate, Ledger, Rules};
 
 impl Ledger {
     /// Makes the next block from the best-paying valid transfers.
@@ -48,7 +49,7 @@ impl Ledger {
             if queue.suspenders(candidate).any(|dispute| !void.contains(&dispute)) {
                 continue;
             }
-            let Ok(plan) = self.plan(candidate) else { continue };
+            let Some(plan) = self.plan_at_turn(candidate, queue) else { continue };
             if room == 0 || flood_fee.is_some_and(|fee| fee >= candidate.fee()) {
                 left_out_fee = candidate.fee();
                 break;
@@ -61,7 +62,7 @@ impl Ledger {
             block.transactions.push(plan.apply(&mut self.state, candidate));
             // If that voids its head's dispute, the room goes to the next bid, and the inputs go
             // back to the bids that were suspended.
-            if self.rules == Rules::V2
+            if self.rules >= Rules::V2
                 && let Some(dispute) = candidate.head().and_then(|head| queue.dispute_of(head))
                 && self.plan(queue.get(dispute)).is_err()
                 && void.insert(dispute)
@@ -72,5 +73,21 @@ impl Ledger {
         }
         disputes.into_iter().for_each(|rank| self.include_if_valid(block, queue.get(rank)));
         (room, left_out_fee)
+    }
+
+    /// Bids run in order of fee, so one yields only to better bids that have done all of its work,
+    /// and a head's headers land in rising order. It then pays nothing, unless the queue has turned
+    /// someone away: copies of one operation must not fill it for a single fee.
+    fn plan_at_turn(&self, candidate: &Candidate, queue: &Queue) -> Option<Plan> {
+        if self.rules < Rules::V3 || !candidate.is_routine_work() {
+            return self.plan(candidate).ok();
+        }
+        self.check_limits(candidate).ok()?;
+        let (state, height) = (&self.state, self.tip().height + 1);
+        match Plan::of_the_rest(state, candidate, height) {
+            Err(_) if queue.turned_away_fee() > 0 => Plan::without_effect(state, candidate, height),
+            plan => plan,
+        }
+        .ok()
     }
 }

@@ -64,7 +64,7 @@ impl Ledger {
             return Ok(Screened::Known(offered));
         }
         self.plan(&candidate)?;
-        self.queue.displaced_by(&candidate, &self.state)?;
+        self.queue.displaced_by(&candidate, &self.state, self.rules)?;
         Ok(Screened::New(self.unverified(candidate)))
     }
 
@@ -87,10 +87,14 @@ impl Ledger {
 
     /// What `candidate` would do in the next block.
     pub(crate) fn plan(&self, candidate: &Candidate) -> Result<Plan, OfferError> {
+        self.check_limits(candidate)?;
+        Plan::new(&self.state, candidate, self.tip().height + 1)
+    }
+
+    pub(crate) fn check_limits(&self, candidate: &Candidate) -> Result<(), OfferError> {
         let (limit_bytes, least) = (self.config.max_tx_bytes, self.config.min_fee);
         require(candidate.byte_len <= limit_bytes as usize, OfferError::TooLarge { limit_bytes })?;
-        require(candidate.fee() >= least, OfferError::FeeTooLow { least })?;
-        Plan::new(&self.state, candidate, self.tip().height + 1)
+        require(candidate.fee() >= least, OfferError::FeeTooLow { least })
     }
 
     fn known(&self, candidate: &Candidate) -> Option<Offered> {

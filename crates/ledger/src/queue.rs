@@ -1,8 +1,9 @@
 //! The transfers that wait for a block, by fee and then arrival.
 //!
 //! A head's one dispute takes no room here, so nothing keeps it out. The other bids do, and filling
-//! the queue should cost what it bids: transfers that exclude each other never both take room, and
-//! none is taken back without being paid for.
+//! the queue should cost what it bids: transfers with a common input never both take room, and none
+//! is taken back without being paid for. Those with a common effect both stay, or one could
+//! displace the other and then be replaced itself. Mining sees that they cannot fill it for free.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,8 +20,9 @@ use crate::{Candidate, OfferError, Rules, Verified, Violation};
 enum Place {
     Input(EntryId),
     DisputeInput(EntryId),
-    Open(HeadId),
     Dispute(HeadId),
+    /// This and the rest are places only before [`Rules::V3`].
+    Open(HeadId),
     /// A `Sync` that only raises the header.
     Raise(HeadId),
     Absorb(HeadId, DepositId),
@@ -108,10 +110,11 @@ impl Queue {
         &self,
         candidate: &Candidate,
         state: &State,
+        rules: Rules,
     ) -> Result<BTreeSet<Rank>, OfferError> {
         // Or a liar could take a head's place, and then leave it empty.
         require(self.suspenders(candidate).next().is_none(), OfferError::InputInDispute)?;
-        let rivals: BTreeSet<_> = self.holders(places(candidate)).collect();
+        let rivals: BTreeSet<_> = self.holders(places(candidate, rules)).collect();
         let mut to_outbid = rivals.clone();
         if let Some(head) = candidate.disputed_head() {
             for &rank in &rivals {
@@ -127,7 +130,8 @@ impl Queue {
         }
         let least_fee = to_outbid.iter().fold(1u64, |sum, rank| sum.saturating_add(rank.fee.0));
         require(candidate.fee() >= least_fee, OfferError::Outbid { least_fee })?;
-        require(self.has_room_to_absorb(candidate, &rivals), Violation::TooManyUncredited)?;
+        let has_room = rules >= Rules::V3 || self.has_room_to_absorb(candidate, &rivals);
+        require(has_room, Violation::TooManyUncredited)?;
         Ok(rivals)
     }
 
@@ -140,7 +144,7 @@ impl Queue {
         rules: Rules,
     ) -> Result<(), OfferError> {
         let candidate = &verified.0;
-        let rivals = self.displaced_by(candidate, state)?;
+        let rivals = self.displaced_by(candidate, state, rules)?;
         let eviction_fee = eviction_fee(candidate, state, rules);
         if eviction_fee.is_some()
             && rivals.is_empty()
@@ -159,7 +163,7 @@ impl Queue {
         let eviction_rank = eviction_fee.map(|fee| Rank { fee: Reverse(fee), ..rank });
         self.by_id.insert(candidate.id, rank);
         self.evictable.extend(eviction_rank.zip(Some(rank)));
-        self.by_place.extend(places(candidate).map(|place| (place, rank)));
+        self.by_place.extend(places(candidate, rules).map(|place| (place, rank)));
         self.waiting.insert(rank, Waiting { verified, eviction_rank });
         Ok(())
     }
@@ -177,7 +181,8 @@ impl Queue {
         if let Some(rank) = eviction_rank {
             self.evictable.remove(&rank);
         }
-        places(&verified.0).for_each(|place| _ = self.by_place.remove(&place));
+        // It may have been queued under older rules, which gave it more places.
+        places(&verified.0, Rules::V1).for_each(|place| _ = self.by_place.remove(&place));
         Some(verified)
     }
 
@@ -206,7 +211,7 @@ fn eviction_fee(candidate: &Candidate, state: &State, rules: Rules) -> Option<u6
     match (candidate.disputed_head(), rules) {
         (None, _) => Some(candidate.fee()),
         (Some(head), Rules::V1) => Some(state.heads[&head].manifest.terms.dispute_fee),
-        (Some(_), Rules::V2) => None,
+        (Some(_), _) => None,
     }
 }
 
@@ -214,7 +219,7 @@ fn inputs(candidate: &Candidate) -> impl Iterator<Item = EntryId> + '_ {
     candidate.transfer.body.inputs.iter().copied()
 }
 
-fn places(candidate: &Candidate) -> impl Iterator<Item = Place> + '_ {
+fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + '_ {
     let head = candidate.head().unwrap_or_default();
     let effect = candidate.operation().and_then(|operation| match operation {
         Operation::Open { .. } => Some(Place::Open(head)),
@@ -229,5 +234,7 @@ fn places(candidate: &Candidate) -> impl Iterator<Item = Place> + '_ {
     let place =
         if candidate.disputed_head().is_some() { Place::DisputeInput } else { Place::Input };
     let inputs = inputs(candidate).map(place);
-    inputs.chain(effect).chain(candidate.absorbs().map(move |id| Place::Absorb(head, id)))
+    let effects =
+        effect.into_iter().chain(candidate.absorbs().map(move |id| Place::Absorb(head, id)));
+    inputs.chain(effects.filter(move |it| rules < Rules::V3 || matches!(it, Place::Dispute(_))))
 }

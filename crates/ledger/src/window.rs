@@ -32,14 +32,14 @@ impl Window {
             Rules::V1 if counts(block.crowded_out_fee) => {
                 Self { count_left, run_left: self.run_left.min(count_left) }
             }
-            Rules::V2 if counts(block.clearing_fee) => {
+            Rules::V2 | Rules::V3 if counts(block.clearing_fee) => {
                 let extends_run = terms.is_second_half(self.count_left);
                 Self { count_left, run_left: self.run_left.saturating_sub(extends_run.into()) }
             }
-            Rules::V2 if self.run_left > 0 && !mutant("no-unbroken-run") => {
+            Rules::V2 | Rules::V3 if self.run_left > 0 && !mutant("no-unbroken-run") => {
                 Self { run_left: UNBROKEN_RUN_BLOCKS, ..self }
             }
-            Rules::V1 | Rules::V2 => self,
+            _ => self,
         }
     }
 }

@@ -81,7 +81,8 @@ impl World {
     }
 
     fn read_final(&mut self, included: &Included) -> Verdict {
-        let Some(operation) = included.transfer.body.operation.as_deref() else { return Ok(()) };
+        let operation = included.transfer.body.operation.as_deref();
+        let Some(operation) = operation.filter(|_| !included.is_void) else { return Ok(()) };
         let certificate = match operation {
             Operation::Sync { certificate, .. } | Operation::Contest { certificate } => {
                 Some(certificate)
@@ -101,7 +102,12 @@ impl World {
             }
             head.books.highest = head.books.highest.max(certificate.number());
             if let Operation::Sync { approved, absorb, .. } = operation {
-                head.books.absorbed.extend(absorb.iter().map(|at| approved[usize::from(*at)]));
+                for deposit in absorb.iter().map(|at| approved[usize::from(*at)]) {
+                    // An earlier `Sync` of the same block may have taken it.
+                    if !head.books.absorbed.contains(&deposit) {
+                        head.books.absorbed.push(deposit);
+                    }
+                }
             }
         }
         for payout in &included.payouts {

@@ -92,6 +92,7 @@ impl World {
             return;
         }
         let name = operation.map_or("a payment", name_of);
+        self.outsiders.overhear(&transfer);
         let outcome = self.ledger.offer(transfer);
         trace!(self, "ledger: offered {name}: {outcome:?}");
     }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Phase, UNBROKEN_RUN_BLOCKS};
+use headwater_format::{Body, Certificate, Operation, Phase, Transfer, UNBROKEN_RUN_BLOCKS};
 use headwater_ledger::testkit::{Bidder, Move};
-use headwater_ledger::{Block, Included};
+use headwater_ledger::{Block, Included, TransferStatus};
 
 use crate::{Verdict, World};
 
@@ -17,6 +17,21 @@ pub(crate) struct Outsiders {
     bidding_blocks: u64,
     /// What the blocks that outsiders bought have added to the bound on an exit.
     pub delay_blocks: u64,
+    /// The `Sync`s that were offered since the last block.
+    syncs: Vec<Transfer>,
+}
+
+impl Outsiders {
+    pub fn overhear(&mut self, transfer: &Transfer) {
+        self.syncs.extend(synced(transfer).map(|_| transfer.clone()));
+    }
+}
+
+fn synced(transfer: &Transfer) -> Option<&Certificate> {
+    match transfer.body.operation.as_deref()? {
+        Operation::Sync { certificate, .. } => Some(certificate),
+        _ => None,
+    }
 }
 
 impl World {
@@ -32,10 +47,22 @@ impl World {
 
     /// Mines a block, and requires that it counts toward every window unless it was paid for.
     pub(crate) fn mine_among_outsiders(&mut self) -> Verdict<Arc<Block>> {
+        let mut syncs = std::mem::take(&mut self.outsiders.syncs);
+        syncs.retain(|sync| self.ledger.transfer(&sync.id()) == TransferStatus::Queued);
+        if self.outsiders.bidding_blocks > 0 {
+            syncs.iter().for_each(|sync| self.squat(sync));
+        }
         self.bid();
         let (fee, config) = (self.setup.terms.dispute_fee, self.ledger.config());
         let (flood, before) = (self.ledger.flood(), self.windows());
         let block = self.ledger.mine();
+        for certificate in syncs.iter().filter_map(synced).filter(|_| block.crowded_out_fee == 0) {
+            let (head, number) = (self.head_named(certificate.header.head), certificate.number());
+            let is_in = self.number_on_ledger(head) >= number;
+            // A rival chain may rule it out, and a close may take its fuel.
+            let is_excused = self.may_fork(head) || self.phase(head) != Some(Phase::Open);
+            require!(P5, is_in || is_excused, "a block with room left out a Sync of {number}");
+        }
         let is_flooded = block.outside_tx > config.background_tx;
         let is_bought = block.tx_count() == config.tx_per_block
             && block.transactions.iter().all(|included| included.transfer.body.fee >= fee)
@@ -63,6 +90,31 @@ impl World {
             _ => None,
         };
         (0..self.heads.len()).map(blocks_left).collect()
+    }
+
+    /// Outbids a queued `Sync`: with the lowest header that the ledger takes, or else with the same
+    /// one, which it then takes back.
+    fn squat(&mut self, honest: &Transfer) {
+        let Some(same) = synced(honest) else { return };
+        let (head, fee) = (self.head_named(same.header.head), honest.body.fee + 1);
+        let (model, next) = (&self.heads[head].model, self.number_on_ledger(head) + 1);
+        let is_known = next < same.number() && next <= model.saved && !self.may_fork(head);
+        let lower = model.certificates.get(&next).filter(|_| is_known).cloned();
+        let takes_back = lower.is_none();
+        let certificate = lower.unwrap_or_else(|| same.clone());
+        let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+        let squat = self.paid_for(sync, fee, None);
+        let mut inputs = squat.body.inputs.clone();
+        if self.ledger.offer(squat).is_err() {
+            return;
+        }
+        if !takes_back {
+            return self.paths.reach("an outsider outbid a Sync with a lower one");
+        }
+        self.paths.reach("an outsider outbid a Sync, and took its own back");
+        let stranger = self.stranger.clone();
+        inputs.extend(self.grant(&stranger, &[1]));
+        self.offer(Body { fee: fee + 1, ..Body::new(inputs, Vec::new()) }.sign([&stranger]));
     }
 
     fn bid(&mut self) {

@@ -111,6 +111,41 @@ fn a_liar_cannot_hold_up_a_withdrawal_with_syncs_that_pay_nothing() {
 }
 
 #[test]
+fn an_outsiders_lower_sync_at_the_dispute_fee_delays_no_withdrawal_and_no_header() {
+    let mut world = World::funded(&[3]);
+    let head = &mut world.heads[0];
+    let old = head.certify();
+    head.withdraw(500);
+    let (id, best) = (head.script.id, head.best.number());
+    head.members[1].publish = Some(best);
+    let sync = Operation::Sync { certificate: old, approved: Vec::new(), absorb: Vec::new() };
+    world.post(&testkit::key("outsider", 0), testkit::terms().dispute_fee, sync);
+    assert_eq!(world.step().transactions.len(), 2);
+    assert_eq!(withdrawn(&world), 500);
+    assert!(world.ledger.head(id).unwrap().certificate.number() >= best);
+}
+
+#[test]
+fn a_liar_who_has_one_withdrawal_paid_in_each_block_does_not_keep_the_duty() {
+    let mut world = World::funded(&[3]);
+    let head = &mut world.heads[0];
+    // Whoever publishes a header chooses, by its hash, who is on duty next.
+    let mut with_liar_on_duty = || {
+        head.withdraw(1);
+        let turn = |hash: [u8; 32]| u16::from_le_bytes([hash[0], hash[1]]) % 3;
+        std::iter::repeat_with(|| head.certify()).find(|it| turn(it.header.hash().0) != 0).unwrap()
+    };
+    let headers: Vec<_> = (0..20).map(|_| with_liar_on_duty()).collect();
+    head.leave_only(0);
+    for certificate in headers.into_iter().take(2) {
+        let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+        world.post(&testkit::key("liar", 0), 5, sync);
+        world.step();
+    }
+    assert_eq!(withdrawn(&world), 20);
+}
+
+#[test]
 fn deposits_are_refunded_at_a_close_but_dust_costs_no_fuel() {
     let mut world = World::funded(&[3]);
     world.heads[0].is_saving = false;

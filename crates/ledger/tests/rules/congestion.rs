@@ -109,20 +109,20 @@ fn an_invalid_bid_is_never_lack_of_room() {
 }
 
 #[test]
-fn honest_duplicates_are_never_lack_of_room() {
-    let mut world = World::with(Config { tx_per_block: 1, queue_tx: 1, ..Config::default() }, 3);
+fn honest_duplicates_take_no_room_in_a_block() {
+    let mut world = World::with(Config { tx_per_block: 1, queue_tx: 16, ..Config::default() }, 3);
     world.fund(0, 1_000);
     let all_offer = |world: &mut World, operation: headwater_format::Operation| {
         world.bid(DISPUTE_FEE, operation.clone()).unwrap();
         for _ in 0..15 {
-            let refusal = world.bid(DISPUTE_FEE, operation.clone()).unwrap_err();
-            assert!(matches!(
-                refusal,
-                OfferError::Outbid { .. } | OfferError::DisputeQueued { .. }
-            ));
+            match world.bid(DISPUTE_FEE, operation.clone()) {
+                Ok(_) => assert!(!operation.is_dispute()),
+                Err(refusal) => assert!(matches!(refusal, OfferError::DisputeQueued { .. })),
+            }
         }
         let block = world.ledger.mine();
         assert_eq!((block.transactions.len(), block.crowded_out_fee), (1, 0));
+        assert_eq!(world.ledger.queued(), 0);
     };
     let (deposit, unabsorbed) = (world.deposit(1, 5), world.deposit(1, 5));
     let pages = world.head.set_owners(0, &owners(3));

@@ -122,8 +122,9 @@ fn absorbing_stops_at_the_uncredited_limit_until_a_header_credits_some() {
     let (first, last) = deposits.split_at(MAX_UNCREDITED);
     let (fill, overflow) = (world.head.absorb(first), world.head.absorb(last));
     world.bid(1, fill).unwrap();
-    world.refuses(overflow.clone(), Violation::TooManyUncredited);
+    world.bid(1, overflow.clone()).unwrap();
     world.mine(1);
+    assert_eq!(world.on_ledger().absorbed, MAX_UNCREDITED as u64);
     world.refuses(overflow, Violation::TooManyUncredited);
     world.head.credit(0, 5);
     let sync = world.head.absorb(last);

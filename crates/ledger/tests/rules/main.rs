@@ -7,6 +7,7 @@ mod funding;
 mod histories;
 mod limits;
 mod queue;
+mod rivals;
 mod rollbacks;
 mod views;
 mod window;

@@ -131,7 +131,7 @@ fn operations_compete_only_with_those_that_they_exclude() {
         .map(|(sync, fee)| world.bid(fee, sync).unwrap())
         .collect();
     let both = world.head.absorb(&[first, second]);
-    assert_eq!(world.bid(8, both), Err(OfferError::Outbid { least_fee: 9 }));
+    queued.push(world.bid(2, both).unwrap());
     let settle = world.settle_last();
     queued.push(world.bid(DISPUTE_FEE, settle).unwrap());
     world.mine(1);

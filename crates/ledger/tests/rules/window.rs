@@ -205,7 +205,7 @@ fn an_upgrade_frees_the_room_of_queued_disputes_and_changes_no_window() {
         world.mine(blocks);
         let dispute = if blocks < WINDOW { contest(fresh) } else { world.settle() };
         let dispute = world.bid(DISPUTE_FEE, dispute).unwrap();
-        world.ledger.upgrade();
+        world.ledger.upgrade(Rules::V3);
         assert_eq!(world.blocks_left(), WINDOW - blocks);
         let payment = world.payment(2 * DISPUTE_FEE);
         world.ledger.offer(payment.clone()).unwrap();

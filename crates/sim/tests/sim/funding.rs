@@ -185,3 +185,24 @@ fn a_ledger_event_that_reaches_each_member_at_another_point_stalls_nothing() -> 
     }
     Ok(())
 }
+
+#[test]
+fn lower_syncs_do_not_hold_up_the_header_that_a_member_owes_after_losing_its_disk() -> Verdict {
+    let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+    world.trade(40)?;
+    let lost = world.saved();
+    world.wipe(0)?;
+    world.heal_all()?;
+    for _ in 0..6 {
+        let next = world.number_on_ledger(0) + 1;
+        if let Some(certificate) = world.heads[0].model.certificates.get(&next).cloned() {
+            let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+            let squat = world.paid_for(sync, world.setup.terms.dispute_fee, None);
+            world.ledger.offer(squat).unwrap();
+        }
+        world.trade(1)?;
+        world.run_blocks(1)?;
+    }
+    assert!(world.number_on_ledger(0) > lost);
+    world.exit(0)
+}
