@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 use crate::endpoints::{Call, Endpoints};
 use crate::wire::{
     BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest, RollbackRequest,
-    ViewRequest,
+    VIEW_VERSION, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -106,7 +106,9 @@ impl LedgerClient {
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
         let body = &Bytes::from(encode(&ViewRequest { query, wait_past, wait_ms }));
         let view = self.endpoints.any(|call| async move {
-            let request = call.request(Method::POST, "view?version=2").timeout(timeout);
+            let request = call
+                .request(Method::POST, &format!("view?version={VIEW_VERSION}"))
+                .timeout(timeout);
             let reply = call.send_unchecked(request.body(body.clone())).await?;
             let view: HeadView = decode(&reply).map_err(|error| call.garbled(error))?;
             call.check(Stamp::of(&view))?;

@@ -26,7 +26,7 @@ use crate::service::{Failure, Service};
 use crate::threads::Threads;
 use crate::wire::{
     BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
-    MineRequest, RollbackRequest, ViewRequest, ViewVersion,
+    MineRequest, RollbackRequest, VIEW_VERSION, ViewRequest, ViewVersion,
 };
 
 const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
@@ -140,10 +140,16 @@ async fn info(State(app): Shared, Query(query): Query<InfoQuery>) -> Reply {
 }
 
 async fn view(State(app): Shared, Query(version): Query<ViewVersion>, body: Bytes) -> Reply {
+    if version.version != Some(VIEW_VERSION) {
+        let why = format!(
+            "this ledger serves only `view?version={VIEW_VERSION}`; upgrade the older program"
+        );
+        return Err(bad_request(why));
+    }
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
     let view = app.service.read(|ledger| ledger.view(&request.query))?;
-    Ok(version.encode(&view).map_err(bad_request)?.into_response())
+    Ok(encode(&view).into_response())
 }
 
 async fn offer(State(app): Shared, body: Bytes) -> Reply {

@@ -1,9 +1,7 @@
 //! What the client and the server exchange. Views and offers are Borsh, and the rest is JSON.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{
-    BlockRef, EntryId, Hash, HeadView, LedgerId, TransferId, ViewQuery, encode,
-};
+use headwater_format::{BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
 use headwater_ledger::{Config, Erased, Flood};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -12,6 +10,7 @@ use serde_with::{DisplayFromStr, serde_as};
 pub(crate) const MAX_WAIT_MS: u64 = 25_000;
 /// The most entries in one request or answer.
 pub(crate) const MAX_ENTRIES: usize = 10_000;
+pub(crate) const VIEW_VERSION: u8 = 2;
 pub(crate) const MAX_MINED_BLOCKS: u64 = 10_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,24 +78,10 @@ pub(crate) struct ViewRequest {
     pub wait_ms: u64,
 }
 
-/// Borsh allows no trailing bytes, so a follower names the layout that it can read.
+/// Borsh does not describe itself, so a follower names the layout that it can read.
 #[derive(Deserialize)]
 pub(crate) struct ViewVersion {
-    version: Option<u8>,
-}
-
-impl ViewVersion {
-    pub fn encode(&self, view: &HeadView) -> Result<Vec<u8>, String> {
-        match self.version.unwrap_or(1) {
-            1 => Ok(encode(&(
-                (view.ledger, view.block_ms, view.tip, view.last_final, view.final_erased),
-                (view.min_fee, view.crowded_out_fee, &view.head, &view.deposits, &view.fuel),
-                (&view.events, view.events_through, view.events_after),
-            ))),
-            2 => Ok(encode(view)),
-            other => Err(format!("this ledger has views of versions 1 and 2, not {other}")),
-        }
-    }
+    pub version: Option<u8>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! A journal that release `f09cd06` wrote, and the bytes that its guards send and expect.
+//! A journal that release `f09cd06` wrote, with a contest that it refused and its view of the head.
 //!
 //! To make the files again: `HEADWATER_RELEASED=path/to/its/headwater cargo test -p
 //! headwater-ledger-net --test released -- --ignored`
@@ -17,10 +17,14 @@ fn fixture(name: &str) -> PathBuf {
 }
 
 /// Sends the bytes of a fixture.
-async fn post(url: &str, path: &str, name: &str) -> Vec<u8> {
+async fn send(url: &str, path: &str, name: &str) -> reqwest::Response {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let request = http.post(format!("{url}/v1/{path}")).body(fs::read(fixture(name)).unwrap());
-    request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap().into()
+    request.send().await.unwrap()
+}
+
+async fn post(url: &str, path: &str, name: &str) -> Vec<u8> {
+    send(url, path, name).await.error_for_status().unwrap().bytes().await.unwrap().into()
 }
 
 async fn with_ledger<T>(folder: &TempDir, using: impl AsyncFnOnce(&str, LedgerAdmin) -> T) -> T {
@@ -41,11 +45,14 @@ async fn view(url: &str) -> HeadView {
 }
 
 #[tokio::test]
-async fn an_old_journal_replays_and_an_old_guard_contests_under_the_new_rules() {
+async fn an_old_journal_replays_and_a_contest_then_lands_under_the_new_rules() {
     let folder = TempDir::new().unwrap();
     fs::copy(fixture("journal"), folder.path().join("journal")).unwrap();
     let after = with_ledger(&folder, async |url, admin| {
-        assert!(post(url, "view", "view-request").await == fs::read(fixture("view")).unwrap());
+        // Today's view only adds to the end of that release's.
+        let replayed = post(url, "view?version=2", "view-request").await;
+        assert!(replayed.starts_with(&fs::read(fixture("view")).unwrap()));
+        assert_eq!(send(url, "view", "view-request").await.status(), 400);
         let stale = view(url).await.head.unwrap();
         assert!(matches!(stale.phase, Phase::Closed { blocks_left: 1, .. }));
 
