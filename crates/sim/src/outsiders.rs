@@ -92,14 +92,15 @@ impl World {
         (0..self.heads.len()).map(blocks_left).collect()
     }
 
-    /// Outbids a queued `Sync`: with the lowest header that the ledger takes, or else with the same
+    /// Outbids a queued `Sync`: with the lowest header that the ledger takes, or with the same
     /// one, which it then takes back.
     fn squat(&mut self, honest: &Transfer) {
         let Some(same) = synced(honest) else { return };
         let (head, fee) = (self.head_named(same.header.head), honest.body.fee + 1);
         let (model, next) = (&self.heads[head].model, self.number_on_ledger(head) + 1);
         let is_known = next < same.number() && next <= model.saved && !self.may_fork(head);
-        let lower = model.certificates.get(&next).filter(|_| is_known).cloned();
+        let lower =
+            model.certificates.get(&next).filter(|_| is_known && fee % 2 == next % 2).cloned();
         let takes_back = lower.is_none();
         let certificate = lower.unwrap_or_else(|| same.clone());
         let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
