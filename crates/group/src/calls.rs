@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use headwater_format::{Answer, Refusal};
+use headwater_format::{Answer, Flaw, Refusal, Transfer};
 use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket, Tuning};
 use headwater_mutants::mutant;
 
@@ -144,7 +144,7 @@ impl Calls {
             self.open_bytes -= bytes.len();
             let is_unsent = sends == 0 || mutant("refuse-at-the-deadline");
             let answer =
-                if is_unsent { Answer::Refused(Refusal::Stalled) } else { Answer::Unknown };
+                if is_unsent { Answer::Refused(Refusal::Stalled) } else { without_leader(&bytes) };
             answers.push((ticket, answer));
         }
         tell(answers, out);
@@ -242,7 +242,7 @@ impl Calls {
             };
             let may_be_saved = is_turned_away && *sends > 1 && !mutant("refuse-a-resend");
             if may_be_saved && waits_in_vain {
-                *told = Answer::Unknown;
+                *told = without_leader(bytes);
             } else if may_be_saved {
                 if self.retries.is_empty() {
                     self.retry_at_us = out.now_us() + self.retry_gap_us;
@@ -287,6 +287,14 @@ impl Calls {
             self.barriers.remove(0);
             out.pass_on(Effect::Reply { ticket, reply: Reply::Failed(Failure::Behind) });
         }
+    }
+}
+
+/// The answer for bytes that a leader may have taken. Only a transfer can have been saved.
+fn without_leader(bytes: &[u8]) -> Answer {
+    match Transfer::decode_with_id(bytes) {
+        Ok(_) => Answer::Unknown,
+        Err(_) => Answer::for_invalid(Flaw::Undecodable.into()),
     }
 }
 

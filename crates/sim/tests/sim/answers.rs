@@ -89,6 +89,15 @@ fn a_follower_that_is_cut_from_its_leader_says_unknown_of_what_it_passed_on() {
 }
 
 #[test]
+fn bytes_that_are_no_transfer_are_rejected_though_no_leader_answers() -> Verdict {
+    let (mut world, leader, [lonely, _]) = grouped(setup())?;
+    world.inject(Fault::Cut { from: leader, to: lonely })?;
+    let ticket = world.submit(lonely, vec![b"no transfer".to_vec()])[0];
+    assert!(matches!(world.await_outcome(ticket)?, Answer::Rejected(Rejection::Malformed(_))));
+    world.heal_and_finish()
+}
+
+#[test]
 fn a_node_that_was_retired_in_its_absence_gives_up_on_a_pending_transfer() -> Verdict {
     let (mut world, leader, [lonely, other]) = grouped(setup())?;
     let stall = Fault::Pause { node: 0 };
