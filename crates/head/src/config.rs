@@ -31,6 +31,8 @@ pub struct Tuning {
     pub pending_after_ms: u64,
     /// How long a read waits for the barrier before it fails.
     pub read_timeout_ms: u64,
+    /// Work on fewer transfers than this is done on the thread that votes. See `journal/stages.md`.
+    pub inline_transfers: usize,
 }
 
 impl Tuning {
@@ -47,6 +49,7 @@ impl Default for Tuning {
             max_open_transfers: 100_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
+            inline_transfers: 256,
         }
     }
 }

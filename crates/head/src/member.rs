@@ -9,9 +9,8 @@ use headwater_mutants::mutant;
 use headwater_store::Summary;
 
 use crate::config::{Config, Identity, Now};
-use crate::evidence::Evidence;
 use crate::executor::{Executor, StoreUpkeep};
-use crate::intake::Intake;
+use crate::intake::{IntakeStage, Mail};
 use crate::interface::{Effect, Event};
 use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
@@ -30,7 +29,7 @@ pub struct Member {
     out: Outbox,
     life: Lifecycle,
     links: Links,
-    intake: Intake,
+    intake: IntakeStage,
     lanes: Lanes,
     executor: Executor,
     upkeep: StoreUpkeep,
@@ -57,9 +56,9 @@ macro_rules! read_sources {
     ($member:ident) => {
         Sources {
             evidence: evidence!($member),
+            executed: $member.executor.executed(),
             holds: $member.votes.holds().full_set(),
-            pending: &|id| $member.intake.pending(id),
-            skipped: $member.intake.skipped(),
+            promised: $member.intake.promised(),
         }
     };
 }
@@ -77,14 +76,16 @@ mod transitions;
 impl Member {
     /// # Panics
     /// If the head key is not in the manifest.
-    pub fn new(config: Config, summary: Summary, now: Now) -> Self {
+    pub fn new(config: Config, mut summary: Summary, now: Now) -> Self {
         let identity = Arc::new(Identity::new(&config));
         let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key));
         let life = Lifecycle::new(summary.closing);
+        let pending = std::mem::take(&mut summary.pending);
+        let pending = if mutant("forget-pending") { Vec::new() } else { pending };
         let mut member = Self {
             out: Outbox::new(now),
             links: Links::new(identity.clone()),
-            intake: Intake::new(identity.clone()),
+            intake: IntakeStage::new(identity.clone(), pending, now),
             lanes: Lanes::new(identity.clone()),
             executor: Executor::new(identity.clone()),
             upkeep: StoreUpkeep::default(),
@@ -105,10 +106,7 @@ impl Member {
             member.reads.trust_tower();
         }
         summary.repairs.into_iter().for_each(|it| member.out.notify(Notice::LogRepaired(it)));
-        member.intake.set_skipped(summary.skipped);
-        if !mutant("forget-pending") {
-            member.intake.restore(summary.pending, &mut member.lanes, now.mono_us);
-        }
+        member.intake.promised().set_skipped(summary.skipped);
         if summary.is_damaged {
             member.votes.on_data_lost(&member.life, &mut member.out);
         }
@@ -132,14 +130,8 @@ impl Member {
             }
             Event::Receiving { link } => _ = self.links.on_heard(link),
             Event::Submit { transfers, is_within_share } => {
-                let (refusing, evidence) = (self.report().refusing(), evidence!(self));
-                self.intake.on_submit(
-                    transfers,
-                    is_within_share,
-                    refusing,
-                    evidence,
-                    &mut self.out,
-                );
+                let refusing = self.report().refusing();
+                self.intake.post(Mail::Submitted { transfers, is_within_share, refusing });
             }
             Event::Request { ticket, request } => self.on_request(ticket, request),
             Event::Ledger(sighting) => {
@@ -172,8 +164,9 @@ impl Member {
         }
         self.recover();
         self.tend_links();
-        self.intake.advance(&mut self.lanes, &self.links, &mut self.out);
+        self.run_intake();
         self.seal();
+        self.lanes.stream_if_due(&self.links, &mut self.out);
         self.execute();
         self.vote();
         self.settle();
@@ -201,7 +194,6 @@ impl Member {
     fn check_invariants(&self) {
         self.out.check_invariants();
         self.links.check_invariants();
-        self.intake.check_invariants();
         self.lanes.parts().check_invariants();
         self.votes.check_invariants();
         self.ledger.check_invariants();

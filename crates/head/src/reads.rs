@@ -7,21 +7,23 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use headwater_format::{Answer, Hold, Rejection, TransferId};
 use headwater_mutants::mutant;
-use headwater_store::Skipped;
 
 use crate::barrier::Barrier;
 use crate::config::Identity;
 use crate::evidence::Evidence;
+use crate::intake::Promised;
 use crate::jobs::Task;
+use crate::jobs::state::read_cost;
 use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
 
 const MAX_WAITING_READS: usize = 8_192;
+/// Rounds wait while a job reads the state, so it reads about this many records at most.
+const RECORDS_PER_JOB: usize = 4_000;
 
 struct Read {
     ticket: Ticket,
@@ -46,11 +48,9 @@ impl Read {
 #[derive(Clone, Copy)]
 pub(crate) struct Sources<'a> {
     pub evidence: Evidence<'a>,
+    pub executed: u64,
     pub holds: &'a [Hold],
-    /// The bytes of a transfer that has been answered `pending`.
-    pub pending: &'a dyn Fn(&TransferId) -> Option<Bytes>,
-    /// Those that were, until a saved round skipped them.
-    pub skipped: &'a Skipped,
+    pub promised: &'a Promised,
 }
 
 pub(crate) struct Reads {
@@ -62,6 +62,8 @@ pub(crate) struct Reads {
     /// An earlier process sealed this round, and so may have signed it.
     floor: u64,
     barrier: Barrier,
+    /// While a job reads the state, whether what it finds will count.
+    is_reading_counted: Option<bool>,
     /// Operators' requests, whose replies wait for a record to be durable.
     acceptances: Vec<(Ticket, LogPosition)>,
 }
@@ -75,6 +77,7 @@ impl Reads {
             looking_up: BTreeMap::new(),
             lookups_made: 0,
             floor: 0,
+            is_reading_counted: None,
             acceptances: Vec::new(),
         }
     }
@@ -113,6 +116,7 @@ impl Reads {
     }
 
     pub fn forget_values(&mut self) {
+        self.is_reading_counted = self.is_reading_counted.and(Some(false));
         self.waiting.iter_mut().for_each(|read| read.value = None);
     }
 
@@ -144,11 +148,9 @@ impl Reads {
         for (ticket, _) in self.acceptances.extract_if(.., is_done).collect::<Vec<_>>() {
             out.reply(ticket, Reply::Accepted);
         }
-        let Evidence { executor, horizon, .. } = from.evidence;
-        if horizon.settled || (is_caught_up && executor.executed() >= self.floor) {
-            for read in self.waiting.iter_mut().rev().take_while(|it| it.value.is_none()) {
-                read.value = executor.read(&read.request).map(|it| (executor.executed(), it));
-            }
+        let horizon = from.evidence.horizon;
+        if horizon.settled || (is_caught_up && from.executed >= self.floor) {
+            self.evaluate(from, out);
         }
         if horizon.settled || mutant("read-without-peer") {
             self.barrier.on_vouched(u64::MAX);
@@ -170,6 +172,35 @@ impl Reads {
         }
     }
 
+    fn evaluate(&mut self, from: Sources, out: &mut Outbox) {
+        let Some(state) = from.evidence.state else { return };
+        let (mut requests, mut records) = (Vec::new(), 0);
+        for read in self.waiting.iter_mut().filter(|read| read.value.is_none()) {
+            match read_cost(&read.request) {
+                0 => read.value = Some((from.executed, ReadValue::Barrier)),
+                cost if records < RECORDS_PER_JOB && self.is_reading_counted.is_none() => {
+                    records += cost;
+                    requests.push((read.ticket, read.request.clone()));
+                }
+                _ => {}
+            }
+        }
+        if !requests.is_empty() {
+            self.is_reading_counted = Some(true);
+            out.run(Task::Read { state: state.clone(), requests });
+        }
+    }
+
+    pub fn on_evaluated(&mut self, round: u64, values: Vec<(Ticket, ReadValue)>, is_settled: bool) {
+        // The floor may have risen since the job began.
+        if self.is_reading_counted.take() == Some(true) && (round >= self.floor || is_settled) {
+            let mut values: BTreeMap<_, _> = values.into_iter().collect();
+            for read in self.waiting.iter_mut().filter(|read| read.value.is_none()) {
+                read.value = values.remove(&read.ticket).map(|value| (round, value));
+            }
+        }
+    }
+
     /// Gives up on the reads that have waited too long, and returns their tickets.
     pub fn take_overdue(&mut self, out: &mut Outbox) -> Vec<Ticket> {
         let timeout_us = self.identity.tuning.read_timeout_ms.saturating_mul(1000);
@@ -187,10 +218,8 @@ impl Reads {
 
     fn look_up(&mut self, read: Read, id: TransferId, from: Sources, out: &mut Outbox) {
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
-        let (bytes, skipped) = match ((from.pending)(&id), from.skipped.get(&id)) {
-            (None, Some(it)) => (Some(Bytes::copy_from_slice(&it.bytes)), Some(it.reason)),
-            (pending, _) => (pending, None),
-        };
+        let (bytes, skipped) = from.promised.find(&id).unzip();
+        let skipped = skipped.flatten();
         let lookup = Lookup { id, bytes, skipped, at: from.evidence.horizon, holds };
         self.lookups_made += 1;
         self.looking_up.insert(self.lookups_made, read);
@@ -212,7 +241,7 @@ impl Reads {
                 return out.reply(read.ticket, Reply::Failed(Failure::Disk(error.to_string())));
             }
         };
-        let pending = read.transfer().and_then(|id| (from.pending)(&id));
+        let pending = read.transfer().and_then(|id| from.promised.pending(&id));
         let answer = match answer {
             _ if answer.is_final() => answer,
             _ if pending.is_some() && !from.evidence.horizon.settled => Answer::Pending,

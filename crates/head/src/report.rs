@@ -6,7 +6,7 @@ use headwater_format::{Phase as LedgerPhase, Refusal};
 
 use crate::config::Identity;
 use crate::executor::Executor;
-use crate::intake::{Intake, Refusing};
+use crate::intake::{IntakeStage, Refusing};
 use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
@@ -24,7 +24,7 @@ pub(crate) struct Report<'a> {
     pub out: &'a Outbox,
     pub life: &'a Lifecycle,
     pub links: &'a Links,
-    pub intake: &'a Intake,
+    pub intake: &'a IntakeStage,
     pub lanes: &'a Lanes,
     pub executor: &'a Executor,
     pub filling: &'a Filling,

@@ -259,6 +259,8 @@ impl Driver {
             Effect::Run(job) => match job.kind() {
                 JobKind::Quick => self.quick_jobs.push(job),
                 JobKind::Compute => outlets.run_on(&outlets.pools.compute, job),
+                JobKind::Execute => outlets.run_on(&outlets.pools.execute, job),
+                JobKind::Intake => outlets.run_on(&outlets.pools.intake, job),
                 JobKind::Disk => outlets.run_on(&outlets.pools.disk, job),
                 JobKind::ClientDisk => outlets.run_on(&outlets.pools.client_disk, job),
                 JobKind::PeerDisk => outlets.run_on(&outlets.pools.peer_disk, job),

@@ -16,6 +16,9 @@ pub struct Threads {
     /// Links, the client API and the ledger's follower.
     network: Runtime,
     compute: Runtime,
+    /// One thread each, so that neither queues behind signatures, and its data stays in one cache.
+    execute: Runtime,
+    intake: Runtime,
     /// Apart, so that neither clients nor peers can keep the head's own disk work waiting.
     disk: Runtime,
     client_disk: Runtime,
@@ -26,6 +29,8 @@ pub struct Threads {
 #[derive(Clone)]
 pub struct Pools {
     pub compute: Handle,
+    pub execute: Handle,
+    pub intake: Handle,
     pub disk: Handle,
     pub client_disk: Handle,
     pub peer_disk: Handle,
@@ -42,6 +47,8 @@ impl Threads {
         Ok(Self {
             network: build(network, "network", BLOCKING_THREADS)?,
             compute: build(Builder::new_current_thread(), "compute", cores)?,
+            execute: build(Builder::new_current_thread(), "execute", 1)?,
+            intake: build(Builder::new_current_thread(), "intake", 1)?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
             client_disk: build(Builder::new_current_thread(), "client-disk", cores.div_ceil(2))?,
             peer_disk: build(Builder::new_current_thread(), "peer-disk", DISK_THREADS)?,
@@ -51,6 +58,8 @@ impl Threads {
     pub fn pools(&self) -> Pools {
         Pools {
             compute: self.compute.handle().clone(),
+            execute: self.execute.handle().clone(),
+            intake: self.intake.handle().clone(),
             disk: self.disk.handle().clone(),
             client_disk: self.client_disk.handle().clone(),
             peer_disk: self.peer_disk.handle().clone(),
@@ -65,9 +74,17 @@ impl Threads {
         } else {
             self.network.block_on(main)
         };
-        [self.network, self.compute, self.disk, self.client_disk, self.peer_disk]
-            .into_iter()
-            .for_each(Runtime::shutdown_background);
+        [
+            self.network,
+            self.compute,
+            self.execute,
+            self.intake,
+            self.disk,
+            self.client_disk,
+            self.peer_disk,
+        ]
+        .into_iter()
+        .for_each(Runtime::shutdown_background);
         result
     }
 }

@@ -63,7 +63,8 @@ impl World {
                 self.deliver(node, Event::Done(done));
             }
             Effect::Run(job) => {
-                let is_disk = job.kind() != JobKind::Compute;
+                let is_disk =
+                    !matches!(job.kind(), JobKind::Compute | JobKind::Execute | JobKind::Intake);
                 let delay_us =
                     if is_disk { self.disk_delay_us(node) } else { self.latency_us(JOB_US) };
                 self.schedule(node, delay_us, Task::Run(job));

@@ -126,7 +126,11 @@ impl Setup {
                 ..usual.ledger
             },
             store: StoreConfig { history_bytes, segment_bytes: history_bytes / 16 },
-            tuning: Tuning { max_open_transfers: dice.one_of(&[6, 1000, 1000]), ..usual.tuning },
+            tuning: Tuning {
+                max_open_transfers: dice.one_of(&[6, 1000, 1000]),
+                inline_transfers: dice.one_of(&[0, 0, 2, 256]),
+                ..usual.tuning
+            },
             delay_us: 50 + dice.up_to(20_000),
             hiccup_us: dice.up_to(50_000),
             sync_us: 50 + dice.up_to(5_000),

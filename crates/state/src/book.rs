@@ -20,6 +20,9 @@ use crate::owner_tree::OwnerTree;
 use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OwnerRecord};
 use crate::table::Table;
 
+/// How many entries have each [`Charge`].
+pub type Charges = [u64; MAX_MEMBERS + 1];
+
 /// Sums wrap. A transfer's outputs are added before its inputs are taken, which keeps the payer's
 /// records in place, and so a sum may pass 64 bits in between. Between transfers none can, because
 /// the head's balance on the main ledger fits.
@@ -34,8 +37,7 @@ pub struct Book {
     tree: OwnerTree,
     /// Slots of the other owners whose totals this round has changed, each with a change.
     touched: Vec<(u32, u64)>,
-    /// How many entries have each [`Charge`].
-    charges: [u64; MAX_MEMBERS + 1],
+    charges: Charges,
     frozen: Option<Frozen>,
     hasher: KeyHasher,
 }
@@ -92,8 +94,8 @@ impl Book {
         self.entries.len().into()
     }
 
-    pub fn charged_to(&self, lane: usize) -> u64 {
-        self.charges[Charge::to(lane).0 as usize]
+    pub fn charges(&self) -> &Charges {
+        &self.charges
     }
 
     pub fn charge_of(&self, slot: u32) -> Charge {

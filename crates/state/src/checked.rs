@@ -48,6 +48,11 @@ impl Checked {
         self.sound().ok().map(|sound| &sound.transfer)
     }
 
+    /// Empty if it has a fault.
+    pub(crate) fn inputs(&self) -> &[EntryId] {
+        self.transfer().map_or(&[], |transfer| &transfer.body.inputs)
+    }
+
     pub(crate) fn sound(&self) -> Result<&Sound, Invalid> {
         match &self.outcome {
             Outcome::Sound(sound) => Ok(sound),

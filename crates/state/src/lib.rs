@@ -4,6 +4,7 @@
 
 mod book;
 mod checked;
+mod excerpt;
 mod funding;
 mod image;
 mod index;
@@ -21,6 +22,7 @@ use headwater_format::{Address, DepositId, Entry, EntryId, Header, Manifest, Pag
 
 use crate::book::Book;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
+pub use crate::excerpt::Excerpt;
 use crate::funding::Funding;
 use crate::image::Frozen;
 pub use crate::own_lane::{Objection, OwnLane};

@@ -5,7 +5,7 @@ use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{Entry, EntryId, Invalid, Transfer, TransferId, check_spend};
 use headwater_mutants::mutant;
 
-use crate::{Checked, Room, State};
+use crate::{Checked, Excerpt, Room};
 
 /// What the transfers in a member's own lane will do, until they are executed.
 pub struct OwnLane {
@@ -36,39 +36,48 @@ impl OwnLane {
 
     /// Whether the transfer would be applied after those in the lane, if no other lane had any.
     ///
-    /// `final_height` is the member's own. An idle head's height lags behind it, so the transfer
+    /// It has place `index` in the `excerpt`. `final_height` is the member's own. An idle head's height lags behind it, so the transfer
     /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
-    pub fn judge(&self, state: &State, one: &Checked, final_height: u64) -> Result<(), Objection> {
+    pub fn judge(
+        &self,
+        excerpt: &Excerpt,
+        index: usize,
+        one: &Checked,
+        final_height: u64,
+    ) -> Result<(), Objection> {
         let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
         if let Some(&rival) = transfer.body.inputs.iter().find_map(|id| self.spent.get(id)) {
             return Err(Objection::Rival(rival));
         }
-        self.check(state, transfer, final_height).map_err(|objection| match objection {
+        let inputs = excerpt.inputs_of(index);
+        let is_unknown = || inputs.iter().all(Option::is_none) && !mutant("reject-by-own-outputs");
+        self.check(excerpt, inputs, transfer, final_height).map_err(|objection| match objection {
             // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
-            Objection::Invalid(_) if !has_input_in(state, transfer) => {
-                Objection::Invalid(Invalid::InputMissing)
-            }
+            Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
             objection => objection,
         })
     }
 
     fn check(
         &self,
-        state: &State,
+        excerpt: &Excerpt,
+        inputs: &[Option<Entry>],
         transfer: &Transfer,
         final_height: u64,
     ) -> Result<(), Objection> {
         let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
-        let find = |id: &EntryId| state.entry(id).or_else(|| self.made.get(id).copied());
-        check_spend(transfer, soonest.max(state.header.ledger_height), find)
+        let mut inputs = inputs.iter();
+        let find = |id: &EntryId| inputs.next()?.or_else(|| self.made.get(id).copied());
+        check_spend(transfer, soonest.max(excerpt.header().ledger_height), find)
             .map_err(Objection::Invalid)?;
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
             return Err(Objection::Late);
         }
         let needed = Room::needed_by(transfer);
-        state.check_room(self.member, self.room, needed).map_err(|reason| {
-            match state.has_room(self.member, needed) {
+        let rooms = excerpt.rooms();
+        rooms.check(self.member, self.room, needed).map_err(|reason| {
+            match rooms.check(self.member, Room::default(), needed).is_ok() {
                 true => Objection::Crowded(reason),
                 false => Objection::Invalid(reason),
             }
@@ -96,9 +105,4 @@ impl OwnLane {
         sound.output_ids.iter().for_each(|id| _ = self.made.remove(id));
         self.room -= Room::needed_by(&sound.transfer);
     }
-}
-
-fn has_input_in(state: &State, transfer: &Transfer) -> bool {
-    transfer.body.inputs.iter().any(|id| state.entry(id).is_some())
-        || mutant("reject-by-own-outputs")
 }

@@ -11,6 +11,8 @@ use headwater_format::limits::{FINALITY_BLOCKS, MAX_UNPAID};
 use headwater_format::{Header, Invalid, Transfer};
 
 use crate::State;
+use crate::book::Charges;
+use crate::records::Charge;
 
 /// The lanes' slices together are one part in this many of `max_entries`.
 const ENTRY_SLICES_ARE_ONE_IN: u64 = 16;
@@ -88,20 +90,44 @@ impl WithdrawalLanes {
     }
 }
 
+/// Who uses how much room, after some round.
+#[derive(Clone, Copy)]
+pub(crate) struct Rooms<'a> {
+    pub header: &'a Header,
+    pub max_entries: u64,
+    pub entry_count: u64,
+    pub charges: &'a Charges,
+    pub withdrawal_lanes: &'a WithdrawalLanes,
+    pub unpaid: usize,
+}
+
 impl State {
     /// The unspent entries and the unpaid withdrawals that are charged to this member's lane.
     pub fn room_used_by(&self, lane: usize) -> Room {
         let withdrawals = self.withdrawal_lanes.count(lane, |it| it.is_unpaid(&self.header));
-        Room { entries: self.book.charged_to(lane), withdrawals }
+        Room { entries: self.rooms().charged_to(lane), withdrawals }
     }
 
     /// Whether a transfer in this member's lane could take so much room now.
     pub fn has_room(&self, lane: usize, needed: Room) -> bool {
-        self.check_room(lane, Room::default(), needed).is_ok()
+        self.rooms().check(lane, Room::default(), needed).is_ok()
     }
 
+    pub(crate) fn rooms(&self) -> Rooms<'_> {
+        Rooms {
+            header: &self.header,
+            max_entries: self.max_entries,
+            entry_count: self.entry_count(),
+            charges: self.book.charges(),
+            withdrawal_lanes: &self.withdrawal_lanes,
+            unpaid: self.funding.unpaid().len(),
+        }
+    }
+}
+
+impl Rooms<'_> {
     /// `ahead` is what the lane's earlier transfers will have taken by then.
-    pub(crate) fn check_room(&self, lane: usize, ahead: Room, needed: Room) -> Result<(), Invalid> {
+    pub fn check(&self, lane: usize, ahead: Room, needed: Room) -> Result<(), Invalid> {
         let Room { entries, withdrawals } = needed;
         if withdrawals > 0 && !self.can_withdraw(lane, ahead.withdrawals, withdrawals) {
             return Err(Invalid::UnpaidListFull);
@@ -113,14 +139,18 @@ impl State {
     }
 
     /// Version 1 rounds give the room to whoever comes first.
-    pub(crate) fn check_unshared_room(&self, needed: Room) -> Result<(), Invalid> {
+    pub fn check_unshared(&self, needed: Room) -> Result<(), Invalid> {
         if needed.withdrawals > self.free_unpaid_places() {
             return Err(Invalid::UnpaidListFull);
         }
-        if needed.entries > self.max_entries.saturating_sub(self.entry_count()) {
+        if needed.entries > self.max_entries.saturating_sub(self.entry_count) {
             return Err(Invalid::TooManyEntries);
         }
         Ok(())
+    }
+
+    fn charged_to(&self, lane: usize) -> u64 {
+        self.charges[Charge::to(lane).0 as usize]
     }
 
     fn lanes(&self) -> usize {
@@ -132,24 +162,24 @@ impl State {
     }
 
     fn free_unpaid_places(&self) -> u64 {
-        MAX_UNPAID.saturating_sub(self.funding.unpaid().len()) as u64
+        MAX_UNPAID.saturating_sub(self.unpaid) as u64
     }
 
     fn can_add_entries(&self, lane: usize, added: u64) -> bool {
         let slice = self.max_entries / (ENTRY_SLICES_ARE_ONE_IN * self.lanes() as u64);
-        let beyond_slice = (self.book.charged_to(lane) + added).saturating_sub(slice);
+        let beyond_slice = (self.charged_to(lane) + added).saturating_sub(slice);
         // Even past `max_entries`: deposits and version 1 rounds can fill a head, and no lane
         // answers for those.
         if beyond_slice == 0 {
             return true;
         }
-        let unused = |other| slice.saturating_sub(self.book.charged_to(other));
-        let taken = self.entry_count() + added + self.other_lanes(lane).map(unused).sum::<u64>();
+        let unused = |other| slice.saturating_sub(self.charged_to(other));
+        let taken = self.entry_count + added + self.other_lanes(lane).map(unused).sum::<u64>();
         beyond_slice <= ENTRIES_PER_FREE_ENTRY * self.max_entries.saturating_sub(taken)
     }
 
     fn can_withdraw(&self, lane: usize, ahead: u64, count: u64) -> bool {
-        let (lanes, header) = (&self.withdrawal_lanes, &self.header);
+        let (lanes, header) = (self.withdrawal_lanes, self.header);
         let share = (MAX_UNPAID / self.lanes()) as u64;
         let slice = share / UNPAID_SLICES_ARE_ONE_IN;
         let unpaid = |lane| lanes.count(lane, |it| it.is_unpaid(header));

@@ -11,7 +11,7 @@ use crate::records::Charge;
 use crate::{Room, State};
 
 /// Transfers whose memory is requested together, before any of them runs.
-const PREFETCH_TRANSFERS: usize = 64;
+pub(crate) const PREFETCH_TRANSFERS: usize = 64;
 
 impl State {
     /// Runs the next round, whatever its members put in it.
@@ -127,8 +127,8 @@ impl State {
         })?;
         let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
         match is_shared {
-            true => self.check_room(lane, Room::default(), needed)?,
-            false => self.check_unshared_room(needed)?,
+            true => self.rooms().check(lane, Room::default(), needed)?,
+            false => self.rooms().check_unshared(needed)?,
         }
         let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
         for (index, (id, output)) in sound.staying().enumerate() {

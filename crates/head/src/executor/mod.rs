@@ -1,6 +1,7 @@
-//! The head's state. Nothing else runs rounds on it, reads it or writes it to checkpoints.
+//! The head's state, and the stage that runs rounds on it. Nothing else changes it.
 //!
-//! Invariant: every round that the state has run has been handed to the log, in order.
+//! Invariant: every round that the view shows has been handed to the log, in order. The state
+//! itself is at most one round further.
 
 mod checkpoints;
 mod turns;
@@ -11,9 +12,10 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, Entry, EntryId, HeadEvent, Header, Page, Part, Round};
-use headwater_state::{Checked, Objection, OwnLane, Room, State};
+use headwater_format::{CheckpointRef, HeadEvent, Header, Page, Part};
+use headwater_state::{Checked, State};
 use headwater_store::Record;
+use parking_lot::RwLock;
 
 use self::checkpoints::CheckpointWriter;
 pub(crate) use self::turns::DiskTurns;
@@ -21,10 +23,15 @@ pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
 use crate::jobs::Task;
 use crate::jobs::load::Executed;
+use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::outbox::{LogPosition, Outbox};
-use crate::request::{ReadValue, Request};
 
-const MAX_PAGE_ITEMS: usize = 1_000;
+struct Loaded {
+    state: SharedState,
+    view: View,
+    /// A job has the round after the view's.
+    is_running: bool,
+}
 
 enum Slot {
     /// To be loaded up to this round, once the log has caught up.
@@ -38,18 +45,21 @@ enum Slot {
     },
     /// The log cannot rebuild the state that is needed.
     Lost,
-    Ready(Box<State>),
+    Ready(Box<Loaded>),
 }
 
 pub(crate) struct Executor {
     identity: Arc<Identity>,
     slot: Slot,
+    /// Tells what ran on this state from what ran on one that has been dropped.
+    loads: u64,
     checkpoints: CheckpointWriter,
 }
 
 impl Executor {
     pub fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, slot: Slot::Wanted { through: u64::MAX }, checkpoints: Default::default() }
+        let slot = Slot::Wanted { through: u64::MAX };
+        Self { identity, slot, loads: 0, checkpoints: Default::default() }
     }
 
     /// Drops the state, to build it anew from the disk without the rounds above `through`.
@@ -83,25 +93,41 @@ impl Executor {
     }
 
     pub fn install(&mut self, state: State, on_disk: Vec<CheckpointRef>) {
-        self.slot = Slot::Ready(Box::new(state));
+        let (view, state) = (View::of(&state), Arc::new(RwLock::new(state)));
+        self.slot = Slot::Ready(Box::new(Loaded { state, view, is_running: false }));
+        self.loads += 1;
         self.checkpoints.on_loaded(on_disk);
     }
 
-    /// Runs the next round, and logs it.
-    pub fn execute(
-        &mut self,
-        parts: Vec<Part>,
-        events: Vec<HeadEvent>,
-        checked: &[&Checked],
-        out: &mut Outbox,
-    ) -> (Executed, LogPosition) {
-        let executed = self.run(|state| state.execute(parts, events, checked));
-        let logged_at = out.append(Record::Round(executed.round.clone()));
-        (executed, logged_at)
+    /// Starts the next round. A small one runs at once, as the trip to another thread would take
+    /// longer. Either way the result goes to [`Self::on_ran`].
+    pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
+        let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
+        assert!(!std::mem::replace(&mut loaded.is_running, true), "rounds run one at a time");
+        if round.transfers() < self.identity.tuning.inline_transfers
+            && let Some(mut state) = loaded.state.try_write()
+        {
+            return Some(round.run(&mut state, certified));
+        }
+        out.run(Task::Execute { load: self.loads, state: loaded.state.clone(), round, certified });
+        None
     }
 
-    /// As [`Self::execute`], for a round that should give `expected`. If it does not, nothing is
-    /// logged, and the state must be loaded again.
+    /// Whether the state that a job was handed in that `load` still stands.
+    pub fn is_current(&self, load: u64) -> bool {
+        load == self.loads && self.is_loaded()
+    }
+
+    /// Logs the round that was running.
+    pub fn on_ran(&mut self, executed: &Executed, view: View, out: &mut Outbox) -> LogPosition {
+        let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
+        assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
+        (loaded.view, loaded.is_running) = (view, false);
+        out.append(Record::Round(executed.round.clone()))
+    }
+
+    /// Runs and logs a certified round, which should give `expected`. If it does not, nothing is
+    /// logged, and the state must be loaded again. Only a member that cannot vote replays.
     pub fn replay(
         &mut self,
         parts: Vec<Part>,
@@ -110,34 +136,44 @@ impl Executor {
         expected: &Header,
         out: &mut Outbox,
     ) -> Option<(Executed, LogPosition)> {
-        let executed =
-            Some(self.run(|state| state.execute_again(parts, events, checked, expected)));
-        let executed = executed.filter(|it| it.round.header == *expected)?;
-        let logged_at = out.append(Record::Round(executed.round.clone()));
+        assert!(self.is_idle(), "rounds run one at a time");
+        let mut state = self.state()?.write();
+        let round = Some(state.execute_again(parts, events, checked, expected));
+        let round = round.filter(|round| round.header == *expected)?;
+        let (executed, view) = (Executed::new(Arc::new(round), &state), View::of(&state));
+        drop(state);
+        let logged_at = self.on_ran(&executed, view, out);
         Some((executed, logged_at))
     }
 
-    fn run(&mut self, execute: impl FnOnce(&mut State) -> Round) -> Executed {
-        let Slot::Ready(state) = &mut self.slot else { panic!("rounds run on a loaded state") };
-        let round = execute(state);
-        self.checkpoints.on_executed(round.results.ids.len());
-        Executed::new(Arc::new(round), state)
-    }
-
-    fn state(&self) -> Option<&State> {
+    fn loaded(&self) -> Option<&Loaded> {
         match &self.slot {
-            Slot::Ready(state) => Some(state),
+            Slot::Ready(loaded) => Some(loaded),
             _ => None,
         }
     }
 
+    /// Taking its lock may mean waiting for a round, so the thread that votes leaves that to jobs.
+    pub fn state(&self) -> Option<&SharedState> {
+        self.loaded().map(|loaded| &loaded.state)
+    }
+
     /// Of the newest executed round. None while the state is being loaded.
     pub fn header(&self) -> Option<&Header> {
-        self.state().map(State::header)
+        self.loaded().map(|loaded| &loaded.view.header)
+    }
+
+    /// Whether the state may be a round past [`Self::header`].
+    pub fn is_running(&self) -> bool {
+        self.loaded().is_some_and(|loaded| loaded.is_running)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.loaded().is_some_and(|loaded| !loaded.is_running)
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.state().is_some()
+        self.loaded().is_some()
     }
 
     /// The number of the newest executed round.
@@ -146,79 +182,32 @@ impl Executor {
     }
 
     pub fn entry_count(&self) -> u64 {
-        self.state().map_or(0, State::entry_count)
+        self.loaded().map_or(0, |loaded| loaded.view.entry_count)
     }
 
     /// Empty while the state is being loaded.
     pub fn lane_rooms(&self) -> Vec<LaneRoom> {
-        let Some(state) = self.state() else { return Vec::new() };
-        let room = |member| {
-            let Room { entries, withdrawals } = state.room_used_by(member);
-            let can_add_entry = state.has_room(member, Room { entries: 1, withdrawals: 0 });
-            let can_withdraw = state.has_room(member, Room { entries: 0, withdrawals: 1 });
-            LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw }
-        };
-        (0..self.identity.members()).map(room).collect()
+        self.loaded().map(|loaded| loaded.view.rooms.clone()).unwrap_or_default()
     }
 
-    /// The entry with this id, if it is known to be unspent.
-    pub fn entry(&self, id: &EntryId) -> Option<Entry> {
-        self.state()?.entry(id)
-    }
-
-    /// Whether a transfer would be applied after those in `lane`. None with no state.
-    pub fn judge(
+    /// Lends the pages of `header`, by their index. A head that closed in mid-round settles below
+    /// the state, which must not go back until the `Settle` is final.
+    pub fn with_pages(
         &self,
-        lane: &OwnLane,
-        checked: &Checked,
-        final_height: u64,
-    ) -> Option<Result<(), Objection>> {
-        self.state().map(|state| lane.judge(state, checked, final_height))
-    }
-
-    /// What the newest executed round says to `request`.
-    pub fn read(&self, request: &Request) -> Option<ReadValue> {
-        let (state, page_size) = (self.state()?, |limit: usize| limit.clamp(1, MAX_PAGE_ITEMS));
-        Some(match *request {
-            Request::Balance { address } => {
-                let (amount, entries) = state.balance(&address);
-                ReadValue::Balance { amount, entries }
-            }
-            Request::OwnerTotal { owner } => ReadValue::OwnerTotal(state.owner_total(&owner)),
-            Request::Accounts { owner, after, limit } => {
-                let (accounts, next) = state.accounts(&owner, after, page_size(limit));
-                ReadValue::Accounts { accounts, next }
-            }
-            Request::Entries { address, after, limit } => {
-                let (entries, next) = state.entries(&address, after, page_size(limit));
-                ReadValue::Entries { entries, next }
-            }
-            Request::Holders { ref entries } => ReadValue::Holders(
-                entries.iter().map(|id| Some(state.entry(id)?.address)).collect(),
-            ),
-            Request::Page { owner } => ReadValue::Page(state.page_of(&owner)),
-            _ => ReadValue::Barrier,
-        })
-    }
-
-    /// The pages of `header`, by their index. A head that closed in mid-round settles below the
-    /// state, which must not go back until the `Settle` is final.
-    pub fn pages_of<'a>(&'a self, header: Option<&'a Header>) -> impl Fn(u64) -> Option<Page> {
-        let earlier = LazyCell::new(move || self.state()?.earlier_pages(header?.number));
-        move |index| match self.state()? {
+        header: Option<&Header>,
+        use_pages: impl FnOnce(&dyn Fn(u64) -> Option<Page>),
+    ) {
+        // Pages are asked for only once the head has settled.
+        let state = LazyCell::new(|| self.state().map(|state| state.read()));
+        let earlier = LazyCell::new(|| state.as_ref()?.earlier_pages(header?.number));
+        use_pages(&|index| match state.as_ref()? {
             state if Some(state.header()) == header => state.page(index),
             _ => earlier.as_ref()?.page(index),
-        }
-    }
-
-    pub fn forget_pages_below(&mut self, number: u64) {
-        if let Slot::Ready(state) = &mut self.slot {
-            state.forget_pages_below(number);
-        }
+        });
     }
 
     pub fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
-        self.checkpoints.find(self.state()?.pending_checkpoint()?)
+        self.checkpoints.find(self.loaded()?.view.pending_checkpoint?)
     }
 
     pub fn is_writing_checkpoint(&self) -> bool {
@@ -233,8 +222,12 @@ impl Executor {
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        if let Slot::Ready(state) = &mut self.slot {
-            self.checkpoints.write_more(state, may_write, is_log_over_limit, turns, out);
+        if let Slot::Ready(loaded) = &mut self.slot {
+            let Loaded { state, view, .. } = &mut **loaded;
+            self.checkpoints.follow(state, &mut view.image);
+            if let Some(image) = view.image.filter(|image| may_write(image.number, out)) {
+                self.checkpoints.write_more(state, image, is_log_over_limit, turns, out);
+            }
         }
     }
 

@@ -3,39 +3,35 @@
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
 mod outcomes;
+mod promised;
 mod queue;
 mod resends;
 mod screen;
+mod stage;
 mod verdicts;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Answer, Chunk, Invalid, Refusal, TransferId};
-use headwater_state::Checked;
-use headwater_store::Skipped;
+use headwater_format::{Answer, Chunk, Invalid, Refusal};
 
 use self::outcomes::Outcomes;
+pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
 use self::resends::Resends;
 use self::screen::{Candidate, Screen, Screened};
+pub(crate) use self::stage::{IntakeStage, Mail, Progress, Turn, TurnTaken};
 use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{Lanes, MAX_OPEN_WEIGHT, Ran};
-use crate::links::Links;
+use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
 /// A client that keeps within its share may go this far past the limits, which others have filled.
 const SHARE_HEADROOM: usize = 2;
-/// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
-const STREAMS_PER_ROUND: usize = 8;
-/// A round can last a few ticks, and streaming within it would only add small messages.
-const OVERDUE_TICKS: u64 = 8;
 
 /// What a transfer is told if it is not taken.
 #[derive(Clone, Copy)]
@@ -52,83 +48,43 @@ struct Replies {
 }
 
 /// A transfer passes through these in order.
-pub(crate) struct Intake {
+struct Intake {
     identity: Arc<Identity>,
     queue: CheckQueue,
     resends: Resends,
     screen: Screen,
-    /// Not yet packed into chunks.
-    ready: Vec<Candidate>,
-    ready_weight: usize,
-    ready_since_us: u64,
     outcomes: Outcomes,
     verdicts: Verdicts,
 }
 
 impl Intake {
-    pub fn new(identity: Arc<Identity>) -> Self {
+    fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now_us: u64) -> Self {
+        let mut outcomes = Outcomes::default();
+        restored.into_iter().for_each(|chunk| outcomes.restore(chunk, now_us));
         Self {
             queue: CheckQueue::default(),
             resends: Resends::default(),
             screen: Screen::new(identity.me),
-            ready: Vec::new(),
-            ready_weight: 0,
-            ready_since_us: 0,
-            outcomes: Outcomes::default(),
+            outcomes,
             verdicts: Verdicts::default(),
             identity,
         }
     }
 
     /// This member's clients' transfers that have no outcome yet.
-    pub fn open_transfers(&self) -> usize {
+    fn open_transfers(&self) -> usize {
         let before_lane =
             self.queue.transfers() + self.resends.transfers() + self.screen.transfers();
-        before_lane + self.ready.len() + self.outcomes.transfers() + self.verdicts.transfers()
-    }
-
-    fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
-    }
-
-    pub fn wants_round(&self) -> bool {
-        self.has_ready() || self.screen.wants_round()
-    }
-
-    pub fn on_sealed(&mut self, round: u64) {
-        self.screen.on_sealed(round);
-    }
-
-    pub fn oldest_us(&self) -> Option<u64> {
-        self.outcomes.oldest_us()
-    }
-
-    /// The bytes of a transfer that has been answered `pending`.
-    pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
-        self.outcomes.pending(id)
-    }
-
-    /// Those that were `pending`, and were then skipped.
-    pub fn skipped(&self) -> &Skipped {
-        &self.outcomes.skipped
-    }
-
-    pub fn set_skipped(&mut self, skipped: Skipped) {
-        self.outcomes.skipped = skipped;
-    }
-
-    /// Offers again what an earlier process answered `pending`.
-    pub fn restore(&mut self, pending: Vec<Chunk>, lanes: &mut Lanes, now_us: u64) {
-        pending.into_iter().for_each(|chunk| self.outcomes.restore(chunk, lanes, now_us));
+        before_lane + self.outcomes.transfers() + self.verdicts.transfers()
     }
 
     /// Fills this member's lane again, after it has been cleared.
-    pub fn offer_again(&mut self, lanes: &mut Lanes) {
-        self.outcomes.offer_again(lanes);
-        self.screen.start_afresh(self.ready.iter().map(|candidate| &candidate.checked));
+    fn offer_again(&mut self) {
+        self.outcomes.offer_again();
+        self.screen.start_afresh();
     }
 
-    pub fn on_submit(
+    fn on_submit(
         &mut self,
         transfers: Vec<Submission>,
         is_within_share: bool,
@@ -156,8 +112,7 @@ impl Intake {
         let (open, headroom) =
             (self.open_transfers(), if is_within_share { SHARE_HEADROOM } else { 1 });
         let before_lane = self.queue.weight() + self.screen.weight();
-        let weight =
-            before_lane + self.ready_weight + self.outcomes.weight() + self.verdicts.weight();
+        let weight = before_lane + self.outcomes.weight() + self.verdicts.weight();
         open / headroom >= self.identity.tuning.max_open_transfers
             || weight / headroom >= MAX_OPEN_WEIGHT
     }
@@ -177,95 +132,79 @@ impl Intake {
         self.verdicts.ask_for_clients(replies.questions, evidence, out);
     }
 
-    /// Has new submissions checked, and streams those that should not wait for a seal.
-    pub fn advance(&mut self, lanes: &mut Lanes, links: &Links, out: &mut Outbox) {
-        let batch = lanes.round_size().share(STREAMS_PER_ROUND);
-        self.queue.check(batch, lanes, out);
-        // A seal normally takes them along. If none comes, peers can use the wait to check them.
-        let overdue_us = self.ready_since_us + OVERDUE_TICKS * lanes.pacer().tick_us();
-        if self.ready.len() >= batch || (self.has_ready() && out.reached_or_wake(overdue_us)) {
-            self.pack(lanes);
-        }
-        lanes.stream(links, out);
-    }
-
-    pub fn on_checked(
-        &mut self,
-        batch: u64,
-        checked: Vec<Checked>,
-        evidence: Evidence,
-        out: &mut Outbox,
-    ) {
-        let mut replies = Replies::default();
-        for ((ticket, bytes), checked) in self.queue.on_checked(batch, checked) {
+    /// Has new submissions checked, and judges those that have been.
+    fn advance(&mut self, round_size: RoundSize, evidence: Evidence, out: &mut Outbox) {
+        let (mut candidates, mut replies) = (Vec::new(), Replies::default());
+        for ((ticket, bytes), checked) in self.queue.release() {
             match checked.fault().map(Answer::for_invalid) {
-                None => {
-                    self.screen(Candidate::new(ticket, bytes, checked), evidence, &mut replies, out)
-                }
+                None => candidates.push(Candidate::new(ticket, bytes, checked)),
                 Some(Answer::Refused(why)) => self.refuse((ticket, bytes), why, &mut replies),
                 Some(answer) => replies.answers.push((ticket, answer)),
             }
         }
+        self.queue.check(round_size, out);
+        self.judge(candidates, evidence, &mut replies, out);
         self.reply(replies, evidence, out);
     }
 
-    fn screen(
+    /// Puts those that pass in this member's lane.
+    fn judge(
         &mut self,
-        candidate: Candidate,
+        candidates: Vec<Candidate>,
         evidence: Evidence,
         replies: &mut Replies,
         out: &mut Outbox,
     ) {
-        if self.resends.join(candidate.ticket, &candidate.checked.id, out) {
+        if candidates.is_empty() {
             return;
         }
-        let entered = self.outcomes.ended() + (self.outcomes.transfers() + self.ready.len()) as u64;
-        match self.screen.judge(candidate, entered, evidence, out.now_us()) {
-            Screened::Passed { candidate, is_judged } => {
-                if is_judged {
-                    self.resends.add_first_copy(candidate.ticket, candidate.checked.id);
+        let excerpt =
+            evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
+        let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
+        let mut passed = Vec::with_capacity(candidates.len());
+        for (at, candidate) in candidates.into_iter().enumerate() {
+            if self.resends.join(candidate.ticket, &candidate.checked.id, out) {
+                continue;
+            }
+            let (entered, place) = (in_lane + passed.len() as u64, excerpt.as_ref().zip(Some(at)));
+            match self.screen.judge(candidate, entered, place, evidence.final_height, out.now_us())
+            {
+                Screened::Passed { candidate, is_judged } => {
+                    if is_judged {
+                        self.resends.add_first_copy(candidate.ticket, candidate.checked.id);
+                    }
+                    passed.push(candidate);
                 }
-                if self.ready.is_empty() {
-                    self.ready_since_us = out.now_us();
+                Screened::Waiting => {}
+                Screened::Failed(Candidate { ticket, bytes, .. }, Invalid::InputMissing) => {
+                    let question = Question::ran(&bytes, Some(Invalid::InputMissing));
+                    replies.questions.push((ticket, question));
                 }
-                self.ready_weight += candidate.weight();
-                self.ready.push(candidate);
+                // Any other reason shows that an input is unspent, so history has nothing to add.
+                Screened::Failed(it, reason) => {
+                    replies.answers.push((it.ticket, Answer::for_invalid(reason)))
+                }
+                Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
             }
-            Screened::Waiting => {}
-            Screened::Failed(Candidate { ticket, bytes, .. }, Invalid::InputMissing) => {
-                let question = Question::ran(&bytes, Some(Invalid::InputMissing));
-                replies.questions.push((ticket, question));
-            }
-            // Any other reason shows that an input is unspent, so history has nothing to add.
-            Screened::Failed(it, reason) => {
-                replies.answers.push((it.ticket, Answer::for_invalid(reason)))
-            }
-            Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
         }
+        self.pack(passed, out.now_us());
     }
 
-    /// Moves the transfers that have passed into this member's lane.
-    pub fn pack(&mut self, lanes: &mut Lanes) {
-        let chunks = Chunk::pack(self.ready.iter().map(|candidate| &candidate.bytes[..]));
-        let mut ready = self.ready.drain(..);
+    fn pack(&mut self, passed: Vec<Candidate>, now_us: u64) {
+        let chunks = Chunk::pack(passed.iter().map(|candidate| &candidate.bytes[..]));
+        let mut passed = passed.into_iter();
         for chunk in chunks {
-            let (waiting, transfers) = (ready.by_ref().take(chunk.count()))
+            let (waiting, transfers) = (passed.by_ref().take(chunk.count()))
                 .map(|it| ((Some(it.ticket), it.checked.id), it.checked))
                 .unzip();
-            let checked = CheckedChunk { hash: chunk.hash(), transfers };
-            let chunk_id = lanes.extend_own(chunk.clone(), Some(checked));
-            self.outcomes.open(chunk_id, chunk, waiting, self.ready_since_us, true);
+            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
+            self.outcomes.open(chunk, Some(checked), waiting, now_us);
         }
-        self.ready_weight = 0;
     }
 
-    pub fn on_executed(&mut self, ran: &Ran) {
-        self.outcomes.place(ran, &mut self.screen);
-    }
-
-    /// Gives every answer that has become possible. A member `gives_up` some time after a final
-    /// `Settle`, whatever it still lacks.
-    pub fn answer(&mut self, gives_up: bool, saved_us: u64, evidence: Evidence, out: &mut Outbox) {
+    /// Gives every answer that has become possible.
+    fn answer(&mut self, progress: Progress, evidence: Evidence, out: &mut Outbox) {
+        let Progress { saved_us, gives_up, .. } = progress;
         let Self { outcomes, verdicts, resends, .. } = self;
         verdicts.ask_again(gives_up, evidence, out);
         let is_over = gives_up || evidence.horizon.settled;
@@ -280,39 +219,35 @@ impl Intake {
 
     fn screen_again(&mut self, patience_us: u64, evidence: Evidence, out: &mut Outbox) {
         let mut replies = Replies::default();
-        for _ in 0..self.screen.transfers() {
-            let next = self.screen.next_to_judge(evidence.horizon.saved, self.outcomes.ended());
-            let Some(candidate) = next else { break };
-            self.screen(candidate, evidence, &mut replies, out);
-            // It may have passed, or have to be judged once more, after this poll's turn for that.
+        let (saved, ended) = (evidence.horizon.saved, self.outcomes.ended());
+        let again: Vec<_> =
+            std::iter::from_fn(|| self.screen.next_to_judge(saved, ended)).collect();
+        if !again.is_empty() {
+            // What fails for another reason now may have nothing left to wait for.
             out.poll_again();
         }
+        self.judge(again, evidence, &mut replies, out);
         for it in self.screen.take_overdue(patience_us, out) {
             self.refuse((it.ticket, it.bytes), Refusal::Stalled, &mut replies);
         }
         self.reply(replies, evidence, out);
     }
 
-    pub fn on_verdicts(
-        &mut self,
-        asker: Asker,
-        verdicts: Vec<(Question, Answer)>,
-        out: &mut Outbox,
-    ) {
+    fn on_verdicts(&mut self, asker: Asker, verdicts: Vec<(Question, Answer)>, out: &mut Outbox) {
         self.verdicts.on_answered(&verdicts);
         let answers = match asker {
             Asker::Clients(tickets) => {
                 self.verdicts.keep_undecided(tickets.into_iter().zip(verdicts), out.now_us())
             }
-            Asker::Pending { chunk_id, offsets } => self.outcomes.pending_unless_final(
-                chunk_id,
+            Asker::Pending { chunk, offsets } => self.outcomes.pending_unless_final(
+                chunk,
                 offsets.into_iter().zip(verdicts.into_iter().map(|(_, answer)| answer)),
             ),
         };
         self.resends.answer(answers, out);
     }
 
-    pub fn check_invariants(&self) {
+    fn check_invariants(&self) {
         self.queue.check_invariants();
         self.outcomes.check_invariants();
     }

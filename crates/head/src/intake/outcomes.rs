@@ -3,20 +3,20 @@
 //! Invariant: they are in lane order, so those that have run, and those that are `pending`, come
 //! first. None is called `pending` before it is on disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Skipped, SkippedTransfer};
 
+use super::Promised;
 use super::screen::Screen;
 use super::verdicts::Verdicts;
 use crate::evidence::Evidence;
-use crate::jobs::checks::ChunkId;
+use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{Lanes, MAX_OPEN_WEIGHT, Ran, weight};
+use crate::lanes::{MAX_OPEN_WEIGHT, Placed, weight};
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::Ticket;
 
@@ -26,7 +26,8 @@ const MAX_STALE_WEIGHT: usize = MAX_OPEN_WEIGHT / 2;
 
 /// The transfers of one chunk.
 struct Open {
-    chunk_id: ChunkId,
+    /// How many transfers had entered the lane before it.
+    number: u64,
     chunk: Chunk,
     /// No ticket once it is answered, or if its client was connected to an earlier process.
     waiting: Vec<(Option<Ticket>, TransferId)>,
@@ -34,8 +35,10 @@ struct Open {
     /// The round that ran it, and its first position there.
     placed: Option<(Arc<Round>, u32)>,
     pending: Pending,
-    /// The screen counts it as part of the lane.
-    is_screened: bool,
+    /// It has been in the lane only once, so it can have had no effect before.
+    is_first_offer: bool,
+    /// While the screen counts it as part of the lane.
+    screened: Option<Arc<CheckedChunk>>,
 }
 
 /// How far a chunk is on its way to being answered `pending`.
@@ -49,6 +52,10 @@ enum Pending {
 impl Open {
     fn weight(&self) -> usize {
         weight(self.chunk.byte_len(), self.chunk.count())
+    }
+
+    fn ids(&self) -> impl Iterator<Item = TransferId> {
+        self.waiting.iter().map(|(_, id)| *id)
     }
 
     /// Those that its round has skipped.
@@ -69,12 +76,11 @@ pub(super) struct Outcomes {
     weight: usize,
     /// How many transfers have ever left.
     ended: u64,
-    /// What look-ups answer `pending` for, with the number of open copies.
-    pending: BTreeMap<TransferId, (usize, Bytes)>,
+    /// Chunks that the lane has yet to be given.
+    for_lane: Vec<(Chunk, Option<Arc<CheckedChunk>>)>,
+    promised: Promised,
     /// Of the transfers in the log's `pending` records that have had their outcome.
     stale_weight: usize,
-    /// As the log has them.
-    pub skipped: Skipped,
 }
 
 impl Outcomes {
@@ -94,52 +100,56 @@ impl Outcomes {
         self.open.front().map(|open| open.since_us)
     }
 
-    pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
-        self.pending.get(id).map(|(_, bytes)| bytes.clone())
+    pub fn promised(&self) -> &Promised {
+        &self.promised
+    }
+
+    pub fn take_for_lane(&mut self) -> Vec<(Chunk, Option<Arc<CheckedChunk>>)> {
+        std::mem::take(&mut self.for_lane)
     }
 
     pub fn open(
         &mut self,
-        chunk_id: ChunkId,
         chunk: Chunk,
+        screened: Option<Arc<CheckedChunk>>,
         waiting: Vec<(Option<Ticket>, TransferId)>,
         since_us: u64,
-        is_screened: bool,
     ) {
+        self.for_lane.push((chunk.clone(), screened.clone()));
+        let (number, is_first_offer) = (self.ended + self.transfers as u64, screened.is_some());
         let (placed, pending) = (None, Pending::No);
-        let open = Open { chunk_id, chunk, waiting, since_us, placed, pending, is_screened };
+        let open =
+            Open { number, chunk, waiting, since_us, placed, pending, is_first_offer, screened };
         self.transfers += open.chunk.count();
         self.weight += open.weight();
         self.open.push_back(open);
     }
 
     /// Offers again what an earlier process answered `pending`.
-    pub fn restore(&mut self, chunk: Chunk, lanes: &mut Lanes, now_us: u64) {
+    pub fn restore(&mut self, chunk: Chunk, now_us: u64) {
         let id_of = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
         let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
-        self.open(lanes.extend_own(chunk.clone(), None), chunk, waiting, now_us, false);
+        self.open(chunk, None, waiting, now_us);
         self.mark_told(self.open.len() - 1);
     }
 
     /// A copy that already ran does no harm: this one is skipped, and history gives the answer.
-    pub fn offer_again(&mut self, lanes: &mut Lanes) {
+    pub fn offer_again(&mut self) {
+        self.for_lane = self.open.iter().map(|open| (open.chunk.clone(), None)).collect();
         for open in &mut self.open {
-            (open.chunk_id, open.placed) = (lanes.extend_own(open.chunk.clone(), None), None);
-            open.is_screened = false;
+            (open.placed, open.screened, open.is_first_offer) = (None, None, false);
         }
     }
 
     /// Notes where a round ran this member's chunks.
-    pub fn place(&mut self, ran: &Ran, screen: &mut Screen) {
-        let mut position = ran.own_start;
-        // A part that was taken back from peers has no open chunks.
-        let unplaced = self.open.iter_mut().skip_while(|open| open.placed.is_some());
-        let placed = unplaced.zip(ran.own_chunks()).take_while(|(it, (id, _))| it.chunk_id == *id);
-        for (open, (_, checked)) in placed {
-            if open.is_screened {
+    pub fn place(&mut self, placed: &Placed, screen: &mut Screen) {
+        let mut position = placed.first_position;
+        let unplaced = self.open.partition_point(|open| open.placed.is_some());
+        for open in self.open.range_mut(unplaced..).take(placed.chunks) {
+            if let Some(checked) = open.screened.take() {
                 screen.on_executed(checked.transfers.iter());
             }
-            open.placed = Some((ran.executed.round.clone(), position));
+            open.placed = Some((placed.round.clone(), position));
             position += open.chunk.count() as u32;
         }
     }
@@ -152,7 +162,7 @@ impl Outcomes {
         verdicts: &mut Verdicts,
         out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
-        let (mut answers, mut questions, mut skipped) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut answers, mut questions) = (Vec::new(), Vec::new());
         let is_saved =
             |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
         let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
@@ -160,16 +170,16 @@ impl Outcomes {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
+            if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
+                self.log_skipped(&open, out);
+            }
             // After a settlement these bytes are all that can prove a look-up's `rejected`.
             if !evidence.horizon.settled {
                 self.retire_pending(&open);
             }
-            if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
-                skipped.extend(open.skipped());
-            }
             let placed = open.placed.filter(is_saved);
             // Only a chunk that was offered again can have had an effect outside its round.
-            let is_owed = open.pending == Pending::Told || !open.is_screened || placed.is_none();
+            let is_owed = open.pending == Pending::Told || !open.is_first_offer || placed.is_none();
             let transfers = open.waiting.iter().zip(open.chunk.transfers());
             for (offset, (&(ticket, _), bytes)) in (0..).zip(transfers) {
                 let Some(ticket) = ticket else { continue };
@@ -186,16 +196,16 @@ impl Outcomes {
             }
         }
         verdicts.ask_for_clients(questions, evidence, out);
-        self.log_skipped(skipped, out);
         answers
     }
 
-    /// This comes before the record that drops them as `pending`, so a restart finds one or the other.
-    fn log_skipped(&mut self, skipped: Vec<SkippedTransfer>, out: &mut Outbox) {
+    /// This comes before they are dropped as `pending`, so a look-up or a restart finds one or the other.
+    fn log_skipped(&mut self, open: &Open, out: &mut Outbox) {
+        let skipped: Vec<_> = open.skipped().collect();
         if !skipped.is_empty() && !mutant("forget-skipped") {
             let mut transfers = Skipped::default();
             transfers.extend(skipped);
-            self.skipped.add(&transfers);
+            self.promised.add_skipped(&transfers);
             out.append(Record::Skipped { replaces: false, transfers });
         }
     }
@@ -230,8 +240,9 @@ impl Outcomes {
             && (out.is_durable(logged_at) || mutant("pending-before-sync"))
         {
             let (mut offsets, mut questions) = (Vec::new(), Vec::new());
+            let are_unapplied = evidence.have_unspent_inputs(open.chunk.transfers());
             for (offset, bytes) in open.chunk.transfers().enumerate() {
-                if evidence.has_unspent_input(bytes) {
+                if are_unapplied[offset] {
                     answers.extend(open.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
                 } else {
                     offsets.push(offset);
@@ -239,7 +250,7 @@ impl Outcomes {
                 }
             }
             if !questions.is_empty() {
-                let asker = Asker::Pending { chunk_id: open.chunk_id, offsets };
+                let asker = Asker::Pending { chunk: open.number, offsets };
                 verdicts.ask(asker, questions, evidence, out);
             }
             self.mark_told(next);
@@ -251,10 +262,10 @@ impl Outcomes {
     /// The answers for transfers that were about to be called `pending`, given what history says.
     pub fn pending_unless_final(
         &mut self,
-        chunk_id: ChunkId,
+        chunk: u64,
         verdicts: impl Iterator<Item = (usize, Answer)>,
     ) -> Vec<(Ticket, Answer)> {
-        let Some(open) = self.open.iter_mut().find(|open| open.chunk_id == chunk_id) else {
+        let Some(open) = self.open.iter_mut().find(|open| open.number == chunk) else {
             return Vec::new();
         };
         let answer = |(offset, verdict): (usize, Answer)| {
@@ -270,22 +281,15 @@ impl Outcomes {
     fn mark_told(&mut self, index: usize) {
         let open = &mut self.open[index];
         open.pending = Pending::Told;
-        for ((_, id), bytes) in open.waiting.iter().zip(open.chunk.transfers()) {
-            self.pending.entry(*id).or_insert_with(|| (0, Bytes::copy_from_slice(bytes))).0 += 1;
-        }
+        self.promised.open(open.ids().zip(open.chunk.transfers()));
     }
 
     fn retire_pending(&mut self, open: &Open) {
         if open.pending != Pending::No {
             self.stale_weight += open.weight();
         }
-        for (_, id) in open.waiting.iter().filter(|_| open.pending == Pending::Told) {
-            if let Some((copies, _)) = self.pending.get_mut(id) {
-                *copies -= 1;
-                if *copies == 0 {
-                    self.pending.remove(id);
-                }
-            }
+        if open.pending == Pending::Told {
+            self.promised.close(open.ids());
         }
     }
 

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use headwater_state::Checked;
 
 use crate::jobs::Task;
-use crate::lanes::{Lanes, weight};
+use crate::lanes::{RoundSize, STREAMS_PER_ROUND, weight};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
 /// Fewer submissions than this wait for the check that is running.
 const SECOND_BATCH: usize = 256;
 
-pub(super) type Submission = (Ticket, Bytes);
+pub(crate) type Submission = (Ticket, Bytes);
 
 /// Submissions that are being checked together.
 struct Batch {
@@ -48,8 +48,8 @@ impl CheckQueue {
         self.unchecked.push(submission);
     }
 
-    pub fn check(&mut self, usual_batch: usize, lanes: &Lanes, out: &mut Outbox) {
-        let full_batch = usual_batch.max(SECOND_BATCH);
+    pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
+        let full_batch = round_size.share(STREAMS_PER_ROUND).max(SECOND_BATCH);
         // While one check runs, the next batch grows, and larger batches are cheaper.
         while self.unchecked.len() >= full_batch
             || (self.checking.is_empty() && !self.unchecked.is_empty())
@@ -59,15 +59,17 @@ impl CheckQueue {
             let transfers: Vec<_> = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { submissions, checked: None });
-            let is_light =
-                lanes.round_size().is_light(count, transfers.iter().map(Bytes::len).sum());
+            let is_light = round_size.is_light(count, transfers.iter().map(Bytes::len).sum());
             out.run(Task::CheckSubmissions { batch, transfers, is_light });
         }
     }
 
-    /// Returns all that no earlier batch holds back.
-    pub fn on_checked(&mut self, batch: u64, checked: Vec<Checked>) -> Vec<(Submission, Checked)> {
+    pub fn on_checked(&mut self, batch: u64, checked: Vec<Checked>) {
         self.checking[(batch - self.first_batch) as usize].checked = Some(checked);
+    }
+
+    /// All that are checked, and that no earlier batch holds back.
+    pub fn release(&mut self) -> Vec<(Submission, Checked)> {
         let mut released = Vec::new();
         while let Some(done) = self.checking.pop_front_if(|it| it.checked.is_some()) {
             self.first_batch += 1;

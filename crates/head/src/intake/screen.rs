@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use headwater_format::{Invalid, Refusal};
 use headwater_mutants::mutant;
-use headwater_state::{Checked, Objection, OwnLane};
+use headwater_state::{Checked, Excerpt, Objection, OwnLane};
 
-use crate::evidence::Evidence;
 use crate::lanes::weight;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
@@ -102,24 +101,29 @@ impl Screen {
         }
     }
 
-    /// `entered` counts all transfers that have ever entered the lane.
+    /// The candidate has that place in the `excerpt`. `entered` counts all transfers that have ever
+    /// entered the lane.
     pub fn judge(
         &mut self,
         mut candidate: Candidate,
         entered: u64,
-        evidence: Evidence,
+        excerpt: Option<(&Excerpt, usize)>,
+        final_height: u64,
         now_us: u64,
     ) -> Screened {
-        let judged = evidence.judge(&self.lane, &candidate.checked);
+        let judge = |(excerpt, at)| self.lane.judge(excerpt, at, &candidate.checked, final_height);
+        let judged = excerpt.map(judge);
         let objection = judged.and_then(Result::err).filter(|_| !mutant("stream-junk"));
-        let Some(objection) = objection else {
+        let (Some(objection), Some(header)) = (objection, excerpt.map(|it| it.0.header())) else {
             self.lane.add(&candidate.checked);
             return Screened::Passed { candidate, is_judged: judged == Some(Ok(())) };
         };
         let (since_us, before) = candidate.failed.map_or((now_us, None), |it| (it.0, Some(it.1)));
         let is_confirmed = before == Some(objection) || mutant("judge-by-unsaved-work");
-        let (needs_round, has_waited) =
-            (self.needs_round(&candidate, evidence), candidate.waits >= MAX_WAITS);
+        let (needs_round, has_waited) = (
+            self.needs_round(&candidate, header.ledger_height, final_height),
+            candidate.waits >= MAX_WAITS,
+        );
         match objection {
             Objection::Invalid(reason) if is_confirmed && (has_waited || !needs_round) => {
                 Screened::Failed(candidate, reason)
@@ -131,9 +135,9 @@ impl Screen {
                     (candidate.waits + 1, Some((since_us, objection)));
                 self.weight += candidate.weight();
                 if needs_round {
-                    (self.asked_height, self.wants_round) = (evidence.final_height, true);
+                    (self.asked_height, self.wants_round) = (final_height, true);
                 }
-                let round = (!needs_round).then(|| evidence.executor.executed());
+                let round = (!needs_round).then_some(header.number);
                 self.earliest_us = self.earliest_us.min(since_us);
                 self.waiting.push_back(Waiting { candidate, since_us, round, behind: entered });
                 Screened::Waiting
@@ -143,11 +147,10 @@ impl Screen {
 
     /// Only a round can prove that a transfer has expired, and an idle head runs none. So for each
     /// final block, one transfer that needs that proof asks for a round. The rest wait behind it.
-    fn needs_round(&self, candidate: &Candidate, evidence: Evidence) -> bool {
-        let height = evidence.executor.header().map_or(0, |header| header.ledger_height);
+    fn needs_round(&self, candidate: &Candidate, height: u64, final_height: u64) -> bool {
         let last = candidate.checked.transfer().and_then(|transfer| transfer.body.valid_until);
-        last.is_some_and(|last| (height..evidence.final_height).contains(&last))
-            && self.asked_height < evidence.final_height
+        last.is_some_and(|last| (height..final_height).contains(&last))
+            && self.asked_height < final_height
     }
 
     /// The first transfer that can be judged again, now that `ended` of the lane's have ended.
@@ -178,11 +181,9 @@ impl Screen {
         passed.for_each(|checked| self.lane.remove(checked));
     }
 
-    /// Forgets the lane, but for what is `unstreamed`, and every judgement: the rounds that those
-    /// rested on may be replaced.
-    pub fn start_afresh<'a>(&mut self, unstreamed: impl Iterator<Item = &'a Checked>) {
+    /// Forgets the lane, and every judgement: the rounds that those rested on may be replaced.
+    pub fn start_afresh(&mut self) {
         self.lane = OwnLane::new(self.me);
-        unstreamed.for_each(|checked| self.lane.add(checked));
         for Waiting { candidate, .. } in &mut self.waiting {
             let undecided = Objection::Rival(candidate.checked.id);
             candidate.failed = candidate.failed.map(|(since_us, _)| (since_us, undecided));

@@ -9,6 +9,7 @@ pub(crate) mod compare;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;
+pub(crate) mod state;
 pub(crate) mod upkeep;
 pub(crate) mod verdicts;
 
@@ -20,15 +21,18 @@ use headwater_format::{Answer, CheckpointRef, Chunk, Claim, Hash, Manifest, inva
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
 
-use self::checkpoint::{Downloaded, Pieces};
+use self::checkpoint::Downloaded;
 use self::checks::{CheckedChunk, ChunkId};
 use self::fetch::VerifiedRound;
 use self::fill::{FillProgress, FillStep};
 use self::load::Loaded;
+use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
+use crate::intake::{Turn, TurnTaken};
 use crate::message::{Fetch, FetchedRound, Found};
+use crate::request::{ReadValue, Request, Ticket};
 
 /// Jobs may run in any order, and at the same time.
 pub struct Job(pub(crate) Task, pub(crate) u64);
@@ -41,6 +45,9 @@ pub enum JobKind {
     /// Cheaper to run at once than to pass to another thread.
     Quick,
     Compute,
+    /// A round, or a turn of the intake. Each has one at a time, and the head waits for it.
+    Execute,
+    Intake,
     /// Keeps the head moving, so it must never wait behind the two kinds below.
     Disk,
     /// Reads history for clients.
@@ -61,7 +68,18 @@ pub(crate) enum Task {
     },
     CheckVotes(Vec<Claim>),
     /// Freeing a large round's transfers takes a tenth as long as executing them.
-    Free(Vec<Vec<CheckedChunk>>),
+    Free(Vec<Arc<CheckedChunk>>),
+    Execute {
+        load: u64,
+        state: SharedState,
+        round: FullRound,
+        certified: u64,
+    },
+    Intake(Box<Turn>),
+    Read {
+        state: SharedState,
+        requests: Vec<(Ticket, Request)>,
+    },
     Judge {
         asker: Asker,
         questions: Vec<Question>,
@@ -91,7 +109,7 @@ pub(crate) enum Task {
         number: u64,
         hash: Hash,
     },
-    WriteCheckpoint(Pieces),
+    WriteCheckpoint(NextPieces),
     ResumeDownload {
         number: u64,
         index: Vec<Hash>,
@@ -115,6 +133,16 @@ pub(crate) enum Finished {
     /// The places of the false ones.
     Votes(Vec<usize>),
     Freed,
+    Executed {
+        load: u64,
+        ran: Box<Ran>,
+    },
+    Intake(Box<TurnTaken>),
+    /// What the state said after that round.
+    Read {
+        round: u64,
+        values: Vec<(Ticket, ReadValue)>,
+    },
     Verdicts {
         asker: Asker,
         verdicts: Vec<(Question, Answer)>,
@@ -148,8 +176,16 @@ pub(crate) enum Finished {
 impl Finished {
     /// Whether it is for a part that a change of role replaces: intake, lanes or reads.
     pub fn is_for_one_role(&self) -> bool {
-        use Finished::{Chunks, Lookup, Submissions, Verdicts};
-        matches!(self, Submissions { .. } | Chunks(_) | Verdicts { .. } | Lookup { .. })
+        use Finished::{Chunks, Intake, Lookup, Read, Submissions, Verdicts};
+        matches!(
+            self,
+            Submissions { .. }
+                | Chunks(_)
+                | Intake(_)
+                | Read { .. }
+                | Verdicts { .. }
+                | Lookup { .. }
+        )
     }
 }
 
@@ -163,7 +199,10 @@ impl Job {
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
             | Task::Free(_)
+            | Task::Read { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
+            Task::Execute { .. } => JobKind::Execute,
+            Task::Intake(_) => JobKind::Intake,
             Task::Load { .. }
             | Task::CompareHeader { .. }
             | Task::WriteCheckpoint(_)
@@ -184,6 +223,16 @@ impl Job {
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
             Task::CheckVotes(claims) => Finished::Votes(invalid_claims(&claims)),
             Task::Free(_checked) => Finished::Freed,
+            Task::Execute { load, state, round, certified } => {
+                Finished::Executed { load, ran: Box::new(round.run(&mut state.write(), certified)) }
+            }
+            Task::Intake(turn) => Finished::Intake(Box::new(turn.take())),
+            Task::Read { state, requests } => {
+                let state = state.read();
+                let read = |(ticket, request)| (ticket, state::read(&state, &request));
+                let values = requests.into_iter().map(read).collect();
+                Finished::Read { round: state.header().number, values }
+            }
             Task::Judge { asker, questions, at } => {
                 let answers: Vec<_> = questions.iter().map(|it| it.judge(archive, at)).collect();
                 let verdicts = questions.into_iter().zip(answers).collect();

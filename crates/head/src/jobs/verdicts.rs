@@ -8,7 +8,6 @@ use headwater_format::{
 };
 use headwater_store::{Archive, Horizon};
 
-use super::checks::ChunkId;
 use crate::request::Ticket;
 
 /// Who wants a list of verdicts.
@@ -16,7 +15,7 @@ pub(crate) enum Asker {
     Clients(Vec<Ticket>),
     /// Before these transfers of an open chunk are answered `pending`, in case they are resends.
     Pending {
-        chunk_id: ChunkId,
+        chunk: u64,
         offsets: Vec<usize>,
     },
 }

@@ -6,35 +6,38 @@ mod pacing;
 mod parts;
 mod round_size;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
 use headwater_format::{
-    Chunk, Claim, Domain, HeadEvent, Part, Proposals, Seal, Signature, lane_order,
+    Chunk, Claim, Domain, HeadEvent, Header, Part, Proposals, Round, Seal, Signature, lane_order,
     next_ledger_height,
 };
-use headwater_state::Checked;
 
 use self::pacing::{Demand, Pacer, Progress};
-use self::parts::FullRound;
 pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts, weight};
-use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize, good_batch};
+use self::round_size::good_batch;
+pub(crate) use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
 use crate::config::Identity;
-use crate::executor::Executor;
 use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::jobs::checks::{CheckedChunk, ChunkId};
-use crate::jobs::load::Executed;
+use crate::jobs::state::FullRound;
 use crate::ledger::LedgerView;
 use crate::links::Links;
 use crate::message::{Message, Offence};
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::votes::Votes;
 
 /// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
 const BACKLOG_WEIGHT: usize = MAX_PART_BYTES / 4;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
+/// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
+pub(crate) const STREAMS_PER_ROUND: usize = 8;
+/// A round can last a few ticks, and streaming within it would only add small messages.
+const OVERDUE_TICKS: u64 = 8;
 /// A peer with this much under check is not read until half of it is done.
 const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PART_BYTES;
 
@@ -45,29 +48,11 @@ pub(crate) struct Statement {
     pub proposals: Proposals,
 }
 
-/// A round that has just run.
-pub(crate) struct Ran {
-    pub executed: Executed,
-    pub logged_at: LogPosition,
-    /// The position of this member's first transfer.
-    pub own_start: u32,
-    pub transfers: usize,
-    me: usize,
-    own_chunk_ids: Vec<ChunkId>,
-    checked: Vec<Vec<CheckedChunk>>,
-}
-
-impl Ran {
-    pub fn own_chunks(&self) -> impl Iterator<Item = (ChunkId, &CheckedChunk)> {
-        self.own_chunk_ids.iter().copied().zip(&self.checked[self.me])
-    }
-
-    pub fn finish(self, out: &mut Outbox) -> (Executed, LogPosition) {
-        if self.transfers > HEAVY_ROUND_TRANSFERS {
-            out.run(Task::Free(self.checked));
-        }
-        (self.executed, self.logged_at)
-    }
+/// Where a round ran the next chunks that this member's intake had put in its lane.
+pub(crate) struct Placed {
+    pub round: Arc<Round>,
+    pub first_position: u32,
+    pub chunks: usize,
 }
 
 /// What is known of one member's lane.
@@ -92,6 +77,9 @@ pub(crate) struct Lanes {
     open_round: Option<(u64, u64)>,
     /// In the manifest's order.
     lanes: Vec<Lane>,
+    /// What the intake has put in this member's lane, until it has run.
+    own_chunks: VecDeque<ChunkId>,
+    unstreamed_since_us: Option<u64>,
 }
 
 impl Lanes {
@@ -104,6 +92,8 @@ impl Lanes {
             sealed: 0,
             open_round: None,
             lanes: vec![Lane::default(); members],
+            own_chunks: VecDeque::new(),
+            unstreamed_since_us: None,
             identity,
         }
     }
@@ -187,6 +177,7 @@ impl Lanes {
         self.parts.drop_rounds_through(u64::MAX);
         (0..self.lanes.len()).for_each(|member| self.parts.drop_tail(member));
         self.lanes.fill(Lane::default());
+        self.own_chunks.clear();
         self.sealed = 0;
     }
 
@@ -195,13 +186,28 @@ impl Lanes {
         self.parts.drop_rounds_through(last);
     }
 
-    pub fn extend_own(&mut self, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
-        self.parts.extend_tail(self.identity.me, chunk, checked)
+    pub fn extend_own(&mut self, chunk: Chunk, checked: Option<Arc<CheckedChunk>>) {
+        self.own_chunks.push_back(self.parts.extend_tail(self.identity.me, chunk, checked));
+    }
+
+    /// Streams what should not wait. A seal or a signature normally takes it along, and if none
+    /// comes, peers can use the wait to check it.
+    pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
+        let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
+        if waiting > 0 {
+            let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
+            let overdue_us = since_us + OVERDUE_TICKS * self.pacer.tick_us();
+            if waiting >= batch || out.reached_or_wake(overdue_us) {
+                self.stream(links, out);
+            }
+        }
     }
 
     /// Sends peers as much of this member's tail as they must take. A new link gets the same with
     /// its greeting.
     pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
+        self.unstreamed_since_us = None;
         while let Some(chunk) = self.parts.stream_next(self.identity.me) {
             links.broadcast(Message::Chunk(chunk.clone()), out);
         }
@@ -358,41 +364,42 @@ impl Lanes {
         self.stream(links, out);
     }
 
-    /// Has the next round run, once all of it is in and checked. The error names a member whose
-    /// chunks are not those that it sealed.
-    pub fn run_next(
+    /// The round after `previous`, once all of it is in and checked. It stays here, for greetings,
+    /// until it has run. The error names a member whose chunks are not those that it sealed.
+    pub fn next_round(
         &mut self,
-        executor: &mut Executor,
+        previous: &Header,
         ledger: &LedgerView,
-        out: &mut Outbox,
-    ) -> Result<Option<Ran>, usize> {
-        let Some((number, events)) = self.next_round(executor, ledger) else { return Ok(None) };
-        let Some(full) = self.parts.take_round(number)? else { return Ok(None) };
-        let FullRound { parts, mut chunk_ids, checked } = full;
-        let (mut in_order, mut own_start) = (Vec::<&Checked>::new(), 0);
-        for member in lane_order(number, parts.len()) {
-            if member == self.identity.me {
-                own_start = in_order.len() as u32;
-            }
-            in_order.extend(checked[member].iter().flat_map(|chunk| &chunk.transfers));
-        }
-        let (executed, logged_at) = executor.execute(parts, events, &in_order, out);
-        let (me, transfers) = (self.identity.me, in_order.len());
-        self.round_size.on_executed(transfers);
-        let own_chunk_ids = chunk_ids.swap_remove(me);
-        Ok(Some(Ran { executed, logged_at, own_start, transfers, me, own_chunk_ids, checked }))
+    ) -> Result<Option<FullRound>, usize> {
+        let (number, members) = (previous.number + 1, self.identity.members());
+        let Some(events) = self.events_after(previous, ledger) else { return Ok(None) };
+        Ok(self.parts.is_whole(number)?.then(|| FullRound {
+            parts: (0..members).filter_map(|member| self.parts.part(number, member)).collect(),
+            events,
+            checked: (lane_order(number, members))
+                .flat_map(|member| self.parts.checked(number, member))
+                .collect(),
+        }))
     }
 
-    /// The next round's number and ledger events, once its seals are in and the events known.
-    fn next_round(
-        &self,
-        executor: &Executor,
-        ledger: &LedgerView,
-    ) -> Option<(u64, Vec<HeadEvent>)> {
-        let previous = executor.header().filter(|header| !header.last)?;
-        let number = previous.number + 1;
-        let height = next_ledger_height(previous.ledger_height, self.parts.seals(number)?);
-        Some((number, ledger.events_between(previous.ledger_height, height)?))
+    /// The next round's ledger events, once its seals are in and the events known.
+    fn events_after(&self, previous: &Header, ledger: &LedgerView) -> Option<Vec<HeadEvent>> {
+        let seals = self.parts.seals(previous.number + 1).filter(|_| !previous.last)?;
+        let height = next_ledger_height(previous.ledger_height, seals);
+        ledger.events_between(previous.ledger_height, height)
+    }
+
+    pub fn on_executed(&mut self, round: &Arc<Round>) -> Placed {
+        let (me, number, parts) = (self.identity.me, round.header.number, &round.inputs.parts);
+        // A part that was taken back from peers has none of the intake's chunks.
+        let own = self.parts.chunk_ids(number, me).iter().zip(&self.own_chunks);
+        let chunks = own.take_while(|(ran, waiting)| ran == waiting).count();
+        self.own_chunks.drain(..chunks);
+        self.parts.drop_rounds_through(number);
+        self.round_size.on_executed(round.results.ids.len());
+        let before = lane_order(number, parts.len()).take_while(|&member| member != me);
+        let before: usize = before.flat_map(|it| &parts[it].chunks).map(Chunk::count).sum();
+        Placed { round: round.clone(), first_position: before as u32, chunks }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Every member's transfers on their way into a round: unsealed tails, and sealed parts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use headwater_format::limits::MAX_PART_BYTES;
 use headwater_format::{Chunk, Hash, Part, Seal, Signature};
@@ -24,7 +25,7 @@ fn chunk_weight(chunk: &Chunk) -> usize {
 
 struct Stored {
     chunk: Chunk,
-    checked: Option<CheckedChunk>,
+    checked: Option<Arc<CheckedChunk>>,
 }
 
 /// A chunk that waits for its check, or is being checked. It may have been discarded since.
@@ -46,13 +47,6 @@ struct Sealed {
     seal: Seal,
     signature: Signature,
     chunks: Vec<ChunkId>,
-}
-
-/// A round with all of its parts, ready to execute. All in the manifest's order.
-pub(crate) struct FullRound {
-    pub parts: Vec<Part>,
-    pub chunk_ids: Vec<Vec<ChunkId>>,
-    pub checked: Vec<Vec<CheckedChunk>>,
 }
 
 pub(crate) struct Parts {
@@ -121,6 +115,12 @@ impl Parts {
         Some(chunk)
     }
 
+    /// How many transfers of `member`'s tail have yet to be streamed, counted up to `limit` or so.
+    pub fn unstreamed_transfers(&self, member: usize, limit: usize) -> usize {
+        let Tail { chunks, streamed, .. } = &self.tails[member];
+        chunks.range(*streamed..).take(limit).map(|id| self.stored[id].chunk.count()).sum()
+    }
+
     /// Names the oldest chunk that `member` has not sealed.
     pub fn tail_front(&self, member: usize) -> Option<ChunkId> {
         self.tails[member].chunks.front().copied()
@@ -130,7 +130,7 @@ impl Parts {
         &mut self,
         member: usize,
         chunk: Chunk,
-        checked: Option<CheckedChunk>,
+        checked: Option<Arc<CheckedChunk>>,
     ) -> ChunkId {
         self.tails[member].weight += chunk_weight(&chunk);
         let id = self.store(member, chunk, checked);
@@ -198,15 +198,11 @@ impl Parts {
     }
 
     pub fn has_part(&self, round: u64, member: usize) -> bool {
-        self.rounds.get(&round).is_some_and(|parts| parts[member].is_some())
+        self.sealed(round, member).is_some()
     }
 
     pub fn parts_of(&self, member: usize) -> impl Iterator<Item = Part> {
-        self.rounds.values().filter_map(move |parts| parts[member].as_ref()).map(|sealed| Part {
-            seal: sealed.seal.clone(),
-            signature: sealed.signature,
-            chunks: sealed.chunks.iter().map(|id| self.stored[id].chunk.clone()).collect(),
-        })
+        self.rounds.keys().filter_map(move |&round| self.part(round, member))
     }
 
     pub fn lowest_round(&self) -> Option<u64> {
@@ -246,19 +242,19 @@ impl Parts {
         for (id, checked) in chunks {
             self.end_check(id);
             if let Some(stored) = self.stored.get_mut(&id) {
-                stored.checked = Some(checked);
+                stored.checked = Some(Arc::new(checked));
             }
         }
     }
 
-    /// Takes `round` out once all of it is in and checked. The error names a member whose chunks
-    /// are not those that it sealed; that part is dropped.
-    pub fn take_round(&mut self, round: u64) -> Result<Option<FullRound>, usize> {
-        let Some(parts) = self.rounds.get_mut(&round) else { return Ok(None) };
+    /// Whether all of `round` is in and checked. The error names a member whose chunks are not
+    /// those that it sealed; that part is dropped.
+    pub fn is_whole(&mut self, round: u64) -> Result<bool, usize> {
+        let Some(parts) = self.rounds.get_mut(&round) else { return Ok(false) };
         for (member, place) in parts.iter_mut().enumerate() {
-            let Some(sealed) = place else { return Ok(None) };
+            let Some(sealed) = place else { return Ok(false) };
             for (id, hash) in sealed.chunks.iter().zip(&sealed.seal.chunks) {
-                let Some(checked) = &self.stored[id].checked else { return Ok(None) };
+                let Some(checked) = &self.stored[id].checked else { return Ok(false) };
                 if checked.hash != *hash {
                     let false_part = place.take().map(|sealed| sealed.chunks);
                     self.discard(false_part.into_iter().flatten());
@@ -266,15 +262,27 @@ impl Parts {
                 }
             }
         }
-        let mut full = FullRound { parts: Vec::new(), chunk_ids: Vec::new(), checked: Vec::new() };
-        for sealed in self.rounds.remove(&round).into_iter().flatten().flatten() {
-            let stored = sealed.chunks.iter().filter_map(|&id| self.remove(id));
-            let (chunks, checked) = stored.filter_map(|it| Some((it.chunk, it.checked?))).unzip();
-            full.parts.push(Part { seal: sealed.seal, signature: sealed.signature, chunks });
-            full.checked.push(checked);
-            full.chunk_ids.push(sealed.chunks);
-        }
-        Ok(Some(full))
+        Ok(true)
+    }
+
+    pub fn part(&self, round: u64, member: usize) -> Option<Part> {
+        self.sealed(round, member).map(|sealed| Part {
+            seal: sealed.seal.clone(),
+            signature: sealed.signature,
+            chunks: sealed.chunks.iter().map(|id| self.stored[id].chunk.clone()).collect(),
+        })
+    }
+
+    pub fn chunk_ids(&self, round: u64, member: usize) -> &[ChunkId] {
+        self.sealed(round, member).map_or(&[], |sealed| &sealed.chunks)
+    }
+
+    pub fn checked(&self, round: u64, member: usize) -> impl Iterator<Item = Arc<CheckedChunk>> {
+        self.chunk_ids(round, member).iter().filter_map(|id| self.stored[id].checked.clone())
+    }
+
+    fn sealed(&self, round: u64, member: usize) -> Option<&Sealed> {
+        self.rounds.get(&round)?[member].as_ref()
     }
 
     pub fn drop_rounds_through(&mut self, last: u64) {
@@ -300,7 +308,12 @@ impl Parts {
         Ok(())
     }
 
-    fn store(&mut self, member: usize, chunk: Chunk, checked: Option<CheckedChunk>) -> ChunkId {
+    fn store(
+        &mut self,
+        member: usize,
+        chunk: Chunk,
+        checked: Option<Arc<CheckedChunk>>,
+    ) -> ChunkId {
         self.next_id += 1;
         self.backlog += chunk.count();
         if checked.is_none() {

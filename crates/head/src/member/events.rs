@@ -9,6 +9,7 @@ use super::Member;
 use crate::config::LinkId;
 use crate::evidence::Evidence;
 use crate::incarnation::Incarnation;
+use crate::intake::Mail;
 use crate::interface::Effect;
 use crate::jobs::Finished;
 use crate::jobs::checkpoint::Downloaded;
@@ -144,7 +145,13 @@ impl Member {
         let out = &mut self.out;
         match finished {
             Finished::Submissions { batch, checked } => {
-                self.intake.on_checked(batch, checked, evidence!(self), out);
+                self.intake.post(Mail::Checked { batch, checked });
+            }
+            Finished::Intake(taken) => self.intake.on_turn_taken(*taken, &mut self.lanes, out),
+            Finished::Executed { load, ran } if self.executor.is_current(load) => self.on_ran(*ran),
+            Finished::Executed { .. } => {}
+            Finished::Read { round, values } => {
+                self.reads.on_evaluated(round, values, self.life.is_settled());
             }
             Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
             Finished::Votes(false_ones) => {
@@ -153,7 +160,9 @@ impl Member {
                 }
             }
             Finished::Freed => {}
-            Finished::Verdicts { asker, verdicts } => self.intake.on_verdicts(asker, verdicts, out),
+            Finished::Verdicts { asker, verdicts } => {
+                self.intake.post(Mail::Verdicts { asker, verdicts })
+            }
             Finished::Lookup { read, found } => {
                 self.reads.on_lookup(read, found, read_sources!(self), out);
             }

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use headwater_api::{Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, Round};
+use headwater_format::{Certificate, Chunk, Round};
 use headwater_state::recall_checks;
 use headwater_store::Summary;
 
 use super::Member;
 use crate::config::{Config, LinkId, Now};
 use crate::incarnation::Incarnation;
-use crate::intake::Intake;
+use crate::intake::IntakeStage;
 use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::message::{Fetch, FetchedRound, Found};
@@ -41,7 +41,7 @@ impl Member {
         self.votes.on_leading(facts);
         self.countdown.restart();
         self.reads.trust_group();
-        self.intake.restore(facts.pending.clone(), &mut self.lanes, now.mono_us);
+        self.renew_intake(facts.pending.clone(), now);
         self.incarnation_in(term)
     }
 
@@ -49,6 +49,10 @@ impl Member {
     /// it `is_binding`, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_binding: bool) {
         self.change_role(now, Role::Follower);
+        if self.executor.is_running() {
+            // Only a leader may log that round, and the state cannot take it back.
+            self.load_again(now);
+        }
         let is_closed = self.ledger.view().is_some_and(|view| view.shows_close());
         if self.life.is_closing() && !is_closed && !is_binding {
             self.life.take_back_close(self.executor.is_loaded());
@@ -70,9 +74,14 @@ impl Member {
         self.links = Links::new(self.identity.clone());
         self.filling.set_mates(Vec::new());
         self.lanes = Lanes::new(self.identity.clone());
-        let earlier = std::mem::replace(&mut self.intake, Intake::new(self.identity.clone()));
-        self.intake.set_skipped(earlier.skipped().clone());
+        self.renew_intake(Vec::new(), now);
         self.reads = Reads::new(self.identity.clone());
+    }
+
+    fn renew_intake(&mut self, pending: Vec<Chunk>, now: Now) {
+        let skipped = self.intake.promised().skipped();
+        self.intake = IntakeStage::new(self.identity.clone(), pending, now);
+        self.intake.promised().set_skipped(skipped);
     }
 
     /// Runs rounds that are already in this node's log. Their signatures were checked by a leader.
@@ -95,7 +104,7 @@ impl Member {
             self.learn(now, certificate);
         }
         self.votes.copy_from_leader(facts);
-        self.intake.set_skipped(facts.skipped.clone());
+        self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
         if facts.closing {
             self.close(CloseReason::Group);

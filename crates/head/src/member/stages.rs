@@ -9,7 +9,10 @@ use headwater_mutants::mutant;
 use super::Member;
 use crate::evidence::Evidence;
 use crate::executor::DiskTurns;
-use crate::lanes::Statement;
+use crate::intake::{Mail, Progress};
+use crate::jobs::Task;
+use crate::jobs::state::Ran;
+use crate::lanes::{HEAVY_ROUND_TRANSFERS, Statement};
 use crate::message::Message;
 use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
@@ -18,9 +21,6 @@ use crate::report::STALL_US;
 use crate::request::{Failure, Reply};
 use crate::sync::{Conflict, Verified, greeting, replay};
 use crate::votes::Outranked;
-
-/// After this many transfers, the effects so far go out before execution carries on.
-const TRANSFERS_PER_POLL: usize = 512;
 
 impl Member {
     pub(super) fn replay(&mut self, Verified { rounds, turn }: Verified) {
@@ -119,38 +119,41 @@ impl Member {
             if !self.lanes.should_seal(round, has_news, &self.votes, &mut self.out) {
                 return;
             }
-            self.intake.pack(&mut self.lanes);
             self.lanes.seal(round, statement.clone(), &self.links, &mut self.out);
-            self.intake.on_sealed(round);
+            self.intake.post(Mail::Sealed { round });
             self.stalls.heights.on_sealed(statement.final_height);
         }
     }
 
     pub(super) fn execute(&mut self) {
         self.lanes.check_chunks(self.executor.executed(), &mut self.out);
-        let mut transfers = 0;
-        while self.life.may_vote() {
-            match self.lanes.run_next(&mut self.executor, &self.ledger, &mut self.out) {
-                Ok(Some(ran)) => {
-                    transfers += ran.transfers;
-                    self.intake.on_executed(&ran);
-                    let (executed, logged_at) = ran.finish(&mut self.out);
-                    self.stalls.heights.on_executed(
-                        &executed.round,
-                        self.identity.me,
-                        self.out.now_us(),
-                    );
-                    self.votes.on_executed(executed, logged_at, &mut self.out);
+        let may_run = self.life.may_vote() && self.executor.is_idle();
+        let Some(previous) = self.executor.header().filter(|_| may_run) else { return };
+        match self.lanes.next_round(previous, &self.ledger) {
+            Ok(Some(round)) => {
+                let certified = self.votes.certificates().certified();
+                if let Some(ran) = self.executor.start(round, certified, &mut self.out) {
+                    self.on_ran(ran);
+                    if self.lanes.parts().lowest_round().is_some() {
+                        // What this round brought about leaves before the next one runs.
+                        self.out.poll_again();
+                    }
                 }
-                Ok(None) => break,
-                Err(liar) => self.blame(liar, "its chunks are not those that it sealed"),
             }
-            if transfers >= TRANSFERS_PER_POLL {
-                return self.out.poll_again();
-            }
+            Ok(None) => {}
+            Err(liar) => self.blame(liar, "its chunks are not those that it sealed"),
         }
-        // The round just executed may have been all that held back the next one's check.
-        self.lanes.check_chunks(self.executor.executed(), &mut self.out);
+    }
+
+    pub(super) fn on_ran(&mut self, Ran { executed, view, checked }: Ran) {
+        let (round, out) = (&executed.round, &mut self.out);
+        let logged_at = self.executor.on_ran(&executed, view, out);
+        self.intake.post(Mail::Executed(self.lanes.on_executed(round)));
+        self.stalls.heights.on_executed(round, self.identity.me, out.now_us());
+        if round.results.ids.len() > HEAVY_ROUND_TRANSFERS {
+            out.run(Task::Free(checked));
+        }
+        self.votes.on_executed(executed, logged_at, out);
     }
 
     pub(super) fn vote(&mut self) {
@@ -161,7 +164,6 @@ impl Member {
         let may_sign = self.life.may_vote() && self.duties.has_reserve();
         if may_sign && self.votes.sign(&self.links, &mut self.out) {
             // They share the signature's write, and peers check them while its certificate syncs.
-            self.intake.pack(&mut self.lanes);
             self.lanes.stream(&self.links, &mut self.out);
         }
         self.certify();
@@ -193,7 +195,8 @@ impl Member {
             return;
         };
         let snapshot = last.number();
-        if self.life.is_settled() || self.life.has_lost_final_state() {
+        if self.life.is_settled() || self.life.has_lost_final_state() || self.executor.is_running()
+        {
             return;
         }
         if own.number > snapshot {
@@ -224,11 +227,17 @@ impl Member {
         }
     }
 
-    pub(super) fn answer(&mut self) {
-        let out = &mut self.out;
+    pub(super) fn run_intake(&mut self) {
+        let (out, evidence) = (&mut self.out, evidence!(self));
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
         let saved_us = self.votes.holds().saved_us();
-        self.intake.answer(gives_up, saved_us, evidence!(self), out);
+        let progress = Progress { horizon: evidence.horizon, saved_us, gives_up };
+        self.intake.run(progress, evidence, self.executor.is_running(), &mut self.lanes, out);
+    }
+
+    pub(super) fn answer(&mut self) {
+        self.run_intake();
+        let out = &mut self.out;
         self.reads.answer(self.life.is_caught_up(), read_sources!(self), out);
         for ticket in self.reads.take_overdue(out) {
             let mut waiting_for = self.report().waiting_for();
@@ -272,22 +281,23 @@ impl Member {
 
     pub(super) fn guard(&mut self) {
         let certificates = self.votes.certificates();
-        self.executor.forget_pages_below(certificates.certified());
         // Routine work is the leader's: three guards would only outbid each other.
         let is_idle = !self.life.is_closing() || mutant("only-the-leader-guards");
         if self.life.is_follower() && is_idle {
             return;
         }
         let head = self.ledger.view().and_then(|view| view.head.as_ref());
-        let knows = Knowledge {
-            best: certificates.best().map(Arc::as_ref),
-            own: certificates.own(&self.life).map(Arc::as_ref),
-            publish: self.votes.least_to_publish(),
-            first: certificates.first(),
-            approved: certificates.approved(),
-            closing: false,
-            page: &self.executor.pages_of(head.map(|head| &head.certificate.header)),
-        };
-        self.duties.run(&self.ledger, knows, &mut self.out);
+        self.executor.with_pages(head.map(|head| &head.certificate.header), |page| {
+            let knows = Knowledge {
+                best: certificates.best().map(Arc::as_ref),
+                own: certificates.own(&self.life).map(Arc::as_ref),
+                publish: self.votes.least_to_publish(),
+                first: certificates.first(),
+                approved: certificates.approved(),
+                closing: false,
+                page,
+            };
+            self.duties.run(&self.ledger, knows, &mut self.out);
+        });
     }
 }

@@ -1,6 +1,7 @@
 //! Changes of phase and of links, which touch several parts at once.
 
 use super::Member;
+use crate::intake::Mail;
 use crate::interface::Effect;
 use crate::message::{Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
@@ -12,7 +13,7 @@ impl Member {
         self.disconnect_all("this member is recovering again");
         self.links.forget_synced();
         self.lanes.clear();
-        self.intake.offer_again(&mut self.lanes);
+        self.intake.post(Mail::LaneCleared);
         self.reads.forget_values();
         self.out.poll_again();
     }

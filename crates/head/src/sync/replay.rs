@@ -16,7 +16,7 @@ pub(crate) enum Conflict {
     Diverged { round: u64 },
 }
 
-/// Stops at the first round that does not follow on from the state.
+/// Stops at the first round that does not follow on from the state, and at once if a round is running.
 pub(crate) fn replay(
     rounds: impl Iterator<Item = VerifiedRound>,
     executor: &mut Executor,
@@ -26,7 +26,8 @@ pub(crate) fn replay(
     out: &mut Outbox,
 ) -> Result<(), Conflict> {
     for (FetchedRound { header, inputs, certificate }, checked) in rounds {
-        let (Some(newest), number) = (executor.header(), header.number) else { break };
+        let newest = executor.header().filter(|_| executor.is_idle());
+        let (Some(newest), number) = (newest, header.number) else { break };
         if number <= votes.certificates().certified() {
             continue;
         }

@@ -4,6 +4,7 @@
 //! Walks overlap only if the requests stand close together, so each pass works out one link of the
 //! chain for the whole group, and then asks for it in one tight loop.
 
+use headwater_format::EntryId;
 use prefetch_index::prefetch_index;
 
 use super::Book;
@@ -11,6 +12,17 @@ use crate::checked::Sound;
 use crate::slab::gather;
 
 impl Book {
+    /// Only what [`Self::find`] reads.
+    pub fn prefetch_inputs<'a>(&self, ids: impl Iterator<Item = &'a EntryId>) {
+        let hashes = gather(ids.map(|id| self.hasher.key(&id.0)));
+        hashes.iter().for_each(|&hash| self.entries.index.prefetch(hash));
+        let slots = gather(hashes.iter().filter_map(|&hash| self.entries.likely_slot(hash)));
+        self.entries.slots.prefetch(slots.iter().copied());
+        let accounts = slots.iter().map(|&slot| self.entries.slots[slot].account);
+        self.accounts.slots.prefetch(accounts.clone());
+        self.owners.slots.prefetch(accounts.map(|slot| self.accounts.slots[slot].owner));
+    }
+
     pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a Sound> + Clone) {
         for Sound { transfer, output_ids } in transfers.clone() {
             prefetch_start(&transfer.body.inputs);

@@ -23,7 +23,7 @@ proptest! {
             let (checked, height) = (recall_checks(&offered), state.header().ledger_height);
             let (mut passed, mut bytes) = (Vec::new(), Vec::new());
             for (one, encoded) in checked.iter().zip(offered.transfers()) {
-                let verdict = lane.judge(&state, one, height);
+                let verdict = judge_in(&lane, &state, one, height);
                 if passed.is_empty() && let Some(transfer) = one.transfer() {
                     let model = &traffic.model;
                     let due = model.check(transfer, || false).and(model.check_room(1, transfer));
@@ -42,6 +42,10 @@ proptest! {
             passed.into_iter().for_each(|one| lane.remove(one));
         }
     }
+}
+
+fn judge_in(lane: &OwnLane, state: &State, one: &Checked, height: u64) -> Result<(), Objection> {
+    lane.judge(&state.excerpt(&[one, one]), 1, one, height)
 }
 
 fn funded(max_entries: u64) -> (State, Vec<EntryId>) {
@@ -67,7 +71,8 @@ fn the_lane_has_its_outputs_and_its_spends_until_they_are_removed() {
     let ((state, ids), mut lane) = (funded(100), OwnLane::new(0));
     let (first, rival) = (checked(split(ids[0], 60, 2)), checked(split(ids[0], 60, 3)));
     let chained = checked(split(EntryId::of_output(first.id, 1), 30, 1));
-    let judge = |lane: &OwnLane| [&first, &rival, &chained].map(|one| lane.judge(&state, one, 0));
+    let judge =
+        |lane: &OwnLane| [&first, &rival, &chained].map(|one| judge_in(&lane, &state, one, 0));
     let before = [Ok(()), Ok(()), Err(Objection::Invalid(Invalid::InputMissing))];
     assert_eq!(judge(&lane), before);
     lane.add(&first);
@@ -88,7 +93,7 @@ fn outputs_that_only_the_lane_has_prove_nothing_against_their_spender() {
         assert_eq!(replay_lane(&mut state, &both).results.skipped, []);
         state.replay(empty_round(state.header(), 5));
         lane.add(&checked(parent));
-        lane.judge(&state, &checked(child), 5)
+        judge_in(&lane, &state, &checked(child), 5)
     };
     assert_eq!(script(), Err(Objection::Invalid(Invalid::InputMissing)));
     let expired = Err(Objection::Invalid(Invalid::Expired));
@@ -99,7 +104,7 @@ fn outputs_that_only_the_lane_has_prove_nothing_against_their_spender() {
 fn room_that_the_lane_has_taken_is_told_from_room_that_is_gone() {
     let ((state, ids), mut lane) = (funded(40), OwnLane::new(0));
     lane.add(&checked(split(ids[0], 60, 30)));
-    let judge = |outputs| lane.judge(&state, &checked(split(ids[1], 60, outputs)), 0);
+    let judge = |outputs| judge_in(&lane, &state, &checked(split(ids[1], 60, outputs)), 0);
     assert_eq!(judge(2), Ok(()));
     assert_eq!(judge(30), Err(Objection::Crowded(Invalid::TooManyEntries)));
     assert_eq!(judge(60), Err(Objection::Invalid(Invalid::TooManyEntries)));
@@ -110,7 +115,7 @@ fn a_transfer_passes_if_the_next_round_may_have_a_height_that_suits_it() {
     let ((state, ids), lane) = (funded(100), OwnLane::new(0));
     let judge = |valid_from, valid_until| {
         let body = Body { valid_from, valid_until, ..split(ids[0], 60, 1) };
-        lane.judge(&state, &checked(body), 9)
+        judge_in(&lane, &state, &checked(body), 9)
     };
     assert_eq!([judge(Some(9), None), judge(None, Some(1))], [Ok(()); 2]);
     assert_eq!(judge(Some(10), None), Err(Objection::Invalid(Invalid::NotYetValid)));

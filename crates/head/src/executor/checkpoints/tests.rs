@@ -1,9 +1,14 @@
+use std::sync::Arc;
+
 use headwater_format::*;
+use headwater_state::State;
+use parking_lot::RwLock;
 
 use super::*;
 use crate::config::Now;
 use crate::interface::Effect;
 use crate::jobs::Job;
+use crate::jobs::state::View;
 
 const ENTRIES: usize = 200_000;
 /// Of the image of that many.
@@ -33,26 +38,20 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, u6
     run_round(&mut state, ENTRIES / 2, vec![HeadEvent { height: 1, kind }]);
 
     let (mut writer, mut out) = (CheckpointWriter::default(), Outbox::new(Now::default()));
+    let state = Arc::new(RwLock::new(state));
     let (mut writes, mut written) = (0, 0);
     for mono_us in (0..).step_by(STEP_US as usize) {
         if work_per_step > 0 {
-            run_round(&mut state, work_per_step, Vec::new());
-            writer.on_executed(work_per_step);
+            run_round(&mut state.write(), work_per_step, Vec::new());
         }
         writer.on_written(None, 0);
-        while {
-            out.begin_poll(Now { mono_us, ..Now::default() });
-            writer.write_more(
-                &mut state,
-                |_, _| true,
-                is_log_over_limit,
-                DiskTurns::ALONE,
-                &mut out,
-            );
-            out.wake_at_us() == mono_us
-        } {}
+        out.begin_poll(Now { mono_us, ..Now::default() });
+        let mut image = View::of(&state.read()).image;
+        writer.follow(&state, &mut image);
+        writer.write_more(&state, image.unwrap(), is_log_over_limit, DiskTurns::ALONE, &mut out);
         for effect in out.take_effects() {
             let Effect::Run(Job(Task::WriteCheckpoint(job), _)) = effect else { continue };
+            let (job, state) = (job.list().unwrap(), state.read());
             assert_eq!(job.is_first, writes == 0);
             (writes, written) = (writes + 1, written + job.pieces.len());
             if job.is_last {
@@ -81,6 +80,6 @@ fn writing_keeps_up_with_any_traffic() {
 fn a_checkpoint_that_holds_up_the_log_waits_only_for_the_disk() {
     for work_per_step in [0, 30] {
         let (writes, took_us, _) = write_checkpoint(work_per_step, true);
-        assert_eq!((writes, took_us), (5, 4 * STEP_US));
+        assert_eq!((writes, took_us), (4, 3 * STEP_US));
     }
 }

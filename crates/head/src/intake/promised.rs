@@ -1,0 +1,66 @@
+//! The transfers that have been answered `pending`, which look-ups ask about between the intake's
+//! turns and during them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use headwater_format::{Invalid, TransferId};
+use headwater_store::Skipped;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+struct Known {
+    /// With the number of open copies.
+    open: BTreeMap<TransferId, (usize, Bytes)>,
+    /// Those that a saved round has skipped, as the log has them.
+    skipped: Skipped,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Promised(Arc<Mutex<Known>>);
+
+impl Promised {
+    /// The bytes of one that has no outcome yet.
+    pub fn pending(&self, id: &TransferId) -> Option<Bytes> {
+        self.0.lock().open.get(id).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// Its bytes, and why it was skipped if it has been.
+    pub fn find(&self, id: &TransferId) -> Option<(Bytes, Option<Invalid>)> {
+        let known = self.0.lock();
+        let skipped = || known.skipped.get(id).map(|it| (it.bytes.clone().into(), Some(it.reason)));
+        known.open.get(id).map(|(_, bytes)| (bytes.clone(), None)).or_else(skipped)
+    }
+
+    pub fn skipped(&self) -> Skipped {
+        self.0.lock().skipped.clone()
+    }
+
+    pub fn set_skipped(&self, skipped: Skipped) {
+        self.0.lock().skipped = skipped;
+    }
+
+    pub(super) fn add_skipped(&self, skipped: &Skipped) {
+        self.0.lock().skipped.add(skipped);
+    }
+
+    pub(super) fn open<'a>(&self, transfers: impl Iterator<Item = (TransferId, &'a [u8])>) {
+        let open = &mut self.0.lock().open;
+        for (id, bytes) in transfers {
+            open.entry(id).or_insert_with(|| (0, Bytes::copy_from_slice(bytes))).0 += 1;
+        }
+    }
+
+    pub(super) fn close(&self, ids: impl Iterator<Item = TransferId>) {
+        let open = &mut self.0.lock().open;
+        for id in ids {
+            if let Some((copies, _)) = open.get_mut(&id) {
+                *copies -= 1;
+                if *copies == 0 {
+                    open.remove(&id);
+                }
+            }
+        }
+    }
+}

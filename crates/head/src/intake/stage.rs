@@ -1,0 +1,229 @@
+//! Runs the intake in turns, one at a time, and off the thread that votes unless they are small.
+//!
+//! Invariant: the intake takes its mail in the order in which it was posted. What it puts in the
+//! lane arrives there in order, unless the lane has been cleared since.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use headwater_format::{Answer, Chunk};
+use headwater_state::Checked;
+use headwater_store::Horizon;
+
+use super::{Intake, Promised, Refusing, Submission};
+use crate::config::{Identity, Now};
+use crate::evidence::Evidence;
+use crate::interface::Effect;
+use crate::jobs::state::SharedState;
+use crate::jobs::verdicts::{Asker, Question};
+use crate::jobs::{Job, Task};
+use crate::lanes::{Lanes, Placed, RoundSize};
+use crate::outbox::{LogPosition, Outbox};
+
+pub(crate) enum Mail {
+    Submitted { transfers: Vec<Submission>, is_within_share: bool, refusing: Refusing },
+    Checked { batch: u64, checked: Vec<Checked> },
+    Verdicts { asker: Asker, verdicts: Vec<(Question, Answer)> },
+    Sealed { round: u64 },
+    Executed(Placed),
+    LaneCleared,
+}
+
+impl Mail {
+    /// The others change no answer until a round is saved, which brings a turn anyway.
+    fn needs_turn(&self) -> bool {
+        !matches!(self, Self::Sealed { .. } | Self::Executed(_))
+    }
+}
+
+/// How the head stands, as far as any waiting transfer's answer depends on it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Progress {
+    pub horizon: Horizon,
+    pub saved_us: u64,
+    /// Some time after a final `Settle`, a member answers whatever it still lacks.
+    pub gives_up: bool,
+}
+
+/// The intake, with an outbox of its own. That counts only the intake's records.
+struct Desk {
+    intake: Intake,
+    out: Outbox,
+}
+
+/// All that the intake needs for one turn.
+pub(crate) struct Turn {
+    desk: Box<Desk>,
+    mail: Vec<Mail>,
+    now: Now,
+    state: Option<SharedState>,
+    evidence: Evidence<'static>,
+    progress: Progress,
+    round_size: RoundSize,
+}
+
+pub(crate) struct TurnTaken(Box<Desk>);
+
+impl Turn {
+    pub fn take(self) -> TurnTaken {
+        let Self { mut desk, progress, .. } = self;
+        let (Desk { intake, out }, evidence) =
+            (&mut *desk, self.evidence.with_state(self.state.as_ref()));
+        out.begin_poll(self.now);
+        for mail in self.mail {
+            match mail {
+                Mail::Submitted { transfers, is_within_share, refusing } => {
+                    intake.on_submit(transfers, is_within_share, refusing, evidence, out);
+                }
+                Mail::Checked { batch, checked } => intake.queue.on_checked(batch, checked),
+                Mail::Verdicts { asker, verdicts } => intake.on_verdicts(asker, verdicts, out),
+                Mail::Sealed { round } => intake.screen.on_sealed(round),
+                Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
+                Mail::LaneCleared => intake.offer_again(),
+            }
+        }
+        intake.advance(self.round_size, evidence, out);
+        intake.answer(progress, evidence, out);
+        intake.check_invariants();
+        TurnTaken(desk)
+    }
+}
+
+/// What the intake had waiting at the end of its last turn.
+#[derive(Default)]
+struct Waiting {
+    transfers: usize,
+    oldest_us: Option<u64>,
+    wants_round: bool,
+}
+
+pub(crate) struct IntakeStage {
+    inline_transfers: usize,
+    /// None while a job has it.
+    desk: Option<Box<Desk>>,
+    mail: Vec<Mail>,
+    mailed_transfers: usize,
+    is_turn_needed: bool,
+    waiting: Waiting,
+    last_progress: Option<Progress>,
+    promised: Promised,
+    /// The places in the log of the intake's records that it does not know to be durable.
+    unsynced: VecDeque<LogPosition>,
+    synced: u64,
+}
+
+impl IntakeStage {
+    /// Offers again what an earlier process or leader answered `pending`.
+    pub fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now: Now) -> Self {
+        let inline_transfers = identity.tuning.inline_transfers;
+        let intake = Intake::new(identity, restored, now.mono_us);
+        Self {
+            inline_transfers,
+            mail: Vec::new(),
+            mailed_transfers: 0,
+            is_turn_needed: true,
+            waiting: Waiting { transfers: intake.open_transfers(), ..Waiting::default() },
+            last_progress: None,
+            promised: intake.outcomes.promised().clone(),
+            unsynced: VecDeque::new(),
+            synced: 0,
+            desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
+        }
+    }
+
+    /// This member's clients' transfers that have no outcome yet.
+    pub fn open_transfers(&self) -> usize {
+        self.waiting.transfers + self.mailed_transfers
+    }
+
+    pub fn oldest_us(&self) -> Option<u64> {
+        self.waiting.oldest_us
+    }
+
+    pub fn wants_round(&self) -> bool {
+        self.waiting.wants_round
+    }
+
+    pub fn promised(&self) -> &Promised {
+        &self.promised
+    }
+
+    pub fn post(&mut self, mail: Mail) {
+        match &mail {
+            Mail::Submitted { transfers, .. } => self.mailed_transfers += transfers.len(),
+            Mail::Sealed { .. } if !std::mem::take(&mut self.waiting.wants_round) => return,
+            Mail::Executed(placed) if placed.chunks == 0 => return,
+            _ => {}
+        }
+        self.is_turn_needed |= mail.needs_turn();
+        self.mail.push(mail);
+    }
+
+    /// Gives the intake a turn, if it has anything to do. A turn that might wait for the state,
+    /// which `is_running` a round, is never small.
+    pub fn run(
+        &mut self,
+        progress: Progress,
+        evidence: Evidence,
+        is_running: bool,
+        lanes: &mut Lanes,
+        out: &mut Outbox,
+    ) {
+        let Some(mut desk) = self.desk.take() else { return };
+        while self.unsynced.pop_front_if(|at| out.is_durable(*at)).is_some() {
+            (self.synced, self.is_turn_needed) = (self.synced + 1, true);
+        }
+        desk.out.on_durable(self.synced);
+        if out.has_log_failed() && !desk.out.has_log_failed() {
+            desk.out.on_log_failed();
+            self.is_turn_needed = true;
+        }
+        let has_moved = self.last_progress.replace(progress) != Some(progress);
+        let is_due =
+            self.waiting.transfers > 0 && (has_moved || out.reached_or_wake(desk.out.wake_at_us()));
+        if !std::mem::take(&mut self.is_turn_needed) && !is_due {
+            self.desk = Some(desk);
+            return;
+        }
+        self.waiting.transfers += std::mem::take(&mut self.mailed_transfers);
+        let turn = Turn {
+            desk,
+            mail: std::mem::take(&mut self.mail),
+            now: out.now(),
+            state: evidence.state.cloned(),
+            evidence: evidence.with_state(None),
+            progress,
+            round_size: lanes.round_size(),
+        };
+        let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
+        match self.waiting.transfers < self.inline_transfers && !may_wait {
+            true => self.on_turn_taken(turn.take(), lanes, out),
+            false => out.run(Task::Intake(Box::new(turn))),
+        }
+    }
+
+    pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: &mut Lanes, out: &mut Outbox) {
+        let Desk { intake, out: own } = &mut **self.desk.insert(taken.0);
+        // The intake will offer these again, behind the older ones.
+        let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
+        for (chunk, checked) in intake.outcomes.take_for_lane().into_iter().filter(|_| !is_cleared)
+        {
+            lanes.extend_own(chunk, checked);
+        }
+        for effect in own.take_effects() {
+            match effect {
+                Effect::Append(record) => self.unsynced.push_back(out.append(record)),
+                Effect::Run(Job(task, _)) => out.run(task),
+                effect => out.push(effect),
+            }
+        }
+        self.waiting = Waiting {
+            transfers: intake.open_transfers(),
+            oldest_us: intake.outcomes.oldest_us(),
+            wants_round: intake.screen.wants_round(),
+        };
+        if self.waiting.transfers > 0 {
+            out.wake_by(own.wake_at_us());
+        }
+    }
+}

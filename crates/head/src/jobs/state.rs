@@ -1,0 +1,162 @@
+//! The work on the state: running a round, reading, and listing a checkpoint.
+//!
+//! A job holds the state's lock for all of its work on it, so each sees one whole, numbered round.
+
+use std::io;
+use std::sync::Arc;
+
+use headwater_api::LaneRoom;
+use headwater_format::{CheckpointRef, HeadEvent, Header, Part};
+use headwater_state::{Checked, Room, State};
+use headwater_store::Archive;
+use parking_lot::{RwLock, RwLockWriteGuard};
+
+use super::checkpoint::Pieces;
+use super::checks::CheckedChunk;
+use super::load::Executed;
+use crate::request::{ReadValue, Request};
+
+const MAX_PAGE_ITEMS: usize = 1_000;
+
+/// Each load makes a new one, so a job that was handed the old one changes nothing that counts.
+pub(crate) type SharedState = Arc<RwLock<State>>;
+
+/// What a member knows of its state without taking the lock.
+pub(crate) struct View {
+    pub header: Header,
+    pub entry_count: u64,
+    pub rooms: Vec<LaneRoom>,
+    pub pending_checkpoint: Option<u64>,
+    pub image: Option<Image>,
+}
+
+/// The frozen state that is to be written to a checkpoint.
+#[derive(Clone, Copy)]
+pub(crate) struct Image {
+    pub number: u64,
+    pub pieces: usize,
+    /// The work since, as a share of what makes the next checkpoint due.
+    pub age: f64,
+}
+
+impl View {
+    pub fn of(state: &State) -> Self {
+        let room = |member| {
+            let Room { entries, withdrawals } = state.room_used_by(member);
+            let can_add_entry = state.has_room(member, Room { entries: 1, withdrawals: 0 });
+            let can_withdraw = state.has_room(member, Room { entries: 0, withdrawals: 1 });
+            LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw }
+        };
+        let (pieces, age) = (state.frozen_pieces(), state.checkpoint_age());
+        Self {
+            header: state.header().clone(),
+            entry_count: state.entry_count(),
+            rooms: (0..state.header().member_totals.len()).map(room).collect(),
+            pending_checkpoint: state.pending_checkpoint(),
+            image: state.frozen().map(|number| Image { number, pieces, age }),
+        }
+    }
+}
+
+/// All of a round that has yet to run.
+pub(crate) struct FullRound {
+    /// In the manifest's order.
+    pub parts: Vec<Part>,
+    pub events: Vec<HeadEvent>,
+    /// In the order of execution.
+    pub checked: Vec<Arc<CheckedChunk>>,
+}
+
+pub(crate) struct Ran {
+    pub executed: Executed,
+    pub view: View,
+    /// Handed back, so that the thread that executes need not free them.
+    pub checked: Vec<Arc<CheckedChunk>>,
+}
+
+impl FullRound {
+    pub fn transfers(&self) -> usize {
+        self.checked.iter().map(|chunk| chunk.transfers.len()).sum()
+    }
+
+    /// No close can settle below `certified`, so the pages before it are of no more use.
+    pub fn run(self, state: &mut State, certified: u64) -> Ran {
+        let Self { parts, events, checked } = self;
+        let in_order: Vec<&Checked> = checked.iter().flat_map(|chunk| &chunk.transfers).collect();
+        state.forget_pages_below(certified);
+        let round = Arc::new(state.execute(parts, events, &in_order));
+        Ran { executed: Executed::new(round, state), view: View::of(state), checked }
+    }
+}
+
+/// An order to list the next pieces of the frozen image, and to store them.
+pub(crate) struct NextPieces {
+    pub state: SharedState,
+    pub number: u64,
+    pub count: usize,
+    pub is_first: bool,
+    pub is_last: bool,
+    /// Rounds wait until all are listed. Otherwise they wait for one piece at most.
+    pub is_pressing: bool,
+}
+
+impl NextPieces {
+    /// None if the state has dropped that image for a later one.
+    pub fn list(self) -> Option<Pieces> {
+        let Self { number, is_first, is_last, .. } = self;
+        let (mut state, mut pieces) = (self.state.write(), Vec::new());
+        while pieces.len() < self.count {
+            if !self.is_pressing {
+                RwLockWriteGuard::bump(&mut state);
+            }
+            state.frozen().filter(|&frozen| frozen == number)?;
+            pieces.push(state.next_piece().expect("the image has as many as it said"));
+        }
+        if is_last {
+            state.thaw();
+        }
+        Some(Pieces { number, is_first, pieces, is_last })
+    }
+
+    pub(super) fn write(self, archive: &Archive) -> io::Result<Option<CheckpointRef>> {
+        self.list().map_or(Ok(None), |pieces| pieces.write(archive))
+    }
+}
+
+fn page_size(limit: usize) -> usize {
+    limit.clamp(1, MAX_PAGE_ITEMS)
+}
+
+/// About how many records it takes to answer. Zero if it asks nothing of the state.
+pub(crate) fn read_cost(request: &Request) -> usize {
+    match *request {
+        Request::Balance { .. } | Request::OwnerTotal { .. } => 1,
+        Request::Accounts { limit, .. } | Request::Entries { limit, .. } => page_size(limit),
+        Request::Holders { ref entries } => entries.len().max(1),
+        Request::Page { .. } => headwater_format::limits::PAGE_OWNERS,
+        _ => 0,
+    }
+}
+
+pub(super) fn read(state: &State, request: &Request) -> ReadValue {
+    match *request {
+        Request::Balance { address } => {
+            let (amount, entries) = state.balance(&address);
+            ReadValue::Balance { amount, entries }
+        }
+        Request::OwnerTotal { owner } => ReadValue::OwnerTotal(state.owner_total(&owner)),
+        Request::Accounts { owner, after, limit } => {
+            let (accounts, next) = state.accounts(&owner, after, page_size(limit));
+            ReadValue::Accounts { accounts, next }
+        }
+        Request::Entries { address, after, limit } => {
+            let (entries, next) = state.entries(&address, after, page_size(limit));
+            ReadValue::Entries { entries, next }
+        }
+        Request::Holders { ref entries } => {
+            ReadValue::Holders(entries.iter().map(|id| Some(state.entry(id)?.address)).collect())
+        }
+        Request::Page { owner } => ReadValue::Page(state.page_of(&owner)),
+        _ => ReadValue::Barrier,
+    }
+}

@@ -1,0 +1,66 @@
+//! All that judging some transfers needs of the state, copied out so that rounds can go on.
+
+use headwater_format::{Entry, Header};
+
+use crate::book::Charges;
+use crate::room::{Rooms, WithdrawalLanes};
+use crate::round::PREFETCH_TRANSFERS;
+use crate::{Checked, State};
+
+/// The state after one round, as far as some transfers' inputs go.
+pub struct Excerpt {
+    header: Header,
+    max_entries: u64,
+    entry_count: u64,
+    charges: Charges,
+    withdrawal_lanes: WithdrawalLanes,
+    unpaid: usize,
+    /// The inputs of each sound transfer in turn. None for one that is not unspent.
+    inputs: Vec<Option<Entry>>,
+    /// Where each transfer's inputs end.
+    ends: Vec<usize>,
+}
+
+impl State {
+    pub fn excerpt(&self, transfers: &[&Checked]) -> Excerpt {
+        let (mut inputs, mut ends) = (Vec::with_capacity(2 * transfers.len()), Vec::new());
+        for group in transfers.chunks(PREFETCH_TRANSFERS) {
+            self.book.prefetch_inputs(group.iter().flat_map(|one| one.inputs()));
+            for one in group {
+                inputs.extend(one.inputs().iter().map(|id| self.entry(id)));
+                ends.push(inputs.len());
+            }
+        }
+        let Rooms { max_entries, entry_count, charges, withdrawal_lanes, unpaid, .. } =
+            self.rooms();
+        let (header, charges, withdrawal_lanes) =
+            (self.header.clone(), *charges, withdrawal_lanes.clone());
+        Excerpt {
+            header,
+            max_entries,
+            entry_count,
+            charges,
+            withdrawal_lanes,
+            unpaid,
+            inputs,
+            ends,
+        }
+    }
+}
+
+impl Excerpt {
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub(crate) fn inputs_of(&self, index: usize) -> &[Option<Entry>] {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.inputs[start..self.ends[index]]
+    }
+
+    pub(crate) fn rooms(&self) -> Rooms<'_> {
+        let &Self { max_entries, entry_count, unpaid, .. } = self;
+        let Self { header, charges, withdrawal_lanes, .. } = self;
+        Rooms { header, max_entries, entry_count, charges, withdrawal_lanes, unpaid }
+    }
+}
