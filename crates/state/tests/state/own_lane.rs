@@ -72,7 +72,7 @@ fn the_lane_has_its_outputs_and_its_spends_until_they_are_removed() {
     let (first, rival) = (checked(split(ids[0], 60, 2)), checked(split(ids[0], 60, 3)));
     let chained = checked(split(EntryId::of_output(first.id, 1), 30, 1));
     let judge =
-        |lane: &OwnLane| [&first, &rival, &chained].map(|one| judge_in(&lane, &state, one, 0));
+        |lane: &OwnLane| [&first, &rival, &chained].map(|one| judge_in(lane, &state, one, 0));
     let before = [Ok(()), Ok(()), Err(Objection::Invalid(Invalid::InputMissing))];
     assert_eq!(judge(&lane), before);
     lane.add(&first);
