@@ -147,7 +147,7 @@ fn repeat(done: &AtomicBool, mut step: impl FnMut() -> io::Result<Backlog>) -> f
 
 /// Asks about recent transfers, as many as the main job's clients send twice.
 fn look_up_recent(archive: &Archive, count: u64, asked: &mut u64) {
-    let at = Horizon { saved: archive.rounds().end - 1, settled: false };
+    let at = Horizon { saved: archive.certified().unwrap_or(0), settled: false };
     while (*asked + 1) * TRANSFERS_PER_LOOK_UP < at.saved * count {
         *asked += 1;
         let mut sent = transfer(count + *asked * TRANSFERS_PER_LOOK_UP - 1).0;
