@@ -76,17 +76,22 @@ impl Members {
                 Err(error) => errors.push(error),
             }
         }
-        let rank = |error: &anyhow::Error| match api_error(error) {
-            Some(ApiError { code: ErrorCode::NotHereYet, .. }) => 0,
-            Some(ApiError { history_from: Some(first), .. }) => *first,
-            _ => u64::MAX,
-        };
-        Err(errors.into_iter().min_by_key(rank).expect("a wallet has a member"))
+        Err(most_hopeful(errors))
     }
 
     pub async fn feed(&self, address: Address, query: &PaymentsQuery) -> Result<Payments> {
         self.ask(|client| async move { client.payments(&address, query).await }).await
     }
+}
+
+/// History is gone only if every member says so. One that does not answer may have it.
+fn most_hopeful(errors: Vec<anyhow::Error>) -> anyhow::Error {
+    let rank = |error: &anyhow::Error| match api_error(error) {
+        Some(ApiError { code: ErrorCode::NotHereYet, .. }) => (0, 0),
+        Some(ApiError { history_from: Some(first), .. }) => (2, *first),
+        _ => (1, 0),
+    };
+    errors.into_iter().min_by_key(rank).expect("a wallet has a member")
 }
 
 pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
@@ -204,4 +209,17 @@ async fn payouts(client: Client) -> Result<Event, Error> {
         final_below += 1;
     }
     Ok(Event::Payouts { snapshot: header.number, count, final_below })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_is_gone_only_as_far_as_every_member_says() {
+        let gone = |first| anyhow!(Error::Api(ApiError::pruned(first, 0)));
+        let first_of = |errors| api_error(&most_hopeful(errors)).and_then(|it| it.history_from);
+        assert_eq!(first_of(vec![gone(9), gone(5)]), Some(5));
+        assert_eq!(first_of(vec![gone(9), anyhow!("it does not answer")]), None);
+    }
 }

@@ -148,6 +148,22 @@ async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
     assert!(pair.left().iter().all(|name| store.join("member-0").join(name).exists()));
 }
 
+#[tokio::test]
+async fn a_command_reads_history_that_another_member_called_gone() {
+    let mut pair = Pair::start(|_| "[history]\nkeep_days = 1e-8\n".into()).await;
+    pair.outgrow_the_logs().await;
+    let net = &pair.net;
+    net.wait_for_status(member(0), |it| it.history_from > 1).await;
+    let (at, payee) = (net.folder(member(1)), net.address(member(0)));
+    let pay = |index| {
+        let (url, folder) = (net.plan().member(member(index)).api_url(), net.folder(member(index)));
+        let member = format!("--url {url} --token-file {}/token", folder.display());
+        format!("pay {payee} 1 --id rent --key funds.key --journal journal {member}")
+    };
+    assert_fails(&at, &pay(0), "is gone");
+    assert_eq!(run(&at, &pay(1))["resumed"], false);
+}
+
 /// The least of S3: it has no bulk delete, and checks only the access key's id.
 #[derive(Default)]
 struct PlainS3 {

@@ -1,5 +1,6 @@
 //! The engine's state, and the order of its stages.
 
+mod gap;
 mod lineage;
 mod reading;
 mod signing;
@@ -15,6 +16,7 @@ use headwater_mutants::mutant;
 use crate::flights::Flights;
 use crate::purse::Purse;
 use crate::*;
+use gap::GapCheck;
 use reading::Feed;
 use sweeping::Phase;
 
@@ -73,6 +75,7 @@ pub struct Engine<R> {
     draws: u64,
     cache: Cache<R>,
     memory: Memory,
+    gap_check: GapCheck,
     save_due_ms: u64,
     now_ms: u64,
     status: Option<HeadStatus>,
@@ -119,6 +122,7 @@ impl<R: Rows> Engine<R> {
             bar: None,
             cache,
             memory,
+            gap_check: GapCheck::Due,
             save_due_ms: 0,
             now_ms: 0,
             status: None,
@@ -159,6 +163,10 @@ impl<R: Rows> Engine<R> {
             }
             Event::Entries { account, sweep, snapshot, coins } => {
                 self.on_entries(account, sweep, snapshot, coins)
+            }
+            Event::Feed { .. } if self.gap_check == GapCheck::Asked => self.on_gap_checked(None),
+            Event::Gone { until_ms, .. } if self.gap_check == GapCheck::Asked => {
+                self.on_gap_checked(until_ms)
             }
             Event::Feed { account, page } => self.on_page(account, page)?,
             Event::Gone { account, first, until_ms } => self.on_gone(account, first, until_ms),

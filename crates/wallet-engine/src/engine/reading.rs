@@ -89,7 +89,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn ask_feeds(&mut self) {
-        if matches!(self.phase, Phase::Listing(_)) {
+        if matches!(self.phase, Phase::Listing(_)) || self.checks_gap() {
             return;
         }
         // The present addresses go first, so that a thief's later marks do not stand for theirs.

@@ -1,0 +1,40 @@
+//! History that was gone may turn up, or a member that has it may be listed. So each start asks.
+
+use super::Engine;
+use crate::*;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GapCheck {
+    Due,
+    Asked,
+    Done,
+}
+
+impl<R: Rows> Engine<R> {
+    /// True until the answer is in. No feed may be read meanwhile.
+    pub(super) fn checks_gap(&mut self) -> bool {
+        if self.gap_check == GapCheck::Due {
+            self.gap_check = GapCheck::Done;
+            if let Some(first) = self.accounts.first()
+                && self.memory.gone_until_ms.is_some()
+            {
+                let (address, from) = (first.address, None);
+                self.gap_check = GapCheck::Asked;
+                self.effects.questions.push(Question::Feed { account: 0, address, from });
+            }
+        }
+        self.gap_check == GapCheck::Asked
+    }
+
+    /// `until_ms` is how late the history reaches that is gone now.
+    pub(super) fn on_gap_checked(&mut self, until_ms: Option<u64>) {
+        self.gap_check = GapCheck::Done;
+        if until_ms < self.memory.gone_until_ms {
+            self.memory.gone_until_ms = None;
+            for bookmark in self.memory.bookmarks.values_mut() {
+                // Those two showed only that the cache lacked nothing beside the gap.
+                (bookmark.cursor, bookmark.known_through, bookmark.held) = (None, 0, None);
+            }
+        }
+    }
+}
