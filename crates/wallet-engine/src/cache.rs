@@ -38,6 +38,14 @@ pub struct Place {
 }
 
 impl Place {
+    pub const FIRST: Self = Self { snapshot: 0, key: IdHash([0; 16]) };
+
+    /// Where a list goes on after this one.
+    pub fn next(self) -> Self {
+        let key = u128::from_be_bytes(self.key.0).saturating_add(1);
+        Self { key: IdHash(key.to_be_bytes()), ..self }
+    }
+
     fn of(key: IdHash, record: &Record) -> Self {
         Self { snapshot: record.snapshot.unwrap_or(0), key }
     }

@@ -119,7 +119,7 @@ fn paid_in_cache(folder: &Path) -> Result<Option<Listed>> {
     let cache = Cache::open(Store::open(&folder.join(CACHE_FOLDER), CACHE_FOLDER)?)?;
     let Some(memory) = cache.memory()? else { return Ok(None) };
     let scopes = memory.bookmarks.keys().map(|&account| Scope { head: memory.head, account });
-    let records = cache.list(Place { snapshot: 0, key: IdHash([0; 16]) }, u64::MAX, usize::MAX)?;
+    let records = cache.list(Place::FIRST, u64::MAX, usize::MAX)?;
     let paid = records.into_iter().filter(|(_, it)| it.is_paid()).map(|(place, _)| place.key);
     let journal = folder.parent().context("it is in no journal")?;
     Ok({ scopes }.find(|it| Claims::folder(journal, *it) == folder).map(|it| (it, paid.collect())))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use headwater_client::api::{Payment, PaymentKind, PaymentsQuery};
 use headwater_format::{Address, EntryId, TransferId, reference_text};
+use headwater_wallet_engine::Mark;
 use serde::Serialize;
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 use tokio::time::Instant;
@@ -26,16 +27,24 @@ pub struct Incoming {
     #[serde_as(as = "Hex")]
     reference_hex: Vec<u8>,
     transfer: TransferId,
-    snapshot: u64,
+    pub snapshot: u64,
     time: Time,
     pub cursor: String,
+}
+
+impl Incoming {
+    /// The payer, if it says that this address replaces it.
+    pub fn swept_from(&self) -> Option<Address> {
+        let [payer] = self.from[..] else { return None };
+        (Mark::in_reference(&self.reference_hex) == Some(Mark::Moved)).then_some(payer)
+    }
 }
 
 #[derive(Serialize)]
 pub struct IncomingPage {
     pub payments: Vec<Incoming>,
     pub next: String,
-    caught_up: bool,
+    pub caught_up: bool,
 }
 
 /// Reads past the account's own payments and change, until it has something or `wait` is over.

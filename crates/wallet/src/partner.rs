@@ -1,13 +1,14 @@
 //! Two wallets that stand by for each other. Nothing here is needed for safety: a wrong guess about
 //! the partner costs only a sweep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_client::api::MAX_LIMIT;
-use headwater_http::retry::jittered;
-use headwater_wallet_engine::{Event, Standing, Task, Unpaid};
+use headwater_format::Address;
+use headwater_http::retry::{Retry, jittered};
+use headwater_wallet_engine::{Action, Event, IdHash, Place, Request, Standing, Task, Unpaid};
 use reqwest::Method;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -33,6 +34,7 @@ struct Status {
 
 #[derive(Deserialize)]
 struct Account {
+    address: Address,
     webhook_cursor: Option<String>,
 }
 
@@ -51,10 +53,11 @@ pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<
                 Ok(Status { role, member: Some(_), accounts })
                     if role == "paying" || role == "catching_up" =>
                 {
-                    let cursors = accounts
-                        .into_iter()
-                        .filter_map(|(name, it)| Some((name, it.webhook_cursor?)));
-                    cursors.for_each(|(name, cursor)| service.delivered.set(&name, cursor));
+                    for Account { address, webhook_cursor } in accounts.into_values() {
+                        webhook_cursor
+                            .into_iter()
+                            .for_each(|it| service.delivered.set(address, it));
+                    }
                     let why =
                         hand_over(service, partner).await.err().map(|error| format!("{error:#}"));
                     if let Some(why) = why.filter(|why| *why != complaint) {
@@ -77,6 +80,29 @@ pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<
             }
         }
         sleep(INTERVAL).await;
+    }
+}
+
+/// Gets the text of each id that the partner has ended, as history has only its hash. Ends when
+/// the core does.
+pub async fn learn_ids(service: &ServiceState, partner: &RemoteWallet) -> Option<()> {
+    let (mut first, mut retry) = (Place::FIRST, Retry::new("the partner's list", PATIENCE));
+    loop {
+        let page = service.core.inspect(move |wallet| wallet.list(first, MAX_LIMIT)).await?.ok()?;
+        let unnamed: Vec<_> =
+            page.iter().filter(|(_, id, _)| id.is_none()).map(|it| it.0).collect();
+        if let Some((oldest, newest)) = unnamed.first().zip(unnamed.last()) {
+            let ids = partner.ids(oldest.snapshot..=newest.snapshot).await;
+            let Some(mut ids) = retry.check(ids).await else { continue };
+            let wanted: BTreeSet<_> = unnamed.iter().map(|place| place.key).collect();
+            ids.retain(|id| wanted.contains(&IdHash::of(id)));
+            let look = |id| Request { id, action: Action::Look, created_at_ms: None };
+            service.core.request(ids.into_iter().map(look).collect()).await?;
+        }
+        first = page.last().map_or(first, |(last, ..)| last.next());
+        if page.len() < MAX_LIMIT {
+            sleep(INTERVAL).await;
+        }
     }
 }
 

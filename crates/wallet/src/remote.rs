@@ -51,6 +51,11 @@ impl RemoteWallet {
         Ok(ended.into_iter().filter_map(|it| Some((it.transfer?, it.id))).collect())
     }
 
+    /// Those that it knows to have ended in these snapshots, paid or not.
+    pub(crate) async fn ids(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<String>> {
+        Ok(self.ended(snapshots).await?.into_iter().filter_map(|it| it.id).collect())
+    }
+
     async fn ended(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<Listed>> {
         let (mut ids, mut from) = (Vec::new(), snapshots.start().to_string());
         loop {

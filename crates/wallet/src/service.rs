@@ -11,7 +11,7 @@ use headwater_wallet_engine::{Effects, Role};
 use tracing::{error, warn};
 
 use crate::core::{Core, Wallet};
-use crate::partner::stand_by;
+use crate::partner::{learn_ids, stand_by};
 use crate::routes::router;
 use crate::state::ServiceState;
 use crate::webhook::Delivered;
@@ -32,6 +32,7 @@ impl Service {
         let (mut journal, contents) = Journal::open(&setup.journal, setup.head, &addresses)?;
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&setup.journal, &mut damage);
+        delivered.upgrade(&setup.addresses(), contents.memory.bookmarks.keys().copied())?;
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
         let is_read = |address: &Address| {
             addresses.contains(address)
@@ -71,7 +72,9 @@ impl Service {
                     OptionFuture::from(setup.partner.as_ref().map(|it| stand_by(&service, it)));
                 let posting =
                     OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&service)));
-                tokio::join!(standing_by, posting, pending::<()>())
+                let naming =
+                    OptionFuture::from(setup.partner.as_ref().map(|it| learn_ids(&service, it)));
+                tokio::join!(standing_by, naming, posting, pending::<()>())
             };
             tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }
             Ok(())

@@ -1,25 +1,24 @@
 //! Posts each incoming payment to the firm's own service, in order and at least once. Requests are
 //! signed as the Standard Webhooks specification says.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod delivered;
+
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
 use headwater_client::api::{ApiError, MAX_LIMIT};
-use headwater_files::{Readers, read_json, read_secret, replace};
-use headwater_format::{Address, Hash, hash_of};
+use headwater_files::read_secret;
+use headwater_format::Address;
 use headwater_http::{client_builder, retry::Retry};
 use headwater_wallet_engine::Standing;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
 use sha2::Sha256;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::error;
 
@@ -28,7 +27,8 @@ use crate::incoming::{self, Incoming};
 use crate::questions::api_error;
 use crate::state::ServiceState;
 
-const CURSORS_FILE: &str = "webhook.json";
+pub use delivered::Delivered;
+
 const LEAST_SECRET_BYTES: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -40,14 +40,6 @@ pub struct Webhook {
     http: reqwest::Client,
     url: String,
     signer: Hmac<Sha256>,
-}
-
-/// How far each account's payments have been posted. If it is lost, they are posted again.
-pub struct Delivered {
-    path: PathBuf,
-    cursors: Mutex<BTreeMap<String, String>>,
-    pub posted: AtomicU64,
-    pub failures: AtomicU64,
 }
 
 impl Webhook {
@@ -67,12 +59,22 @@ impl Webhook {
     /// Ends when the core does.
     pub async fn deliver_all(&self, service: &ServiceState) {
         let accounts = join_all(
-            service.accounts.iter().map(|(name, address)| self.deliver(service, name, *address)),
+            service
+                .accounts
+                .iter()
+                .map(|(name, address)| self.deliver(service, (name, *address), None)),
         );
         tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
     }
 
-    async fn deliver(&self, service: &ServiceState, name: &str, address: Address) -> Option<()> {
+    /// For a former address of the account `name`, it ends after the snapshot `last`.
+    async fn deliver(
+        &self,
+        service: &ServiceState,
+        (name, address): (&str, Address),
+        last: Option<u64>,
+    ) -> Option<()> {
+        let wait = if last.is_some() { Duration::ZERO } else { FEED_WAIT };
         let (mut reading, mut posting) =
             (Retry::new("the feed", INTERVAL), Retry::new("the webhook", LONGEST_PAUSE));
         let (delivered, is_paying) =
@@ -85,9 +87,9 @@ impl Webhook {
             let page = incoming::read(
                 &service.core.members,
                 (name, address),
-                delivered.get(name),
+                delivered.get(address),
                 MAX_LIMIT,
-                FEED_WAIT,
+                wait,
             )
             .await;
             if let Some(&ApiError { history_from: Some(first), .. }) =
@@ -98,7 +100,7 @@ impl Webhook {
                     first,
                     "the webhook misses what came in before this snapshot: that history is gone"
                 );
-                delivered.set(name, first.to_string());
+                delivered.set(address, first.to_string());
                 continue;
             }
             let Some(page) = reading.check(page).await else { continue };
@@ -106,11 +108,35 @@ impl Webhook {
                 continue;
             }
             for payment in page.payments {
+                if last.is_some_and(|last| payment.snapshot > last) {
+                    return Some(());
+                }
+                self.finish_former(service, name, &payment).await?;
                 while posting.check(self.post(&payment, delivered).await).await.is_none() {}
-                delivered.set(name, payment.cursor);
+                delivered.set(address, payment.cursor);
             }
-            delivered.set(name, page.next);
+            delivered.set(address, page.next);
+            if last.is_some() && page.caught_up {
+                return Some(());
+            }
         }
+    }
+
+    /// If `payment` is the first sweep from an address that the wallet no longer lists, posts what
+    /// came in there until then. A thief could pay in more, have it credited, and take it back.
+    async fn finish_former(
+        &self,
+        service: &ServiceState,
+        name: &str,
+        payment: &Incoming,
+    ) -> Option<()> {
+        let is_unfinished =
+            |it: &Address| service.name_of(*it).is_none() && service.delivered.get(*it).is_some();
+        if let Some(former) = payment.swept_from().filter(is_unfinished) {
+            Box::pin(self.deliver(service, (name, former), Some(payment.snapshot))).await?;
+            service.delivered.forget(former);
+        }
+        Some(())
     }
 
     async fn post(&self, payment: &Incoming, delivered: &Delivered) -> Result<()> {
@@ -138,58 +164,4 @@ impl Webhook {
         ensure!(is_taken, "it answers {status}");
         Ok(())
     }
-}
-
-impl Delivered {
-    /// Adds to `damage` if the file is bad.
-    pub fn read(journal: &Path, damage: &mut Vec<String>) -> Self {
-        let path = journal.join(CURSORS_FILE);
-        let read = || {
-            let (cursors, sum) = read_json(&path)?;
-            (checksum(&cursors) == sum).then_some(cursors).context("it fails its checksum")
-        };
-        let cursors = path.exists().then(read).transpose().unwrap_or_else(|why| {
-            damage.push(format!(
-                "{CURSORS_FILE} is bad ({why:#}), so every incoming payment is posted again"
-            ));
-            None
-        });
-        Self {
-            path,
-            cursors: Mutex::new(cursors.unwrap_or_default()),
-            posted: 0.into(),
-            failures: 0.into(),
-        }
-    }
-
-    pub fn get(&self, account: &str) -> Option<String> {
-        self.all().get(account).cloned()
-    }
-
-    pub fn set(&self, account: &str, cursor: String) {
-        self.all().insert(account.into(), cursor);
-    }
-
-    fn all(&self) -> std::sync::MutexGuard<'_, BTreeMap<String, String>> {
-        self.cursors.lock().expect("nothing panics under the lock")
-    }
-
-    async fn keep_saving(&self) {
-        let (mut saved, mut retry) = (self.all().clone(), Retry::new(CURSORS_FILE, LONGEST_PAUSE));
-        loop {
-            sleep(INTERVAL).await;
-            let (cursors, path) = (self.all().clone(), self.path.clone());
-            if cursors != saved {
-                let text = json!((&cursors, checksum(&cursors))).to_string();
-                let writing = spawn_blocking(move || replace(&path, text, Readers::OwnerOnly));
-                if retry.check(async { writing.await? }.await).await.is_some() {
-                    saved = cursors;
-                }
-            }
-        }
-    }
-}
-
-fn checksum(cursors: &BTreeMap<String, String>) -> Hash {
-    hash_of("webhook cursors", cursors)
 }

@@ -6,6 +6,7 @@ mod firm;
 mod incoming;
 mod journals;
 mod partners;
+mod records;
 mod scopes;
 
 use std::collections::BTreeMap;

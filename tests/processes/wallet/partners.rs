@@ -44,6 +44,8 @@ async fn a_standby_takes_over_by_itself_and_is_handed_what_its_partner_had_taken
     let first = serve("first", 0).await;
     let paid = first.pay("early", 5).await;
     let second = serve("second", 1).await;
+    // Before any caller names it there, which would tell it the id.
+    second.until(Method::GET, "/v1/payments", &Value::Null, |it| it["payments"][0] == paid).await;
     assert_eq!(ended(&second, "early").await, paid);
 
     // The first takes two orders that it cannot send, and freezes.

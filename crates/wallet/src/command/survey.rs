@@ -86,7 +86,7 @@ async fn repeats(
         unmatched.entry(encode(output)).or_default().push(index);
     }
     let mut repeats = Vec::new();
-    let mut next = (!unmatched.is_empty()).then_some(Place { snapshot: 0, key: IdHash([0; 16]) });
+    let mut next = (!unmatched.is_empty()).then_some(Place::FIRST);
     while let Some(first) = next {
         let page = core.inspect(move |wallet| wallet.list(first, PAGE + 1)).await;
         let mut page = page.context("the wallet stopped")??;

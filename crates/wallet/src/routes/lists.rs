@@ -73,16 +73,13 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
     let is_read = read_feeds(&service).await?;
-    let first = query.from.map_or(place(0, 0), |cursor| cursor.0);
+    let first = query.from.map_or(Place::FIRST, |cursor| cursor.0);
     let found = service.inspect(move |wallet| wallet.list(first, limit)).await?;
     let found = found.map_err(|why| {
         Problem::new(ErrorCode::DiskFailure, format!("cannot read the journal: {why}"))
     })?;
-    let hash = |place: Place| u128::from_be_bytes(place.key.0);
-    let (snapshot, hash) = match found.last() {
-        Some((last, ..)) => (last.snapshot, hash(*last).saturating_add(1)),
-        None => (first.snapshot, hash(first)),
-    };
+    let Place { snapshot, key } = found.last().map_or(first, |(last, ..)| last.next());
+    let hash = u128::from_be_bytes(key.0);
     let payments: Vec<_> =
         found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
     let (next, caught_up) =

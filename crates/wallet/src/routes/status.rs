@@ -75,7 +75,7 @@ impl ServiceState {
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let account = |((name, &address), summary): ((&String, &Address), _)| {
             let (head_address, webhook_cursor) =
-                (address.named(members.head), self.delivered.get(name));
+                (address.named(members.head), self.delivered.get(address));
             let AccountSummary { available, free_entries, queued } = summary;
             (
                 name.clone(),

@@ -1,0 +1,130 @@
+//! How far each address's payments have been posted. If that is lost, they are posted again.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Mutex, MutexGuard};
+
+use anyhow::{Context, Result};
+use headwater_files::{Readers, read_json, replace};
+use headwater_format::{Address, Hash, hash_of};
+use headwater_http::retry::Retry;
+use headwater_wallet_engine::read_through;
+use serde_json::json;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::{INTERVAL, LONGEST_PAUSE};
+
+const FILE: &str = "webhook.json";
+
+/// By address, as an account's name can pass to a new key.
+type Cursors = BTreeMap<String, String>;
+
+pub struct Delivered {
+    path: PathBuf,
+    cursors: Mutex<Cursors>,
+    pub posted: AtomicU64,
+    pub failures: AtomicU64,
+}
+
+impl Delivered {
+    /// Adds to `damage` if the file is bad.
+    pub fn read(journal: &Path, damage: &mut Vec<String>) -> Self {
+        let path = journal.join(FILE);
+        let read = || {
+            let (cursors, sum) = read_json(&path)?;
+            (checksum(&cursors) == sum).then_some(cursors).context("it fails its checksum")
+        };
+        let cursors = path.exists().then(read).transpose().unwrap_or_else(|why| {
+            damage.push(format!(
+                "{FILE} is bad ({why:#}), so every incoming payment is posted again"
+            ));
+            None
+        });
+        let cursors = Mutex::new(cursors.unwrap_or_default());
+        Self { path, cursors, posted: 0.into(), failures: 0.into() }
+    }
+
+    /// Release 0.5.0 kept cursors by name, and not which address had the name. So the addresses that
+    /// the journal has `known` go on from the earliest. Call it before the journal learns of new ones.
+    pub fn upgrade(
+        &self,
+        accounts: &BTreeMap<String, Address>,
+        known: impl Iterator<Item = Address>,
+    ) -> Result<()> {
+        let mut cursors = self.all();
+        let by_name: Cursors =
+            cursors.extract_if(.., |key, _| key.parse::<Address>().is_err()).collect();
+        let Some(through) = by_name.values().map(|it| read_through(it).unwrap_or(0)).min() else {
+            return Ok(());
+        };
+        for address in known {
+            if accounts.iter().all(|(name, it)| *it != address || by_name.contains_key(name)) {
+                cursors.insert(address.to_string(), (through + 1).to_string());
+            }
+        }
+        write(&self.path, &cursors)
+    }
+
+    pub fn get(&self, address: Address) -> Option<String> {
+        self.all().get(&address.to_string()).cloned()
+    }
+
+    pub fn set(&self, address: Address, cursor: String) {
+        self.all().insert(address.to_string(), cursor);
+    }
+
+    pub(super) fn forget(&self, address: Address) {
+        self.all().remove(&address.to_string());
+    }
+
+    fn all(&self) -> MutexGuard<'_, Cursors> {
+        self.cursors.lock().expect("nothing panics under the lock")
+    }
+
+    pub(super) async fn keep_saving(&self) {
+        let (mut saved, mut retry) = (self.all().clone(), Retry::new(FILE, LONGEST_PAUSE));
+        loop {
+            sleep(INTERVAL).await;
+            let (cursors, path) = (self.all().clone(), self.path.clone());
+            if cursors != saved {
+                let writing = spawn_blocking(move || write(&path, &cursors).map(|()| cursors));
+                saved = retry.check(async { writing.await? }.await).await.unwrap_or(saved);
+            }
+        }
+    }
+}
+
+fn write(path: &Path, cursors: &Cursors) -> Result<()> {
+    replace(path, json!((cursors, checksum(cursors))).to_string(), Readers::OwnerOnly)
+}
+
+fn checksum(cursors: &Cursors) -> Hash {
+    hash_of("webhook cursors", cursors)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn cursors_by_name_pass_only_to_addresses_that_were_posted_before() {
+        let journal = tempfile::tempdir().unwrap();
+        let all @ [old, new, till, silent] =
+            [(); 4].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let by_name = [("desk", "90"), ("till", "70.512")].map(|(a, b)| (a.into(), b.into()));
+        write(&journal.path().join(FILE), &by_name.into()).unwrap();
+        let accounts = [("desk", new), ("till", till), ("silent", silent)];
+        let accounts = accounts.map(|(name, address)| (name.into(), address)).into();
+        // By the second start, the journal knows the new address too.
+        for known in [&[old, till, silent][..], &all] {
+            let delivered = Delivered::read(journal.path(), &mut Vec::new());
+            delivered.upgrade(&accounts, known.iter().copied()).unwrap();
+            let earliest = || Some("70".to_owned());
+            assert_eq!(all.map(|it| delivered.get(it)), [earliest(), None, earliest(), None]);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# What answers tell a limited token
+
+## The problem
+
+An entry's id follows from its transfer's id. So a customer who was paid once could name the payer's change as an input, get
+`input_spent` with the next transfer's id, fetch that receipt, and go on from there. A trial of 0.5.0 read other people's wages this way.
+
+Going through the other routes found two more leaks. Amounts are checked before witnesses, so `unbalanced` against `bad_witness` tests a
+guess at a stranger's entry. And a receipt under a version 1 header shows every firm's total.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Leave out `spent_by` | Clients need it to call a rejection final. The test of amounts stays. |
+| Only close others' receipts | The chain of spends, and when each happened, stay open. |
+| Check witnesses before amounts | That order is a rule of both ledgers, and keeps a rejection independent of witnesses. |
+| Check who has each input before submitting | Every good payment would wait for the read barrier. |
+| **Check after a failure, and answer `input_missing`** | Chosen, with others' receipts closed. A saved transfer costs nothing more. |
+
+`bad_witness` was the first choice of mask, as it is the true answer for a stranger's unspent entry. But beside an input that never existed, the
+unspent entry gives `input_missing`, so the pair would still have told spent from unspent.
+
+The member reports the first spent input. So with a spent entry of the token's own, only the inputs before it are checked: checking those after it
+would tell whether they are spent.
+
+## What is left
+
+These come from reading the code, and were not tried:
+
+- A member lets one expired transfer into a round for each final block, and a look-up then gives the logged reason. That tests one guess at an amount a block.
+- Where history is gone, a spent entry can give `history_gone`, and an unspent one `input_missing`.
+- A feed's cursor has a payment's position in its round, which shows how busy the head was.
