@@ -32,4 +32,5 @@ A close gets the same 2.5 s, counted from the request. A leader then steps down,
 ## What the stricter checks found
 
 With both allowances gone, 38 of 600 seeds failed on the 3 s limit. The three that were traced had a frozen machine that the simulator counted as healthy from the
-moment its successor started. With its time counted from its waking, 1,000 seeds passed.
+moment its successor started. With its time counted from its waking, 1,000 seeds passed. In 7 of the next 6,000, a node said `unknown` of bytes that
+were no transfer. It now decodes them first, and rejects those.

@@ -70,6 +70,7 @@ impl World {
         let question = Question {
             node,
             request: request.clone(),
+            sent_us: self.agenda.now_us(),
             saved_before: head.model.saved,
             signed_before,
             reply: None,

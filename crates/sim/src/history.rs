@@ -40,6 +40,7 @@ impl Submission {
 pub struct Question {
     pub node: usize,
     pub request: Request,
+    pub sent_us: u64,
     pub saved_before: u64,
     /// The highest header that the member had signed when it was asked.
     pub signed_before: u64,

@@ -1,7 +1,7 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
 use headwater_format::{Signature, Transfer};
-use headwater_head::{LinkId, Message, Ticket};
+use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
 use crate::Verdict;
@@ -139,13 +139,20 @@ impl World {
     }
 
     pub(crate) fn check_answer_times(&self) -> Verdict {
-        for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
-            let since_us = sent.sent_us.max(self.nodes[sent.node].troubled_until_us);
-            let is_overdue = self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US;
+        let is_overdue = |node: usize, sent_us: u64| {
+            let since_us = sent_us.max(self.nodes[node].troubled_until_us);
             // A machine that is being replaced stays frozen after its fault has ended.
-            let is_frozen = self.nodes[sent.node].paused;
-            let is_silent = is_overdue && sent.is_open() && !sent.was_pending && !is_frozen;
+            self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US && !self.nodes[node].paused
+        };
+        for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
+            let is_silent =
+                sent.is_open() && !sent.was_pending && is_overdue(sent.node, sent.sent_us);
             require!(P4, !is_silent, "node {} has said nothing about ticket {ticket}", sent.node);
+        }
+        for asked in self.heads.iter().flat_map(|head| head.history.questions.values()) {
+            let waits = asked.request == Request::Close && asked.reply.is_none() && !asked.cut_off;
+            let is_silent = waits && is_overdue(asked.node, asked.sent_us);
+            require!(P5, !is_silent, "node {} has not begun its operator's close", asked.node);
         }
         Ok(())
     }

@@ -73,7 +73,7 @@ impl Executor {
     /// If the log is cut off from `checkpoint`, the load goes back to that one.
     pub fn load_if_wanted(&mut self, checkpoint: u64, is_follower: bool, out: &mut Outbox) {
         if let Slot::Wanted { through } = self.slot
-            && (out.is_all_durable() || out.has_log_failed())
+            && out.is_done_writing()
         {
             self.slot = Slot::Loading;
             let Identity { manifest, incarnation, .. } = &*self.identity;
