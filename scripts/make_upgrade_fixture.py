@@ -3,6 +3,7 @@
 
     scripts/make_upgrade_fixture.py OLD_BINARY tests/processes/upgrade/f09cd06.tar.gz
     scripts/make_upgrade_fixture.py --prune OLD_BINARY tests/processes/upgrade/f09cd06-pruned.tar.gz
+    scripts/make_upgrade_fixture.py --format-2 OLD_BINARY tests/processes/upgrade/e7cabca.tar.xz
 
 tests/processes/upgrade/README.md lists what is in the result.
 """
@@ -25,7 +26,10 @@ from pathlib import Path
 from typing import Any
 
 FIRMS = ["acme", "bolt", "crux"]
+# Where acme is a group, "acme" is its node a.
+MATES = ["acme-b", "acme-c"]
 FUNDS = 1_000_000
+PAYROLL_ROWS = 20
 FEE = 1
 # With this, every round that has a transfer makes a checkpoint fall due.
 TERMS = "--checkpoint-transfers 1 --window-blocks 900 --stall-limit-blocks 10000"
@@ -59,8 +63,9 @@ class Network:
 
     def __init__(self, binary: Path, root: Path) -> None:
         self.binary, self.root = binary, root
-        self.ports = {name: free_port() for name in [*FIRMS, "ledger", "tower", "wallet"]}
+        self.ports = {name: free_port() for name in [*FIRMS, *MATES, "ledger", "tower", "wallet"]}
         self.tokens = {firm: f"{firm}/admin.token" for firm in FIRMS}
+        self.tokens |= dict.fromkeys(MATES, "acme/admin.token")
         self.tokens |= {"ledger": "ledger/admin.token", "wallet": "wallet/gateway.token"}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -97,7 +102,10 @@ class Network:
         return json.load(connection.getresponse())
 
     def status(self, firm: str) -> Any:
-        return self.call(firm, "/v1/status")
+        """Of a group, its leader's."""
+        nodes = [it for it in [firm, *MATES] if it.startswith(firm) and it in self.processes]
+        found = [self.call(node, "/v1/status") for node in nodes]
+        return max(found, key=lambda it: (it.get("group") or {}).get("role") == "leader")
 
     def mine(self, blocks: int = 1) -> None:
         """Also gives the members time to answer the new tip."""
@@ -122,11 +130,14 @@ class Network:
 class Story:
     """What happens to the head. `facts` records it for the tests."""
 
-    def __init__(self, network: Network) -> None:
-        self.net, self.root = network, network.root
+    def __init__(self, network: Network, is_format_2: bool) -> None:
+        self.net, self.root, self.is_format_2 = network, network.root, is_format_2
+        self.nodes = {firm: [firm] for firm in FIRMS}
+        self.nodes["acme"] += MATES if is_format_2 else []
         self.addresses: dict[str, str] = {}
         self.facts: dict[str, Any] = {"addresses": self.addresses, "funds": FUNDS, "fee": FEE}
         self.facts |= {"payments": [], "deposits": [], "withdrawals": [], "ledgers": {}}
+        self.facts["has_group"] = is_format_2
 
     def open_head(self, history_mib: int | None) -> None:
         net, keys = self.net, {}
@@ -138,7 +149,7 @@ class Story:
         for firm in FIRMS:
             net.run("keygen head.key", firm)
             self.fuel(firm)
-            card = f"--funds {keys[firm]['public_key']} --address 127.0.0.1:{free_port()}"
+            card = f"--funds {keys[firm]['public_key']} --address {self.new_addresses(firm)}"
             net.run(f"card new card.json {card}", firm)
             net.run("card sign card.json", firm)
             self.grant(self.addresses[firm], [FUNDS // 4] * 4)
@@ -147,17 +158,27 @@ class Story:
         self.facts["head"] = manifest["head"]
         for firm in FIRMS:
             shutil.copy(self.root / "manifest.json", self.root / firm)
-            net.run(f"configure {cards} --api 127.0.0.1:{net.ports[firm]}", firm)
+            apis = ",".join(f"127.0.0.1:{net.ports[node]}" for node in self.nodes[firm])
+            group = f"--group {self.new_addresses(firm)}" if len(self.nodes[firm]) > 1 else ""
+            net.run(f"configure {cards} --api {apis} {group}", firm)
             if history_mib:
                 config = self.root / firm / "node.toml"
                 config.write_text(f"history_mib = {history_mib}\n{config.read_text()}")
         self.start_tower()
         self.configure("crux", '[testing]\nsync_delay_file = "sync-delay"')
         self.delay_syncs(0)
+        if self.is_format_2:
+            self.configure("bolt", '[history]\nfolder = "store"')
+            (self.root / "bolt/store").mkdir()
         for firm in FIRMS:
-            net.start(firm, "node node.toml", firm)
+            files = sorted((self.root / firm).glob("node*.toml"))
+            for node, file in zip(self.nodes[firm], files, strict=True):
+                net.start(node, f"node {file.name}", firm)
         until("the head", lambda: all(net.status(it)["condition"] == "saving" for it in FIRMS))
         self.start_wallet(keys["acme"]["public_key"])
+
+    def new_addresses(self, firm: str) -> str:
+        return ",".join(f"127.0.0.1:{free_port()}" for _ in self.nodes[firm])
 
     def fuel(self, folder: str) -> None:
         address = self.net.run("keygen fuel.key", folder)["address"]
@@ -229,6 +250,9 @@ class Story:
         fact = self.record(
             "payments", payer=payer, payee=payee, amount=amount, stage=stage, command=command
         )
+        if stage != "saved" and self.is_format_2:
+            # With an id it would first merge, and the round would hold only that.
+            command = fact.pop("command").partition(" --id")[0]
         if stage != "saved":
             self.net.start(f"pay-{amount}", f"{command} --timeout 3600", payer)
             return fact
@@ -282,6 +306,23 @@ class Story:
         net.run("archive save ../archive", "bolt")
         self.pay("bolt", "acme", 900)
 
+    def pay_from_file(self) -> None:
+        """Crux pays itself, so that nobody's wealth changes."""
+        rows = [f"wage-{row},{self.addresses['crux']},1\n" for row in range(PAYROLL_ROWS)]
+        (self.root / "crux/payroll.csv").write_text("".join(["id,to,amount\n", *rows]))
+        command = "pay --csv payroll.csv --key funds.key"
+        self.facts["payroll"] = {"command": command, "result": self.net.run(command, "crux")}
+
+    def replace_disk(self) -> None:
+        """A node that fills in its history writes parts, long before the log would give one."""
+        net = self.net
+        net.kill("bolt")
+        shutil.rmtree(self.root / "bolt/data")
+        net.start("bolt", "node node.toml", "bolt")
+        until("bolt", lambda: net.status("bolt")["condition"] == "saving")
+        until("its history", lambda: not net.status("bolt")["history"]["missing_snapshots"])
+        until("the object store", lambda: any((self.root / "bolt/store").rglob("*.part")))
+
     def prune(self) -> None:
         """Floods the logs with transfers that are skipped, until all before them is pruned."""
         net = self.net
@@ -331,11 +372,17 @@ class Story:
         time.sleep(2)
         saved = net.status("acme")["saved"]
         self.save_kit("bolt", "exit-kit.json")
-        # Without its watchtower bolt holds nothing, so the next round is certified and not saved.
-        # Crux's disk is then too slow for it to write that round's checkpoint.
-        net.processes["tower"].send_signal(signal.SIGSTOP)
+        # The next round is to be certified and not saved, with no checkpoint on crux's slow disk.
+        if not self.is_format_2:
+            # Without its watchtower bolt holds nothing.
+            net.processes["tower"].send_signal(signal.SIGSTOP)
         self.delay_syncs(1_500)
         self.pay("acme", "bolt", 70, "certified")["snapshot"] = saved + 1
+        if self.is_format_2:
+            # Bolt would not sign without it either. So crux ends the sync under way, and no other.
+            until("a round", lambda: net.status("acme")["signed"] > saved)
+            time.sleep(0.3)
+            self.delay_syncs(HOUR_MS)
         until("a certificate", lambda: net.status("crux")["certified"] > saved)
         time.sleep(0.3)
         self.delay_syncs(HOUR_MS)
@@ -391,7 +438,7 @@ def pack(root: Path, out: Path) -> None:
         return item
 
     shutil.rmtree(root / "ledger")
-    with tarfile.open(out, "w:gz") as archive:
+    with tarfile.open(out, "w:xz" if out.suffix == ".xz" else "w:gz") as archive:
         for path in sorted(root.iterdir()):
             if path.suffix not in (".log", ".out"):
                 archive.add(path, path.name, filter=plain)
@@ -400,17 +447,23 @@ def pack(root: Path, out: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--prune", action="store_true", help="let members prune the early history")
+    parser.add_argument(
+        "--format-2", action="store_true", help="add a group, parts of history and a CSV file"
+    )
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         network = Network(args.binary.resolve(), Path(folder))
-        story = Story(network)
+        story = Story(network, args.format_2)
         try:
             story.open_head(LEAST_HISTORY_MIB if args.prune else None)
             story.trade()
             if args.prune:
                 story.prune()
+            if args.format_2:
+                story.pay_from_file()
+                story.replace_disk()
             story.start_funding()
             story.stop_in_mid_round()
             story.close_stale()

@@ -4,13 +4,12 @@ use anyhow::Result;
 use headwater_files::read_json;
 use serde_json::{Value, json};
 
-use super::fixture::{FIRMS, Files, lay_out, plan_for};
+use super::fixture::{FIRMS, Files, Release, lay_out, plan_for};
 use crate::support::run;
 
-#[tokio::test]
-async fn the_ledger_replays_its_old_journal_to_the_same_chain() -> Result<()> {
+async fn the_ledger_replays_its_old_journal_to_the_same_chain(release: Release) -> Result<()> {
     for name in ["open", "closed", "settled"] {
-        let files = Files::unpack()?;
+        let files = Files::unpack(release)?;
         let mut plan = plan_for(&files)?;
         plan.spec.ledger.block_ms = 3_600_000;
         let net = lay_out(&files, plan, name)?;
@@ -27,12 +26,14 @@ async fn the_ledger_replays_its_old_journal_to_the_same_chain() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn old_configurations_receipts_and_archives_still_hold() -> Result<()> {
-    let files = Files::unpack()?;
+async fn old_configurations_receipts_and_archives_still_hold(release: Release) -> Result<()> {
+    let files = Files::unpack(release)?;
     let root = files.root();
-    for firm in FIRMS {
-        run(root, &format!("node --check {firm}/node.toml"));
+    let of_acme = if files.facts.has_group { &["-a", "-b", "-c"][..] } else { &[""] };
+    for (firm, suffixes) in FIRMS.into_iter().zip([of_acme, &[""], &[""]]) {
+        for suffix in suffixes {
+            run(root, &format!("node --check {firm}/node{suffix}.toml"));
+        }
     }
     let verify = "receipt verify receipt.json --manifest manifest.json --transfer transfer.json";
     assert_eq!(run(root, verify)["outputs"][0]["amount"], "5000");
@@ -48,7 +49,7 @@ fn old_configurations_receipts_and_archives_still_hold() -> Result<()> {
     let new: Value = read_json(&files.path("new.json"))?;
     assert_eq!(lines(&new), lines(&old));
     let shows_totals = |it: &Value| it.to_string().contains("member_totals");
-    assert!(shows_totals(&old) && !shows_totals(&new));
+    assert_eq!((shows_totals(&old), shows_totals(&new)), (release == Release::Format1, false));
     assert_eq!(new["closing"]["balance"], old["closing"]["balance"]);
     Ok(())
 }
@@ -58,3 +59,8 @@ pub fn lines(statement: &Value) -> Vec<[&Value; 6]> {
     let movements = statement["movements"].as_array().unwrap();
     movements.iter().map(|line| fields.map(|field| &line[field])).collect()
 }
+
+for_each_release!(
+    the_ledger_replays_its_old_journal_to_the_same_chain,
+    old_configurations_receipts_and_archives_still_hold,
+);

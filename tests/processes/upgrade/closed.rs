@@ -4,12 +4,11 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::Condition;
 use headwater_devnet::wait_for;
 
-use super::fixture::{BOLT, FIRMS, Upgraded};
+use super::fixture::{BOLT, FIRMS, Release, Upgraded};
 use crate::support::{background, member, run};
 
-#[tokio::test]
-async fn the_only_firm_that_upgraded_leaves_alone() -> Result<()> {
-    let old = Upgraded::start("open").await?;
+async fn the_only_firm_that_upgraded_leaves_alone(release: Release) -> Result<()> {
+    let old = Upgraded::start(release, "open").await?;
     let (net, certified) = (&old.net, old.facts().members[BOLT].certified);
     net.member(member(BOLT)).start()?;
     net.wait_for_status(member(BOLT), |status| status.certified == Some(certified)).await;
@@ -18,9 +17,8 @@ async fn the_only_firm_that_upgraded_leaves_alone() -> Result<()> {
     old.wait_until_all_paid(certified).await
 }
 
-#[tokio::test]
-async fn an_old_exit_kit_pays_with_no_node() -> Result<()> {
-    let old = Upgraded::start("open").await?;
+async fn an_old_exit_kit_pays_with_no_node(release: Release) -> Result<()> {
+    let old = Upgraded::start(release, "open").await?;
     old.tower.kill();
     let (at, ledger) = (old.files.root().display(), old.net.plan().ledger_url());
     let exit = format!(
@@ -35,16 +33,16 @@ async fn an_old_exit_kit_pays_with_no_node() -> Result<()> {
     old.wait_until_paid("bolt", old.facts().wealth("bolt", saved)).await
 }
 
-#[tokio::test]
-async fn the_watchtower_alone_beats_a_stale_close_from_before_the_upgrade() -> Result<()> {
-    let old = Upgraded::start("closed").await?;
+async fn the_watchtower_alone_beats_a_stale_close_from_before_the_upgrade(
+    release: Release,
+) -> Result<()> {
+    let old = Upgraded::start(release, "closed").await?;
     let snapshot = old.settle_on_at_least(old.facts().members[BOLT].saved).await?;
     old.wait_until_paid("bolt", old.facts().wealth("bolt", snapshot)).await
 }
 
-#[tokio::test]
-async fn members_beat_a_stale_close_from_before_the_upgrade() -> Result<()> {
-    let old = Upgraded::start("closed").await?;
+async fn members_beat_a_stale_close_from_before_the_upgrade(release: Release) -> Result<()> {
+    let old = Upgraded::start(release, "closed").await?;
     old.net.start_members()?;
     let certified = old.facts().members[BOLT].certified;
     assert_eq!(old.settle_on_at_least(certified).await?, certified);
@@ -52,9 +50,8 @@ async fn members_beat_a_stale_close_from_before_the_upgrade() -> Result<()> {
     old.check_old_payments(certified).await
 }
 
-#[tokio::test]
-async fn an_old_data_folder_pays_the_pages_with_no_node() -> Result<()> {
-    let old = Upgraded::start("settled").await?;
+async fn an_old_data_folder_pays_the_pages_with_no_node(release: Release) -> Result<()> {
+    let old = Upgraded::start(release, "settled").await?;
     let (at, ledger) = (old.files.root().to_owned(), old.net.plan().ledger_url());
     let data = old.net.data_folder(member(BOLT));
     let claim =
@@ -63,9 +60,10 @@ async fn an_old_data_folder_pays_the_pages_with_no_node() -> Result<()> {
     old.wait_until_all_paid(old.facts().ledgers["settled"]["snapshot"].as_u64().unwrap()).await
 }
 
-#[tokio::test]
-async fn members_pay_the_pages_of_a_head_that_settled_before_the_upgrade() -> Result<()> {
-    let old = Upgraded::start("settled").await?;
+async fn members_pay_the_pages_of_a_head_that_settled_before_the_upgrade(
+    release: Release,
+) -> Result<()> {
+    let old = Upgraded::start(release, "settled").await?;
     old.net.start_members()?;
     let snapshot = old.facts().ledgers["settled"]["snapshot"].as_u64().unwrap();
     old.wait_until_all_paid(snapshot).await?;
@@ -74,3 +72,12 @@ async fn members_pay_the_pages_of_a_head_that_settled_before_the_upgrade() -> Re
     }
     old.check_old_payments(snapshot).await
 }
+
+for_each_release!(
+    the_only_firm_that_upgraded_leaves_alone,
+    an_old_exit_kit_pays_with_no_node,
+    the_watchtower_alone_beats_a_stale_close_from_before_the_upgrade,
+    members_beat_a_stale_close_from_before_the_upgrade,
+    an_old_data_folder_pays_the_pages_with_no_node,
+    members_pay_the_pages_of_a_head_that_settled_before_the_upgrade,
+);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use headwater_devnet::{Plan, Process, wait_for};
+use headwater_devnet::{MACHINE_NAMES, Plan, Process, Spec, wait_for};
 use headwater_files::{read_json, read_key, read_manifest, read_secret};
 use headwater_format::{Address, Answer, TransferId};
 use headwater_ledger_net::HeadStatus;
@@ -18,6 +18,14 @@ use crate::support::{Net, background, member, spec, text, try_run, wait_for_log}
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/upgrade");
 pub const FIRMS: [&str; 3] = ["acme", "bolt", "crux"];
 pub const BOLT: usize = 1;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    /// `f09cd06`
+    Format1,
+    /// `e7cabca`
+    Format2,
+}
 
 /// What the released version did.
 #[derive(Deserialize)]
@@ -32,6 +40,11 @@ pub struct Facts {
     pub withdrawals: Vec<Funding>,
     pub members: Vec<Progress>,
     pub ledgers: BTreeMap<String, Value>,
+    /// Whether acme is one.
+    #[serde(default)]
+    pub has_group: bool,
+    /// Crux's command that paid a CSV file, and its result.
+    pub payroll: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -81,8 +94,11 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn unpack() -> Result<Self> {
-        Self::unpack_file("f09cd06.tar.gz")
+    pub fn unpack(release: Release) -> Result<Self> {
+        Self::unpack_file(match release {
+            Release::Format1 => "f09cd06.tar.gz",
+            Release::Format2 => "e7cabca.tar.xz",
+        })
     }
 
     pub fn unpack_pruned() -> Result<Self> {
@@ -91,8 +107,7 @@ impl Files {
 
     fn unpack_file(name: &str) -> Result<Self> {
         let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
-        let tar =
-            Command::new("tar").args(["-xzf", &packed]).current_dir(folder.path()).status()?;
+        let tar = Command::new("tar").args(["-xf", &packed]).current_dir(folder.path()).status()?;
         ensure!(tar.success(), "tar cannot unpack {packed}");
         Ok(Self { facts: read_json(&folder.path().join("facts.json"))?, folder })
     }
@@ -114,8 +129,8 @@ pub struct Upgraded {
 }
 
 impl Upgraded {
-    pub async fn start(ledger: &str) -> Result<Self> {
-        Self::start_on(Files::unpack()?, ledger).await
+    pub async fn start(release: Release, ledger: &str) -> Result<Self> {
+        Self::start_on(Files::unpack(release)?, ledger).await
     }
 
     pub async fn start_on(files: Files, ledger: &str) -> Result<Self> {
@@ -208,12 +223,14 @@ impl Upgraded {
 /// The old head's manifest and keys, on free ports.
 pub fn plan_for(files: &Files) -> Result<Plan> {
     let manifest = read_manifest(&files.path("manifest.json"))?;
-    let mut plan = Plan::new(spec(FIRMS.len()))?;
+    let groups = files.facts.has_group.then_some(member(0)).into_iter().collect();
+    let mut plan = Plan::new(Spec { groups, ..spec(FIRMS.len()) })?;
     (plan.spec.terms, plan.ledger_id) = (manifest.terms, manifest.ledger);
     plan.manifests = vec![manifest];
-    for (number, firm) in FIRMS.into_iter().enumerate() {
+    for id in plan.all_machines().map(|it| it.machine_id()).collect::<Vec<_>>() {
+        let firm = FIRMS[id.member.member];
         let key = |name| read_key(&files.path(&format!("{firm}/{name}.key")));
-        let member = plan.member_mut(member(number));
+        let member = plan.machine_mut(id);
         (member.head_key, member.fuel_key) = (key("head")?, key("fuel")?);
         member.funds_key = key("funds")?;
     }
@@ -224,8 +241,17 @@ pub fn lay_out(files: &Files, plan: Plan, ledger: &str) -> Result<Net> {
     let net = Net::lay_out(plan);
     let journal = files.path(&format!("ledgers/{ledger}/journal"));
     std::fs::rename(journal, net.root().join("ledger/journal"))?;
-    for (number, firm) in FIRMS.into_iter().enumerate() {
-        std::fs::rename(files.path(&format!("{firm}/data")), net.data_folder(member(number)))?;
+    for (id, _) in net.machines() {
+        let mut folder = format!("{}/data", FIRMS[id.member.member]);
+        if net.plan().spec.groups.contains(&id.member) {
+            folder += &format!("-{}", MACHINE_NAMES[id.number]);
+        }
+        std::fs::rename(files.path(&folder), net.machine_data_folder(id))?;
+    }
+    let (store, config) = (files.path("bolt/store"), net.folder(member(BOLT)).join("node.toml"));
+    if store.exists() {
+        let text = std::fs::read_to_string(&config)?;
+        std::fs::write(config, format!("{text}\n[history]\nfolder = '{}'\n", store.display()))?;
     }
     Ok(net)
 }

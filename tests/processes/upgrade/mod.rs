@@ -1,7 +1,27 @@
-//! All that the last release stored opens whole. README.md describes the data.
+//! All that earlier releases stored opens whole. README.md describes the data.
+
+/// Runs each function as one test for each release.
+macro_rules! for_each_release {
+    ($($name:ident,)*) => {$(
+        mod $name {
+            use crate::upgrade::fixture::Release;
+
+            #[tokio::test]
+            async fn f09cd06() -> anyhow::Result<()> {
+                super::$name(Release::Format1).await
+            }
+
+            #[tokio::test]
+            async fn e7cabca() -> anyhow::Result<()> {
+                super::$name(Release::Format2).await
+            }
+        }
+    )*};
+}
 
 mod books;
 mod closed;
 mod fixture;
+mod format_2;
 mod open;
 mod pruned;

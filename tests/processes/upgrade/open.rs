@@ -7,17 +7,18 @@ use headwater_files::{read_json, read_secret};
 use serde_json::{Value, json};
 
 use super::books::lines;
-use super::fixture::{FIRMS, Upgraded};
+use super::fixture::{FIRMS, Release, Upgraded};
 use crate::support::{background, member, run, text, wait_for_log};
 
 /// A snapshot that has every payment of the old version.
 pub const ALL: u64 = u64::MAX;
 
 /// One firm at a time, as they would upgrade.
-async fn upgrade() -> Result<Upgraded> {
-    let old = Upgraded::start("open").await?;
+pub async fn upgrade(release: Release) -> Result<Upgraded> {
+    let old = Upgraded::start(release, "open").await?;
     for (number, progress) in old.facts().members.iter().enumerate() {
-        old.net.member(member(number)).start()?;
+        let mut machines = old.net.machines().filter(|(id, _)| id.member == member(number));
+        machines.try_for_each(|(_, process)| process.start())?;
         let has_loaded =
             |it: &headwater_client::api::Status| it.certified >= Some(progress.certified);
         old.net.wait_for_status(member(number), has_loaded).await;
@@ -46,9 +47,8 @@ pub async fn trade_past_a_checkpoint(old: &Upgraded) -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_head_killed_in_mid_round_upgrades_trades_and_exits() -> Result<()> {
-    let old = upgrade().await?;
+async fn a_head_killed_in_mid_round_upgrades_trades_and_exits(release: Release) -> Result<()> {
+    let old = upgrade(release).await?;
     let (net, facts) = (&old.net, old.facts());
     old.check_old_payments(ALL).await?;
     // The journals take each command up where it was, and make none of them twice.
@@ -66,7 +66,7 @@ async fn a_head_killed_in_mid_round_upgrades_trades_and_exits() -> Result<()> {
     assert_eq!(header.withdrawals.total, sum(&facts.withdrawals));
 
     trade_past_a_checkpoint(&old).await?;
-    net.members().for_each(|(_, process)| process.kill());
+    net.machines().for_each(|(_, process)| process.kill());
     net.start_members()?;
     net.wait_until_all_saving().await?;
     trade_past_a_checkpoint(&old).await?;
@@ -95,10 +95,10 @@ async fn check_books(old: &Upgraded) -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkpoint() -> Result<()>
-{
-    let old = Upgraded::start("open").await?;
+async fn a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkpoint(
+    release: Release,
+) -> Result<()> {
+    let old = Upgraded::start(release, "open").await?;
     std::fs::remove_dir_all(old.net.data_folder(member(2)))?;
     old.net.start_members()?;
     old.net.wait_until_all_saving().await?;
@@ -159,12 +159,17 @@ pub async fn pays_each_old_id_once(old: Upgraded, journal: &str) -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_wallet_carries_on_from_its_journal() -> Result<()> {
-    pays_each_old_id_once(upgrade().await?, "journal").await
+async fn a_wallet_carries_on_from_its_journal(release: Release) -> Result<()> {
+    pays_each_old_id_once(upgrade(release).await?, "journal").await
 }
 
-#[tokio::test]
-async fn a_wallet_carries_on_from_an_outdated_backup() -> Result<()> {
-    pays_each_old_id_once(upgrade().await?, "old-journal").await
+async fn a_wallet_carries_on_from_an_outdated_backup(release: Release) -> Result<()> {
+    pays_each_old_id_once(upgrade(release).await?, "old-journal").await
 }
+
+for_each_release!(
+    a_head_killed_in_mid_round_upgrades_trades_and_exits,
+    a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkpoint,
+    a_wallet_carries_on_from_its_journal,
+    a_wallet_carries_on_from_an_outdated_backup,
+);
