@@ -1,7 +1,7 @@
-//! A journal that release `f09cd06` wrote, with a contest that it refused and its view of the head.
+//! Journals that earlier releases wrote, and for `f09cd06` a contest that it refused and its view.
 //!
-//! To make the files again: `HEADWATER_RELEASED=path/to/its/headwater cargo test -p
-//! headwater-ledger-net --test released -- --ignored`
+//! To make a release's files again: `HEADWATER_RELEASED=path/to/its/headwater cargo test -p
+//! headwater-ledger-net --test released -- --ignored record_COMMIT`
 
 mod record;
 
@@ -68,4 +68,19 @@ async fn an_old_journal_replays_and_a_contest_then_lands_under_the_new_rules() {
     })
     .await;
     assert_eq!(with_ledger(&folder, async |url, _| view(url).await).await, after);
+}
+
+#[tokio::test]
+async fn a_sync_that_an_old_ledger_displaced_stays_out_of_its_chain() {
+    let folder = TempDir::new().unwrap();
+    fs::copy(fixture("journal-e7cabca"), folder.path().join("journal")).unwrap();
+    // The second start also replays the change of rules.
+    for height in [3, 4] {
+        let view = with_ledger(&folder, async |url, admin| {
+            admin.mine(1).await.unwrap();
+            view(url).await
+        });
+        let view = view.await;
+        assert_eq!((view.tip.height, view.head.unwrap().certificate.number()), (height, 1));
+    }
 }

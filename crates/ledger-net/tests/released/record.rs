@@ -1,4 +1,4 @@
-//! Takes the released ledger through each case in which its rules differ from today's.
+//! Takes each released ledger through each case in which its rules differ from today's.
 
 use std::fs;
 use std::process::{Child, Command};
@@ -101,7 +101,7 @@ impl Released {
 
 #[tokio::test]
 #[ignore = "needs the released program, and replaces the fixtures"]
-async fn record_the_fixtures() {
+async fn record_f09cd06() {
     let folder = TempDir::new().unwrap();
     let [mut head, mut other] =
         [0, 1].map(|seed| TestHead::new(LEDGER_ID, seed, 2, testkit::terms()));
@@ -144,4 +144,18 @@ async fn record_the_fixtures() {
     fs::write(fixture("view-request"), encode(&(query, None::<Hash>, 0u64))).unwrap();
     fs::write(fixture("view"), post(ledger.client.url(), "view", "view-request").await).unwrap();
     fs::copy(folder.path().join("journal"), fixture("journal")).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs the released program, and replaces the fixture"]
+async fn record_e7cabca() {
+    let folder = TempDir::new().unwrap();
+    let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+    let ledger = Released::start(&folder, head.members[0].head.clone()).await;
+    ledger.run(head.open()).await;
+    // A lower `Sync` displaces a higher one, though the block has room for both.
+    let [lower, higher] = [(); 2].map(|()| head.absorb(&[]));
+    ledger.bid(1, Some(higher)).await;
+    ledger.run(lower).await;
+    fs::copy(folder.path().join("journal"), fixture("journal-e7cabca")).unwrap();
 }
