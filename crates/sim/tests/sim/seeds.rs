@@ -13,6 +13,8 @@ const PATHS: &[&str] = &[
     "a certificate appeared for a round that the member lacked",
     "a bidder took dear bids back",
     "a bought block broke a window's run",
+    "an outsider outbid a Sync with a lower one",
+    "an outsider outbid a Sync, and took its own back",
     "answer: history is not here yet",
     "answer: pending",
     "answer: rejected, settled",
