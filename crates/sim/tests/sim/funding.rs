@@ -190,18 +190,24 @@ fn a_ledger_event_that_reaches_each_member_at_another_point_stalls_nothing() -> 
 fn lower_syncs_do_not_hold_up_the_header_that_a_member_owes_after_losing_its_disk() -> Verdict {
     let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
     world.trade(40)?;
+    world.run_blocks(1)?;
     let lost = world.saved();
     world.wipe(0)?;
     world.heal_all()?;
-    for _ in 0..6 {
+    for block in 0..12 {
         let next = world.number_on_ledger(0) + 1;
-        if let Some(certificate) = world.heads[0].model.certificates.get(&next).cloned() {
-            let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
-            let squat = world.paid_for(sync, world.setup.terms.dispute_fee, None);
-            world.ledger.offer(squat).unwrap();
+        if next > lost {
+            break;
         }
-        world.trade(1)?;
-        world.run_blocks(1)?;
+        let certificate = world.heads[0].model.certificates[&next].clone();
+        let sync = Operation::Sync { certificate, approved: Vec::new(), absorb: Vec::new() };
+        let squat = world.paid_for(sync, world.setup.terms.dispute_fee, None);
+        world.ledger.offer(squat).unwrap();
+        if block > 3 {
+            let payment = world.payment();
+            world.send_transfer(0, &payment);
+        }
+        world.wait_for("a block", |world| world.number_on_ledger(0) >= next)?;
     }
     assert!(world.number_on_ledger(0) > lost);
     world.exit(0)
