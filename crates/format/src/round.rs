@@ -24,9 +24,18 @@ pub struct Chunk {
 impl Chunk {
     /// Packs transfers, in order, into as few chunks as hold them.
     pub fn pack<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Self> {
+        Self::pack_up_to(MAX_CHUNK_BYTES, transfers)
+    }
+
+    /// Ends each chunk with the transfer that brings it to `enough_bytes`, if it holds so many.
+    pub fn pack_up_to<'a>(
+        enough_bytes: usize,
+        transfers: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Vec<Self> {
         let (mut chunks, mut bytes, mut count) = (Vec::new(), Vec::new(), 0);
         for transfer in transfers {
-            if count > 0 && bytes.len() + LENGTH_BYTES + transfer.len() > MAX_CHUNK_BYTES {
+            let fits = bytes.len() + LENGTH_BYTES + transfer.len() <= MAX_CHUNK_BYTES;
+            if count > 0 && (!fits || bytes.len() >= enough_bytes) {
                 chunks.push(Self { bytes: std::mem::take(&mut bytes).into(), count });
                 count = 0;
             }

@@ -31,6 +31,9 @@ pub struct Tuning {
     pub pending_after_ms: u64,
     /// How long a read waits for the barrier before it fails.
     pub read_timeout_ms: u64,
+    /// Peers pass this member's lane on once sending it to them all would take more upload than
+    /// this. With 0 they pass on all of it, however light.
+    pub relay_above_bytes_per_s: u64,
     /// Work on fewer transfers than this is done on the thread that votes. See `journal/stages.md`.
     pub inline_transfers: usize,
 }
@@ -49,6 +52,7 @@ impl Default for Tuning {
             max_open_transfers: 100_000,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
+            relay_above_bytes_per_s: 100_000_000,
             inline_transfers: 256,
         }
     }

@@ -54,6 +54,50 @@ pub enum Message {
         asked: Fetch,
         found: Found,
     },
+    /// Extends the sender's tail with chunks whose bytes come in slices. They are numbered from
+    /// `first`, which rises on each link.
+    Announce {
+        first: u64,
+        chunks: Vec<Announced>,
+    },
+    Slice(Slice),
+    /// Asks for the chunks that the receiver announced with these numbers.
+    Want(Vec<u64>),
+}
+
+impl Message {
+    /// Whether it needs no order with any other message. Others may then overtake it, and a pause
+    /// in reading need stop only these.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Slice(_) | Self::Fetched { asked: Fetch::History { .. }, .. })
+    }
+}
+
+/// An author's word on one of its chunks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announced {
+    pub hash: Hash,
+    pub bytes: u32,
+    pub transfers: u32,
+    /// The member that sends the bytes to the others: a relay, or the author.
+    pub sender: u8,
+}
+
+impl Announced {
+    pub fn new(chunk: &Chunk, hash: Hash, sender: usize) -> Self {
+        let (bytes, transfers) = (chunk.byte_len() as u32, chunk.count() as u32);
+        Self { hash, bytes, transfers, sender: sender as u8 }
+    }
+}
+
+/// The bytes of chunks that `author` announces, numbered from `first`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slice {
+    pub author: u8,
+    /// The receiver is to send them to the other members. Only the author may ask that.
+    pub is_to_pass_on: bool,
+    pub first: u64,
+    pub chunks: Vec<Chunk>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

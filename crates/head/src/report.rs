@@ -101,7 +101,7 @@ impl Report<'_> {
         } else if let Some(oldest) = votes.signing().oldest() {
             (Owed::Signature, !votes.signing().has_signature(oldest, peer))
         } else if parts.has_part(next, self.identity.me) {
-            (Owed::Seal, !parts.has_part(next, peer))
+            (Owed::Seal, parts.is_owed_by(next, peer))
         } else {
             (Owed::FinalHeight, self.ledger.has_event_above(self.lanes.said_by(peer).final_height))
         };

@@ -26,6 +26,7 @@ use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::{Asker, Question};
+use crate::lanes::SLICE_BYTES;
 use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
@@ -191,7 +192,8 @@ impl Intake {
     }
 
     fn pack(&mut self, passed: Vec<Candidate>, now_us: u64) {
-        let chunks = Chunk::pack(passed.iter().map(|candidate| &candidate.bytes[..]));
+        let chunks =
+            Chunk::pack_up_to(SLICE_BYTES, passed.iter().map(|candidate| &candidate.bytes[..]));
         let mut passed = passed.into_iter();
         for chunk in chunks {
             let (waiting, transfers) = (passed.by_ref().take(chunk.count()))

@@ -1,21 +1,36 @@
 //! Checks the transfers that peers have streamed.
 
 use headwater_format::{Chunk, Hash};
+use headwater_mutants::mutant;
 use headwater_state::{Checked, check_transfers};
 
 /// Names a chunk within this process.
 pub(crate) type ChunkId = u64;
+
+pub(crate) struct Unchecked {
+    pub id: ChunkId,
+    pub chunk: Chunk,
+    /// The hash that it must have, if its bytes came apart from their announcement.
+    pub announced: Option<Hash>,
+}
 
 pub(crate) struct CheckedChunk {
     pub hash: Hash,
     pub transfers: Vec<Checked>,
 }
 
-pub(super) fn check_chunks(chunks: &[(ChunkId, Chunk)]) -> Vec<(ChunkId, CheckedChunk)> {
-    let mut checked = check_transfers(chunks.iter().flat_map(|(_, it)| it.transfers())).into_iter();
-    let split = |(id, chunk): &(ChunkId, Chunk)| {
-        let transfers = checked.by_ref().take(chunk.count()).collect();
-        (*id, CheckedChunk { hash: chunk.hash(), transfers })
+/// None for bytes that are not the announced ones. They cost no check of a signature.
+pub(super) fn check_chunks(chunks: &[Unchecked]) -> Vec<(ChunkId, Option<CheckedChunk>)> {
+    let hash_if_true = |it: &Unchecked| {
+        let is_true = |hash: &Hash| it.announced.is_none_or(|announced| announced == *hash);
+        Some(it.chunk.hash()).filter(|hash| is_true(hash) || mutant("trust-relayed-bytes"))
     };
-    chunks.iter().map(split).collect()
+    let hashed: Vec<_> = chunks.iter().map(|it| (it, hash_if_true(it))).collect();
+    let true_ones = hashed.iter().filter(|(_, hash)| hash.is_some());
+    let mut checked = check_transfers(true_ones.flat_map(|it| it.0.chunk.transfers())).into_iter();
+    let split = |(it, hash): (&Unchecked, Option<Hash>)| {
+        let transfers = checked.by_ref().take(it.chunk.count());
+        (it.id, hash.map(|hash| CheckedChunk { hash, transfers: transfers.collect() }))
+    };
+    hashed.into_iter().map(split).collect()
 }

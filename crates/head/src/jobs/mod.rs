@@ -17,12 +17,12 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, CheckpointRef, Chunk, Claim, Hash, Manifest, invalid_claims};
+use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, check_transfers};
 use headwater_store::{Archive, Horizon};
 
 use self::checkpoint::Downloaded;
-use self::checks::{CheckedChunk, ChunkId};
+use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
 use self::fill::{FillProgress, FillStep};
 use self::load::Loaded;
@@ -63,7 +63,7 @@ pub(crate) enum Task {
         is_light: bool,
     },
     CheckChunks {
-        chunks: Vec<(ChunkId, Chunk)>,
+        chunks: Vec<Unchecked>,
         is_light: bool,
     },
     CheckVotes(Vec<Claim>),
@@ -129,7 +129,7 @@ pub(crate) enum Finished {
         batch: u64,
         checked: Vec<Checked>,
     },
-    Chunks(Vec<(ChunkId, CheckedChunk)>),
+    Chunks(Vec<(ChunkId, Option<CheckedChunk>)>),
     /// The places of the false ones.
     Votes(Vec<usize>),
     Freed,

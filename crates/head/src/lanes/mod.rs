@@ -2,11 +2,15 @@
 //!
 //! Invariant: a process seals each round once, and in order.
 
+mod chunks;
 mod pacing;
 mod parts;
+mod receiving;
 mod round_size;
+mod routes;
+mod sending;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
@@ -14,11 +18,18 @@ use headwater_format::{
     Chunk, Claim, Domain, HeadEvent, Header, Part, Proposals, Round, Seal, Signature, lane_order,
     next_ledger_height,
 };
+use headwater_mutants::mutant;
 
+use self::chunks::MAX_WEIGHT_UNDER_CHECK;
+pub(crate) use self::chunks::weight;
 use self::pacing::{Demand, Pacer, Progress};
-pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts, weight};
+pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts};
+use self::receiving::Receiving;
 use self::round_size::good_batch;
 pub(crate) use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
+use self::routes::Routes;
+pub(crate) use self::sending::SLICE_BYTES;
+use self::sending::Sending;
 use crate::config::Identity;
 use crate::interface::Effect;
 use crate::jobs::Task;
@@ -26,7 +37,7 @@ use crate::jobs::checks::{CheckedChunk, ChunkId};
 use crate::jobs::state::FullRound;
 use crate::ledger::LedgerView;
 use crate::links::Links;
-use crate::message::{Message, Offence};
+use crate::message::{Announced, Message, Offence, Slice};
 use crate::outbox::Outbox;
 use crate::votes::Votes;
 
@@ -38,8 +49,6 @@ const BATCHES_PER_ROUND: usize = 4;
 pub(crate) const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
 const OVERDUE_TICKS: u64 = 8;
-/// A peer with this much under check is not read until half of it is done.
-const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PART_BYTES;
 
 /// What a member's seals say besides their transfers.
 #[derive(Clone, Default)]
@@ -69,6 +78,9 @@ struct Lane {
 pub(crate) struct Lanes {
     identity: Arc<Identity>,
     parts: Parts,
+    routes: Routes,
+    sending: Sending,
+    receiving: Receiving,
     pacer: Pacer,
     round_size: RoundSize,
     /// This member has sealed every round up to here.
@@ -87,6 +99,9 @@ impl Lanes {
         let members = identity.members();
         Self {
             parts: Parts::new(members),
+            routes: Routes::new(&identity),
+            sending: Sending::new(identity.me),
+            receiving: Receiving::new(identity.me, members),
             pacer: Pacer::new(members, identity.tuning.tick_us),
             round_size: RoundSize::default(),
             sealed: 0,
@@ -128,7 +143,8 @@ impl Lanes {
         self.lanes[peer].is_reading_paused
     }
 
-    /// Notes what has begun to wait, and reads only from peers whose checks are not piling up.
+    /// Notes what has begun to wait, and asks for what is late. A peer with too much under check
+    /// has its bulk data left unread until half of that is done.
     pub fn watch(&mut self, links: &Links, out: &mut Outbox) {
         let now_us = out.now_us();
         let since =
@@ -138,7 +154,7 @@ impl Lanes {
             let lane = &mut self.lanes[peer];
             lane.tail_front = self.parts.tail_front(peer).map(|id| since(lane.tail_front, id));
             let limit = MAX_WEIGHT_UNDER_CHECK >> usize::from(lane.is_reading_paused);
-            let is_paused = self.parts.weight_under_check(peer) >= limit;
+            let is_paused = self.parts.chunks.weight_under_check(peer) >= limit;
             if let Some(link) = links.link_to(peer).filter(|_| is_paused != lane.is_reading_paused)
             {
                 lane.is_reading_paused = is_paused;
@@ -147,6 +163,8 @@ impl Lanes {
                 out.push(Effect::Reading { link, is_paused });
             }
         }
+        let is_unread = |peer: usize| self.lanes[peer].is_reading_paused;
+        self.receiving.chase(&mut self.parts, is_unread, self.pacer.save_delay_us(), links, out);
     }
 
     fn note_seal(&mut self, member: usize, seal: &Seal) {
@@ -159,13 +177,14 @@ impl Lanes {
     }
 
     pub fn on_new_link(&mut self, peer: usize) {
-        self.parts.drop_tail(peer);
+        self.on_link_lost(peer);
         self.pacer.forget(peer);
         (self.lanes[peer].said_round, self.lanes[peer].is_reading_paused) = (0, false);
     }
 
     pub fn on_link_lost(&mut self, peer: usize) {
-        self.parts.drop_tail(peer);
+        self.parts.drop_unfinished(peer);
+        self.receiving.forget(peer);
     }
 
     pub fn on_round_trip(&mut self, peer: usize, round_trip_us: u64) {
@@ -175,19 +194,27 @@ impl Lanes {
     /// Forgets all that a restart would.
     pub fn clear(&mut self) {
         self.parts.drop_rounds_through(u64::MAX);
-        (0..self.lanes.len()).for_each(|member| self.parts.drop_tail(member));
+        (0..self.lanes.len()).for_each(|member| self.on_link_lost(member));
+        self.sending.clear();
         self.lanes.fill(Lane::default());
         self.own_chunks.clear();
         self.sealed = 0;
     }
 
     /// Certified rounds are fetched whole. Keeping parts of them would let a liar fill memory.
-    pub fn drop_rounds_through(&mut self, last: u64) {
-        self.parts.drop_rounds_through(last);
+    pub fn drop_past_rounds(&mut self, executed: u64, certified: u64) {
+        self.parts.drop_rounds_through(executed.max(certified));
+        self.sending.on_certified(if mutant("owe-only-until-executed") {
+            executed
+        } else {
+            certified
+        });
     }
 
     pub fn extend_own(&mut self, chunk: Chunk, checked: Option<Arc<CheckedChunk>>) {
-        self.own_chunks.push_back(self.parts.extend_tail(self.identity.me, chunk, checked));
+        let id = self.parts.chunks.add(self.identity.me, chunk, checked);
+        self.parts.extend_tail(self.identity.me, id);
+        self.own_chunks.push_back(id);
     }
 
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
@@ -208,18 +235,42 @@ impl Lanes {
     /// its greeting.
     pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
         self.unstreamed_since_us = None;
-        while let Some(chunk) = self.parts.stream_next(self.identity.me) {
-            links.broadcast(Message::Chunk(chunk.clone()), out);
+        let ids: Vec<_> = std::iter::from_fn(|| self.parts.stream_next(self.identity.me)).collect();
+        if !ids.is_empty() {
+            self.sending.send(&ids, &self.parts.chunks, &mut self.routes, links, out);
         }
     }
 
-    pub fn on_chunk(&mut self, peer: usize, chunk: Chunk) -> Result<(), Offence> {
-        if !self.parts.tail_has_room(peer, &chunk) {
-            return Err("it streamed too much without sealing");
-        }
-        self.parts.extend_tail(peer, chunk, None);
-        self.parts.stream_next(peer);
+    pub fn on_want(&mut self, peer: usize, numbers: Vec<u64>, links: &Links, out: &mut Outbox) {
+        self.sending.on_want(peer, numbers, &mut self.routes, links, out);
+    }
+
+    pub fn on_chunk(&mut self, peer: usize, chunk: Chunk, now_us: u64) -> Result<(), Offence> {
+        self.routes.on_streamed(peer, chunk.byte_len(), now_us);
+        let id = self.parts.chunks.add(peer, chunk, None);
+        self.parts.extend_streamed(peer, id)
+    }
+
+    pub fn on_announce(
+        &mut self,
+        peer: usize,
+        first: u64,
+        chunks: &[Announced],
+        now_us: u64,
+    ) -> Result<(), Offence> {
+        self.receiving.on_announce(peer, first, chunks, &mut self.parts)?;
+        self.routes.on_streamed(peer, chunks.iter().map(|it| it.bytes as usize).sum(), now_us);
         Ok(())
+    }
+
+    pub fn on_slice(
+        &mut self,
+        peer: usize,
+        slice: Slice,
+        links: &Links,
+        out: &mut Outbox,
+    ) -> Result<(), Offence> {
+        self.receiving.on_slice(peer, slice, &mut self.parts, links, out)
     }
 
     /// The link vouches for the sender, so the signature only matters when the seal is handed back.
@@ -269,13 +320,21 @@ impl Lanes {
         Ok(is_own.then_some(round))
     }
 
-    pub fn on_checked(&mut self, chunks: Vec<(ChunkId, CheckedChunk)>) {
-        self.parts.on_checked(chunks);
+    /// Returns the peers that are to blame.
+    pub fn on_checked(
+        &mut self,
+        chunks: Vec<(ChunkId, Option<CheckedChunk>)>,
+    ) -> BTreeMap<usize, Offence> {
+        let offence = |(id, checked)| {
+            let mismatch = self.parts.chunks.on_checked(id, checked)?;
+            Some((mismatch.sender, self.receiving.on_mismatch(mismatch).err()?))
+        };
+        chunks.into_iter().filter_map(offence).collect()
     }
 
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
-        let waiting = self.parts.unchecked_transfers();
+        let waiting = self.parts.chunks.unchecked_transfers();
         let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
             self.parts.seals(executed + 1).is_some()
@@ -284,17 +343,17 @@ impl Lanes {
         if waiting == 0 || (waiting < usual && !is_urgent()) {
             return;
         }
-        let unchecked = self.parts.take_unchecked();
+        let unchecked = self.parts.chunks.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
         let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light =
-            self.round_size.is_light(waiting, unchecked.iter().map(|it| it.1.byte_len()).sum());
+            self.round_size.is_light(waiting, unchecked.iter().map(|it| it.chunk.byte_len()).sum());
         let batch = waiting / ((waiting + enough / 2) / enough).max(1);
         let (mut chunks, mut transfers) = (Vec::new(), 0);
         let mut unchecked = unchecked.into_iter().peekable();
-        while let Some((id, chunk)) = unchecked.next() {
-            transfers += chunk.count();
-            chunks.push((id, chunk));
+        while let Some(next) = unchecked.next() {
+            transfers += next.chunk.count();
+            chunks.push(next);
             if transfers >= batch || unchecked.peek().is_none() {
                 out.run(Task::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
                 transfers = 0;
@@ -361,6 +420,9 @@ impl Lanes {
         (self.sealed, self.lanes[*me].said) = (round, statement);
         links.broadcast(Message::Seal { seal: seal.clone(), signature }, out);
         self.parts.seal_tail(*me, seal, signature).expect("its own part fits");
+        if let Some(&last) = self.parts.chunk_ids(round, *me).last() {
+            self.sending.on_sealed(round, last);
+        }
         self.stream(links, out);
     }
 
@@ -396,6 +458,7 @@ impl Lanes {
         let chunks = own.take_while(|(ran, waiting)| ran == waiting).count();
         self.own_chunks.drain(..chunks);
         self.parts.drop_rounds_through(number);
+        self.receiving.on_executed(parts);
         self.round_size.on_executed(round.results.ids.len());
         let before = lane_order(number, parts.len()).take_while(|&member| member != me);
         let before: usize = before.flat_map(|it| &parts[it].chunks).map(Chunk::count).sum();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_PART_BYTES;
 use headwater_format::{Chunk, Hash, Part, Seal, Signature};
+use headwater_mutants::mutant;
 
+use super::chunks::Chunks;
 use crate::jobs::checks::{CheckedChunk, ChunkId};
 use crate::message::Offence;
 
@@ -13,26 +15,6 @@ use crate::message::Offence;
 pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
 const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PART_BYTES;
-
-/// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
-pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
-    bytes + 256 * transfers
-}
-
-fn chunk_weight(chunk: &Chunk) -> usize {
-    weight(chunk.byte_len(), chunk.count())
-}
-
-struct Stored {
-    chunk: Chunk,
-    checked: Option<Arc<CheckedChunk>>,
-}
-
-/// A chunk that waits for its check, or is being checked. It may have been discarded since.
-struct UnderCheck {
-    member: usize,
-    weight: usize,
-}
 
 #[derive(Default)]
 struct Tail {
@@ -50,75 +32,47 @@ struct Sealed {
 }
 
 pub(crate) struct Parts {
-    stored: BTreeMap<ChunkId, Stored>,
-    next_id: ChunkId,
+    pub(super) chunks: Chunks,
     tails: Vec<Tail>,
     /// By round, then member. Only rounds that are not yet executed.
     rounds: BTreeMap<u64, Vec<Option<Sealed>>>,
-    under_check: BTreeMap<ChunkId, UnderCheck>,
-    /// By member.
-    weight_under_check: Vec<usize>,
-    unchecked: Vec<ChunkId>,
-    /// Transfers not yet handed out for checking.
-    unchecked_transfers: usize,
-    /// Transfers in all lanes that are not yet executed.
-    backlog: usize,
 }
 
 impl Parts {
     pub fn new(members: usize) -> Self {
         Self {
-            stored: BTreeMap::new(),
-            next_id: 0,
+            chunks: Chunks::new(members),
             tails: (0..members).map(|_| Tail::default()).collect(),
             rounds: BTreeMap::new(),
-            under_check: BTreeMap::new(),
-            weight_under_check: vec![0; members],
-            unchecked: Vec::new(),
-            unchecked_transfers: 0,
-            backlog: 0,
         }
     }
 
     #[cfg(test)]
     pub fn backlog(&self) -> usize {
-        self.backlog
-    }
-
-    pub fn unchecked_transfers(&self) -> usize {
-        self.unchecked_transfers
+        self.chunks.backlog()
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.backlog >= self.stored.len(), "a chunk has at least one transfer");
-        assert!(self.backlog == 0 || !self.stored.is_empty(), "the backlog is of stored chunks");
+        self.chunks.check_invariants();
         let is_weighed = |tail: &Tail| tail.chunks.is_empty() == (tail.weight == 0);
         assert!(self.tails.iter().all(is_weighed), "a tail weighs what its chunks do");
     }
 
-    pub fn tail_has_room(&self, member: usize, chunk: &Chunk) -> bool {
-        self.tails[member].streamed_weight + chunk_weight(chunk) <= MAX_STREAMED_WEIGHT
-    }
-
-    pub fn weight_under_check(&self, member: usize) -> usize {
-        self.weight_under_check[member]
-    }
-
     /// Counts the next chunk of the tail as streamed, if there is one and the limit allows.
-    pub fn stream_next(&mut self, member: usize) -> Option<&Chunk> {
-        let chunk = &self.stored[self.tails[member].chunks.get(self.tails[member].streamed)?].chunk;
-        if !self.tail_has_room(member, chunk) {
-            return None;
-        }
-        self.tails[member].streamed += 1;
-        self.tails[member].streamed_weight += chunk_weight(chunk);
-        Some(chunk)
+    pub fn stream_next(&mut self, member: usize) -> Option<ChunkId> {
+        let tail = &mut self.tails[member];
+        let id = *tail.chunks.get(tail.streamed)?;
+        let weight = tail.streamed_weight + self.chunks.weight(id);
+        (weight <= MAX_STREAMED_WEIGHT).then(|| {
+            (tail.streamed, tail.streamed_weight) = (tail.streamed + 1, weight);
+            id
+        })
     }
 
     /// How many transfers of `member`'s tail have yet to be streamed, counted up to `limit` or so.
     pub fn unstreamed_transfers(&self, member: usize, limit: usize) -> usize {
         let Tail { chunks, streamed, .. } = &self.tails[member];
-        chunks.range(*streamed..).take(limit).map(|id| self.stored[id].chunk.count()).sum()
+        chunks.range(*streamed..).take(limit).map(|&id| self.chunks.transfers(id)).sum()
     }
 
     /// Names the oldest chunk that `member` has not sealed.
@@ -126,44 +80,50 @@ impl Parts {
         self.tails[member].chunks.front().copied()
     }
 
-    pub fn extend_tail(
-        &mut self,
-        member: usize,
-        chunk: Chunk,
-        checked: Option<Arc<CheckedChunk>>,
-    ) -> ChunkId {
-        self.tails[member].weight += chunk_weight(&chunk);
-        let id = self.store(member, chunk, checked);
+    pub fn extend_tail(&mut self, member: usize, id: ChunkId) {
+        self.tails[member].weight += self.chunks.weight(id);
         self.tails[member].chunks.push_back(id);
-        id
+    }
+
+    /// Adds a chunk that `peer` has sent or announced.
+    pub fn extend_streamed(&mut self, peer: usize, id: ChunkId) -> Result<(), Offence> {
+        self.extend_tail(peer, id);
+        self.stream_next(peer).map(drop).ok_or("it streamed too much without sealing")
     }
 
     pub fn streamed_tail(&self, member: usize) -> impl Iterator<Item = &Chunk> {
-        self.tails[member]
-            .chunks
-            .iter()
-            .take(self.tails[member].streamed)
-            .map(|id| &self.stored[id].chunk)
+        let Tail { chunks, streamed, .. } = &self.tails[member];
+        chunks.range(..streamed).filter_map(|&id| self.chunks.vouched(id))
     }
 
     pub fn tail_weight(&self, member: usize) -> usize {
         self.tails[member].weight
     }
 
-    pub fn drop_tail(&mut self, member: usize) {
+    /// Drops what only `member`'s last link could complete: its tail, and its parts from the first
+    /// that lacks a chunk. Those are not handed back, so it may seal their rounds anew.
+    pub fn drop_unfinished(&mut self, member: usize) {
         let tail = std::mem::take(&mut self.tails[member]);
-        self.discard(tail.chunks);
+        self.chunks.discard(tail.chunks);
+        let mut is_void = false;
+        for place in self.rounds.values_mut().map(|parts| &mut parts[member]) {
+            let mut ids = place.iter().flat_map(|sealed| &sealed.chunks);
+            is_void |= ids.any(|&id| self.chunks.vouched(id).is_none());
+            if is_void && !mutant("keep-seals-that-lack-chunks") {
+                self.chunks.discard(place.take().into_iter().flat_map(|sealed| sealed.chunks));
+            }
+        }
+        self.rounds.retain(|_, parts| parts.iter().any(Option::is_some));
     }
 
-    /// The hashes of as many chunks from the front of `member`'s tail as fit one part.
-    pub fn next_part_hashes(&self, member: usize) -> Vec<Hash> {
+    /// The hashes of as many chunks from the front of this member's tail as fit one part.
+    pub fn next_part_hashes(&self, me: usize) -> Vec<Hash> {
         let mut total = 0;
-        let chunks = self.tails[member].chunks.iter().map(|id| &self.stored[id]);
-        let fitting = chunks.take_while(|stored| {
-            total += chunk_weight(&stored.chunk);
+        let fitting = self.tails[me].chunks.iter().take_while(|&&id| {
+            total += self.chunks.weight(id);
             total <= MAX_PART_BYTES
         });
-        fitting.map(|it| it.checked.as_ref().map_or_else(|| it.chunk.hash(), |c| c.hash)).collect()
+        fitting.map(|&id| self.chunks.own_hash(id)).collect()
     }
 
     /// Makes a part of the front of `member`'s tail.
@@ -178,7 +138,7 @@ impl Parts {
             return Err("it sealed chunks that it never sent");
         }
         let chunks: Vec<ChunkId> = tail.chunks.drain(..seal.chunks.len()).collect();
-        let weight: usize = chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum();
+        let weight: usize = chunks.iter().map(|&id| self.chunks.weight(id)).sum();
         tail.streamed -= chunks.len();
         tail.streamed_weight -= weight;
         tail.weight -= weight;
@@ -193,7 +153,7 @@ impl Parts {
         if chunks.len() != seal.chunks.len() {
             return Err("it sent a part that does not match its seal");
         }
-        let chunks = chunks.into_iter().map(|chunk| self.store(member, chunk, None)).collect();
+        let chunks = chunks.into_iter().map(|chunk| self.chunks.add(member, chunk, None)).collect();
         self.place(member, Sealed { seal, signature, chunks })
     }
 
@@ -201,6 +161,13 @@ impl Parts {
         self.sealed(round, member).is_some()
     }
 
+    /// Whether `member` has yet to seal `round`, or to deliver a chunk that it sealed in it.
+    pub fn is_owed_by(&self, round: u64, member: usize) -> bool {
+        let has_bytes = |sealed: &Sealed| sealed.chunks.iter().all(|&id| self.chunks.has_bytes(id));
+        !self.sealed(round, member).is_some_and(has_bytes)
+    }
+
+    /// Only whole ones.
     pub fn parts_of(&self, member: usize) -> impl Iterator<Item = Part> {
         self.rounds.keys().filter_map(move |&round| self.part(round, member))
     }
@@ -220,44 +187,17 @@ impl Parts {
         Some(parts.iter().flatten().map(|sealed| &sealed.seal))
     }
 
-    pub fn take_unchecked(&mut self) -> Vec<(ChunkId, Chunk)> {
-        self.unchecked_transfers = 0;
-        let mut chunks = Vec::new();
-        for id in std::mem::take(&mut self.unchecked) {
-            match self.stored.get(&id) {
-                Some(stored) => chunks.push((id, stored.chunk.clone())),
-                None => self.end_check(id),
-            }
-        }
-        chunks
-    }
-
-    fn end_check(&mut self, id: ChunkId) {
-        let UnderCheck { member, weight } =
-            self.under_check.remove(&id).expect("a check ends once");
-        self.weight_under_check[member] -= weight;
-    }
-
-    pub fn on_checked(&mut self, chunks: Vec<(ChunkId, CheckedChunk)>) {
-        for (id, checked) in chunks {
-            self.end_check(id);
-            if let Some(stored) = self.stored.get_mut(&id) {
-                stored.checked = Some(Arc::new(checked));
-            }
-        }
-    }
-
     /// Whether all of `round` is in and checked. The error names a member whose chunks are not
     /// those that it sealed; that part is dropped.
     pub fn is_whole(&mut self, round: u64) -> Result<bool, usize> {
         let Some(parts) = self.rounds.get_mut(&round) else { return Ok(false) };
         for (member, place) in parts.iter_mut().enumerate() {
             let Some(sealed) = place else { return Ok(false) };
-            for (id, hash) in sealed.chunks.iter().zip(&sealed.seal.chunks) {
-                let Some(checked) = &self.stored[id].checked else { return Ok(false) };
+            for (&id, hash) in sealed.chunks.iter().zip(&sealed.seal.chunks) {
+                let Some(checked) = self.chunks.checked(id) else { return Ok(false) };
                 if checked.hash != *hash {
                     let false_part = place.take().map(|sealed| sealed.chunks);
-                    self.discard(false_part.into_iter().flatten());
+                    self.chunks.discard(false_part.into_iter().flatten());
                     return Err(member);
                 }
             }
@@ -265,11 +205,14 @@ impl Parts {
         Ok(true)
     }
 
+    /// None unless it is whole.
     pub fn part(&self, round: u64, member: usize) -> Option<Part> {
-        self.sealed(round, member).map(|sealed| Part {
-            seal: sealed.seal.clone(),
-            signature: sealed.signature,
-            chunks: sealed.chunks.iter().map(|id| self.stored[id].chunk.clone()).collect(),
+        let Sealed { seal, signature, chunks } = self.sealed(round, member)?;
+        let chunks = chunks.iter().map(|&id| self.chunks.vouched(id).cloned());
+        Some(Part {
+            chunks: chunks.collect::<Option<_>>()?,
+            seal: seal.clone(),
+            signature: *signature,
         })
     }
 
@@ -278,7 +221,7 @@ impl Parts {
     }
 
     pub fn checked(&self, round: u64, member: usize) -> impl Iterator<Item = Arc<CheckedChunk>> {
-        self.chunk_ids(round, member).iter().filter_map(|id| self.stored[id].checked.clone())
+        self.chunk_ids(round, member).iter().filter_map(|&id| self.chunks.checked(id).cloned())
     }
 
     fn sealed(&self, round: u64, member: usize) -> Option<&Sealed> {
@@ -288,17 +231,16 @@ impl Parts {
     pub fn drop_rounds_through(&mut self, last: u64) {
         while let Some(entry) = self.rounds.first_entry().filter(|entry| *entry.key() <= last) {
             let parts = entry.remove();
-            self.discard(parts.into_iter().flatten().flat_map(|sealed| sealed.chunks));
+            self.chunks.discard(parts.into_iter().flatten().flat_map(|sealed| sealed.chunks));
         }
     }
 
     /// The first version of a part stands.
     fn place(&mut self, member: usize, sealed: Sealed) -> Result<(), Offence> {
-        let total: usize =
-            sealed.chunks.iter().map(|id| chunk_weight(&self.stored[id].chunk)).sum();
+        let total: usize = sealed.chunks.iter().map(|&id| self.chunks.weight(id)).sum();
         let round = sealed.seal.round;
         if total > MAX_PART_BYTES || self.has_part(round, member) {
-            self.discard(sealed.chunks);
+            self.chunks.discard(sealed.chunks);
             return if total > MAX_PART_BYTES { Err("it sealed too large a part") } else { Ok(()) };
         }
         let members = self.tails.len();
@@ -306,34 +248,5 @@ impl Parts {
             self.rounds.entry(round).or_insert_with(|| (0..members).map(|_| None).collect());
         parts[member] = Some(sealed);
         Ok(())
-    }
-
-    fn store(
-        &mut self,
-        member: usize,
-        chunk: Chunk,
-        checked: Option<Arc<CheckedChunk>>,
-    ) -> ChunkId {
-        self.next_id += 1;
-        self.backlog += chunk.count();
-        if checked.is_none() {
-            let weight = chunk_weight(&chunk);
-            self.under_check.insert(self.next_id, UnderCheck { member, weight });
-            self.weight_under_check[member] += weight;
-            self.unchecked.push(self.next_id);
-            self.unchecked_transfers += chunk.count();
-        }
-        self.stored.insert(self.next_id, Stored { chunk, checked });
-        self.next_id
-    }
-
-    fn remove(&mut self, id: ChunkId) -> Option<Stored> {
-        self.stored.remove(&id).inspect(|stored| self.backlog -= stored.chunk.count())
-    }
-
-    fn discard(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
-        for id in ids {
-            self.remove(id);
-        }
     }
 }

@@ -42,7 +42,12 @@ impl Member {
         let Self { out, life, links, lanes, votes, .. } = self;
         match message {
             Message::Certificates(all) => votes.on_certificates(peer, all, life, links, out)?,
-            Message::Chunk(chunk) => lanes.on_chunk(peer, chunk)?,
+            Message::Chunk(chunk) => lanes.on_chunk(peer, chunk, out.now_us())?,
+            Message::Announce { first, chunks } => {
+                lanes.on_announce(peer, first, &chunks, out.now_us())?
+            }
+            Message::Slice(slice) => lanes.on_slice(peer, slice, links, out)?,
+            Message::Want(numbers) => lanes.on_want(peer, numbers, links, out),
             Message::Seal { seal, signature } => {
                 lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
             }
@@ -153,7 +158,11 @@ impl Member {
             Finished::Read { round, values } => {
                 self.reads.on_evaluated(round, values, self.life.is_settled());
             }
-            Finished::Chunks(chunks) => self.lanes.on_checked(chunks),
+            Finished::Chunks(chunks) => {
+                for (peer, offence) in self.lanes.on_checked(chunks) {
+                    self.blame(peer, offence);
+                }
+            }
             Finished::Votes(false_ones) => {
                 for peer in self.votes.on_votes_checked(&false_ones, out) {
                     self.blame(peer, "its hold has a false signature");

@@ -102,7 +102,7 @@ impl Member {
 
     pub(super) fn seal(&mut self) {
         let (executed, certificates) = (self.executor.executed(), self.votes.certificates());
-        self.lanes.drop_rounds_through(executed.max(certificates.best_number()));
+        self.lanes.drop_past_rounds(executed, certificates.best_number());
         let has_ended = self.executor.header().is_some_and(|header| header.last);
         if !self.life.may_vote() || has_ended || certificates.best().is_none() {
             return;
