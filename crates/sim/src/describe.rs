@@ -1,6 +1,6 @@
 //! Short words for traces, and the rare paths that a member's notices reveal.
 
-use headwater_head::{CloseReason, Found, Halt, Message, Notice, ReplyKind};
+use headwater_head::{CloseReason, Found, Halt, Message, Notice, ReplyKind, Slice};
 use headwater_store::Record;
 
 pub fn path_of_notice(notice: &Notice) -> Option<&'static str> {
@@ -56,6 +56,9 @@ pub fn message(message: &Message) -> String {
             format!("Certificates {:?}", all.iter().map(|it| it.number()).collect::<Vec<_>>())
         }
         Message::Chunk(chunk) => format!("Chunk {:?}", chunk.hash()),
+        Message::Slice(Slice { author, first, chunks, .. }) => {
+            format!("Slice of {author}: {} from {first}", chunks.len())
+        }
         Message::Seal { seal, .. } => format!("{seal:?}"),
         Message::Part { member, part } => format!("Part of {member}: {:?}", part.seal),
         Message::Fetched { found: Found::Rounds(rounds), .. } => {

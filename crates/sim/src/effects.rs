@@ -107,6 +107,7 @@ impl World {
                 if let Some(path) = crate::describe::path_of_notice(&notice).filter(|_| !lies) {
                     self.paths.reach(path);
                 }
+                return self.check_blame(node, &notice);
             }
         }
         Ok(())
@@ -121,6 +122,7 @@ impl World {
                 self.send_as_liar(node, link, message);
             } else {
                 self.send(link, message);
+                self.watch_slices(node, message);
                 self.on_send(node, link, message)?;
             }
         }

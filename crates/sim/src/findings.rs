@@ -28,6 +28,8 @@ pub enum Promise {
     W6,
     /// Once every fault is healed, the head saves again.
     Progress,
+    /// No honest member accuses another of breaking the protocol.
+    Blame,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

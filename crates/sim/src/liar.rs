@@ -13,6 +13,7 @@ use headwater_format::{
 use headwater_head::{Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing};
 
 use crate::node::Task;
+use crate::relays::SliceLie;
 use crate::traffic::Errand;
 use crate::world::World;
 
@@ -50,6 +51,7 @@ pub enum Lie {
     TwoLeaders,
     /// Seals in version 1, to keep a new head at that version.
     OldSeals,
+    Slices(SliceLie),
 }
 
 impl Lie {
@@ -84,6 +86,7 @@ impl Lie {
                 | InStateTransfer
                 | WithholdProposals
                 | FalseBlame
+                | Slices(_)
         )
     }
 
@@ -106,6 +109,7 @@ impl Lie {
             Self::CheckFlood => "lie: chunks for an old round",
             Self::KeepOldLinks => "lie: replaced process kept",
             Self::FalseBlame => "lie: false blame",
+            Self::Slices(lie) => lie.path(),
         }
     }
 }
@@ -170,11 +174,16 @@ impl World {
         Some(task)
     }
 
-    pub(crate) fn overhear_ping(&mut self, node: usize, event: &Event) {
+    pub(crate) fn answer_as_liar(&mut self, node: usize, event: &Event) {
         if let Event::Message { link, message: Message::Ping(sent_us) } = *event
             && self.is_telling(node, Lie::KeepOldLinks)
         {
             self.send(link, &Message::Pong(sent_us));
+        }
+        if let Event::Message { link, message: Message::Announce { first, ref chunks } } = *event
+            && self.is_telling(node, Lie::Slices(SliceLie::Complain))
+        {
+            self.complain(link, first, chunks.len());
         }
     }
 
@@ -190,7 +199,10 @@ impl World {
             if !self.nodes[to].lies && victims >> self.nodes[to].member & 1 == 1 {
                 let told: Vec<_> = messages
                     .iter()
-                    .flat_map(|true_one| self.twist((node, to), lie, true_one.clone()))
+                    .flat_map(|true_one| match lie {
+                        Lie::Slices(lie) => self.twist_slices((node, link), lie, true_one.clone()),
+                        _ => self.twist((node, to), lie, true_one.clone()),
+                    })
                     .collect();
                 self.paths.reach_if(told != messages, lie.path());
                 messages = told;

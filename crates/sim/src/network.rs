@@ -1,4 +1,4 @@
-//! Peer links, as TCP gives them: in order, or not at all.
+//! Peer links, as TCP gives them: in order, or not at all. Bulk messages keep no order.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,8 +31,10 @@ struct End {
     closed: bool,
     /// On their way to this end.
     inbound: VecDeque<Packet>,
-    /// How many of those are overdue because of a cut, or a pause in reading.
+    /// How many of those are overdue because of a cut.
     held: usize,
+    /// Overdue because of a cut or a pause in reading, or ahead of the handshake.
+    held_bulk: Vec<Vec<u8>>,
     is_paused: bool,
 }
 
@@ -118,6 +120,7 @@ impl World {
                 closed: false,
                 inbound,
                 held: 0,
+                held_bulk: Vec::new(),
                 is_paused: false,
             })
         });
@@ -134,7 +137,13 @@ impl World {
             let [from, to] =
                 [side, 1 - side].map(|side| self.network.connections[index][side].node);
             trace!(self, "node {from}: to {to} on {link}: {}", crate::describe::message(message));
-            self.send_bytes(link, encode(message));
+            let bytes = encode(message);
+            if !message.is_bulk() {
+                return self.send_bytes(link, bytes);
+            }
+            self.fingerprint.mix((self.agenda.now_us(), link, &bytes));
+            let delay_us = self.latency_us(self.setup.delay_us);
+            self.agenda.after(delay_us, Action::ArriveBulk((index, 1 - side), bytes));
         }
     }
 
@@ -155,7 +164,7 @@ impl World {
     pub(crate) fn arrive(&mut self, socket: Socket) {
         let End { node: from, run: far_run, .. } = self.network.connections[socket.0][1 - socket.1];
         let end = &mut self.network.connections[socket.0][socket.1];
-        if end.is_paused || self.network.cuts.contains(&(from, end.node)) {
+        if self.network.cuts.contains(&(from, end.node)) {
             end.held += 1;
         } else if let Some(packet) = end.inbound.pop_front() {
             let (node, run) = (end.node, end.run);
@@ -169,13 +178,28 @@ impl World {
         }
     }
 
+    pub(crate) fn arrive_bulk(&mut self, socket: Socket, bytes: Vec<u8>) {
+        let from = self.network.far_node(socket);
+        let end = &mut self.network.connections[socket.0][socket.1];
+        if end.is_paused || end.link.is_none() || self.network.cuts.contains(&(from, end.node)) {
+            end.held_bulk.push(bytes);
+        } else if self.nodes[end.node].is_running(end.run) {
+            let node = end.node;
+            self.schedule(node, 0, Task::Receive(socket, Packet::Bytes(bytes)));
+        }
+    }
+
+    fn release_bulk(&mut self, socket: Socket) {
+        for bytes in std::mem::take(&mut self.network.connections[socket.0][socket.1].held_bulk) {
+            self.agenda.after(0, Action::ArriveBulk(socket, bytes));
+        }
+    }
+
     pub(crate) fn pause_reading(&mut self, link: LinkId, is_paused: bool) {
         let Some(&socket) = self.network.sockets.get(&link) else { return };
         self.paths.reach_if(is_paused, "a peer was not read until its checks were done");
-        let end = &mut self.network.connections[socket.0][socket.1];
-        end.is_paused = is_paused;
-        (0..std::mem::take(&mut end.held))
-            .for_each(|_| self.agenda.after(0, Action::Arrive(socket)));
+        self.network.connections[socket.0][socket.1].is_paused = is_paused;
+        self.release_bulk(socket);
     }
 
     /// What a packet means to the core that reads it.
@@ -197,6 +221,7 @@ impl World {
                 end.link = Some(link);
                 self.network.sockets.insert(link, socket);
                 self.nodes[end.node].process.as_mut()?.links.insert(link, (peer, from));
+                self.release_bulk(socket);
                 Some(match incarnation {
                     Some(incarnation) => {
                         AnyEvent::Member(Event::LinkUp { link, peer, incarnation })
@@ -259,6 +284,10 @@ impl World {
                 self.paths.reach_if(end.held > 0, "stale messages delivered");
                 for _ in 0..std::mem::take(&mut end.held) {
                     self.agenda.after(self.dice.up_to(REDIAL_US), Action::Arrive((index, side)));
+                }
+                for bytes in std::mem::take(&mut end.held_bulk) {
+                    let arrival = Action::ArriveBulk((index, side), bytes);
+                    self.agenda.after(self.dice.up_to(REDIAL_US), arrival);
                 }
             }
         }

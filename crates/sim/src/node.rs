@@ -344,7 +344,7 @@ impl World {
     fn deliver_any(&mut self, node: usize, event: group::Event) {
         let now = self.nodes[node].clock(self.agenda.now_us());
         if let group::Event::Member(event) = &event {
-            self.overhear_ping(node, event);
+            self.answer_as_liar(node, event);
         }
         let Some(process) = &mut self.nodes[node].process else { return };
         process.core.handle(now, event);

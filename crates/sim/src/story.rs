@@ -6,7 +6,7 @@ use headwater_ledger::Flood;
 
 use crate::dice::Dice;
 use crate::schemes::Scheme;
-use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, Verdict, World};
+use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, SliceLie, Verdict, World};
 
 pub struct Outcome {
     pub verdict: Verdict,
@@ -20,12 +20,17 @@ pub const FIRST_GROUP_SEED: u64 = 1_000_000_000;
 /// From here on, the liars of each world follow a scheme instead.
 pub const FIRST_SCHEME_SEED: u64 = 2_000_000_000;
 
+/// From here on, every lane is passed on by peers instead.
+pub const FIRST_RELAY_SEED: u64 = 3_000_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
-    let scheme = (seed >= FIRST_SCHEME_SEED).then(|| dice.one_of(&Scheme::ALL));
+    let scheme =
+        (FIRST_SCHEME_SEED..FIRST_RELAY_SEED).contains(&seed).then(|| dice.one_of(&Scheme::ALL));
     let setup = match scheme {
         Some(scheme) => scheme.fit(setup, &mut dice),
+        None if seed >= FIRST_RELAY_SEED => setup.with_relays(&mut dice),
         None if seed >= FIRST_GROUP_SEED => setup.with_groups(&mut dice),
         None => setup,
     };
@@ -67,6 +72,9 @@ enum Trouble {
 impl World {
     pub(crate) fn live(&mut self) -> Verdict {
         let troubles = self.draw_troubles();
+        if self.setup.is_relaying() {
+            self.begin_slice_lies();
+        }
         self.fund();
         if self.dice.percent(15) {
             // The opening and the first deposit meet faults too.
@@ -219,7 +227,11 @@ impl World {
 
     pub(crate) fn draw_lie(&mut self, head: usize) -> Fault {
         let is_mild = self.dice.percent(50);
-        let lies = Lie::ALL.into_iter().filter(|lie| !is_mild || lie.is_survivable());
+        let of_slices = SliceLie::STALLING.into_iter().filter(|_| self.setup.is_relaying());
+        let lies = Lie::ALL
+            .into_iter()
+            .chain(of_slices.map(Lie::Slices))
+            .filter(|lie| !is_mild || lie.is_survivable());
         let lie = self.dice.pick(lies).unwrap_or(Lie::HideCertificates);
         let victims = if self.dice.percent(60) { u16::MAX } else { self.dice.any() as u16 };
         Fault::Lie { head, lie, victims }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{DepositId, Entry, Hash, HeadId, Operation, SecretKey, Transfer};
 use headwater_guard::fuel_plan;
-use headwater_head::Ticket;
+use headwater_head::{LinkId, Message, Ticket};
 use headwater_ledger::Ledger;
 
 use crate::agenda::Agenda;
@@ -32,6 +32,9 @@ pub(crate) enum Action {
         task: Task,
     },
     Arrive(Socket),
+    ArriveBulk(Socket, Vec<u8>),
+    /// What a liar has kept back for a while.
+    Send(LinkId, Box<Message>),
     Block,
     Offer(Transfer),
     Heal(Fault),
@@ -209,6 +212,8 @@ impl World {
             }
             Action::Task { .. } => {}
             Action::Arrive(socket) => self.arrive(socket),
+            Action::ArriveBulk(socket, bytes) => self.arrive_bulk(socket, bytes),
+            Action::Send(link, message) => self.send(link, &message),
             Action::Block => self.mine()?,
             Action::Offer(transfer) => self.offer(transfer),
             Action::Heal(fault) => self.heal(fault)?,

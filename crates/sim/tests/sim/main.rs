@@ -12,6 +12,7 @@ mod junk;
 mod mass_close;
 mod mutants;
 mod owed_header;
+mod relays;
 mod restarts;
 mod rivals;
 mod schemes;
