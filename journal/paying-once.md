@@ -8,7 +8,7 @@ a paused member, a timeout and a killed command. No rival design was built.
 |---|---|---|
 | Every answer is HTTP 200, with an `outcome`. | 202, 422 and 503 by outcome | Gateways and proxies treat an error status as "it did not happen". For `refused` and `unknown` that is false. |
 | A request that times out says `unknown`, unless the member has said `pending`. | Always `pending` | `pending` promises that the transfer is on disk, and the server cannot know that. |
-| The command journals the signed bytes, keyed by the payment's details, until it has printed a final outcome. | Requiring an id | A person presses the up arrow and Enter. That must be safe with no flag. Scripts can name payments with `--id`. |
+| The command journals the signed bytes, keyed by the payment's details, until it has printed a final outcome. | Requiring an id | A person presses the up arrow and Enter. That must be safe with no flag. Scripts can name payments with `--id`. [A late run](an-ids-scope.md#a-payment-with-no-id) is not taken for a retry. |
 | A second run of the same payment fails while the first holds its lock. | Waiting for the lock | The waiter would find the first finished, and pay again. |
 | The wallet puts 16 random bytes in the last output's reference, if that is empty. | Nothing | Two equal payments built from the same entries have one id. Both would be told `saved`, and one be paid. Coin selection leaves change when it can, so the payee rarely sees those bytes. |
 | A named payment's journal keeps its snapshot number. | Asking the member again | Members prune history, and then can only say `unknown`. |

@@ -32,7 +32,17 @@ static VALUES: LazyLock<RegexSet> = LazyLock::new(|| {
 pub fn would_rewrite(text: &str) -> bool {
     let is_plain_number = text.len() <= MOST_DIGITS
         && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
-    !is_plain_number && VALUES.is_match(text.as_bytes())
+    !is_plain_number && !is_numbered_month(text) && VALUES.is_match(text.as_bytes())
+}
+
+/// Such as `march-1`. No spreadsheet writes a date so, and each way in which one does is refused.
+/// So a file in which this has been rewritten pays nothing.
+fn is_numbered_month(text: &str) -> bool {
+    const MONTHS: &str =
+        "january february march april may june july august september october november december";
+    text.split_once('-').is_some_and(|(name, number)| {
+        MONTHS.split(' ').any(|month| month == name) && number.parse::<u8>().is_ok()
+    })
 }
 
 #[cfg(test)]
@@ -42,12 +52,12 @@ mod tests {
     #[test]
     fn numbers_dates_and_formulas_are_rewritten_and_names_are_not() {
         let rewritten = "0041|+41|-41|41.0|1.10|1,000|123456789012|12e345|1E5|50%|$5|(5)|2027-01|1-2\
-                         |3/4/27|2027-01-31T10:00|10:30|1 pm|march-1|MAR1|1-Mar|1-mar-27|Sept 2027\
+                         |3/4/27|2027-01-31T10:00|10:30|1 pm|Mar-45|MAR1|1-Mar|1-mar-27|Sept 2027\
                          |March 1, 2027|true|=A1|'0041|@a";
         for text in rewritten.split('|') {
             assert!(would_rewrite(text), "{text}");
         }
-        let kept = "0|41|12345678901|pay-0041|march-0001|march|marchetti-1|E001|a-1|1a|INV/2027/1\
+        let kept = "0|41|12345678901|pay-0041|march-1|march-0001|march|marchetti-1|E001|a-1|1a|INV/2027/1\
                     |wage 7|2027-03-alice|550e8400-e29b-41d4-a716-446655440000";
         for text in kept.split('|') {
             assert!(!would_rewrite(text), "{text}");

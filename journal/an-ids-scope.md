@@ -1,0 +1,69 @@
+# Ids that leave their scope
+
+**Problem.** [Reading history](history-is-the-record.md) held under every crash, but 0.5.0 still paid twice in five reproduced ways. In each, the payment
+was in history that the payer did not read: another head's, another account's, the old key's, a service's, or history that was gone. Apart from what the
+simulator showed, the choices were reasoned, and no rival was built.
+
+## Another head or account
+
+No history can show these, so a command's journal lists each scope's ids, before it signs.
+
+| Option | Verdict |
+|---|---|
+| A file for each id, as `--id` has | Two syncs a row, for up to 100,000 rows. |
+| Look into the other scopes' caches | They lack what was signed and not yet answered. They are read once, for what 0.5.0 paid. |
+| One list for each scope, written whole | Chosen. It is 32 bytes an id, as it stands twice, and a start reads the larger cache anyway. |
+
+A claim is dropped once a sweep and a read show the id unpaid. Without that, the rest of a half-paid file could never be paid in the next head.
+
+## A change of key
+
+A list of former addresses is needed in any case, as a thief may leave nothing to sweep. Alone it fails whoever forgets it, and a new key gets a new
+journal by default. So `sweep` marks its transfers too.
+
+| Whose mark counts | Verdict |
+|---|---|
+| Anyone's | A stranger could sweep one unit to an account, and then cancel its ids. |
+| The same owner's | No better: anyone can make an address of any owner with an account key of their own. |
+| One signed by the new key | The sweep would need both keys on one machine, also when it is signed offline. |
+| Any that comes before the account first spends | Chosen. A stranger must get to an unused address first, and can then only block ids. `former = []` undoes it. |
+
+**A wrong guess.** Having the new key read the old one's history seemed enough. But payers go on paying the old address, and a wallet that was left
+running pays its pending orders from that. So the mark also stops it. Without that rule the simulator pays twice, at seed 2,458.
+
+The old key may be a thief's. A forged payment with other details is a conflict. A forged cancellation would tell a caller to pay again, so none counts
+after the sweep. The present addresses are read first, as the first ending of an id stays.
+
+## Giving up an id
+
+Status 410 advised a new id, while another wallet could still pay the old one. Writing a stop at each 410 would end orders that only lack their
+`created_at`, which callers may add. So a cancellation writes it, and only `stopped` advises a new id. It is a status of its own, as callers take
+`cancelled` and `failed` to mean unpaid.
+
+## Ended, and pending again
+
+After a flipped bit the cache was read again from history, and meanwhile old orders were called pending. The store can also drop its newest writes and still add up.
+
+| Option | Verdict |
+|---|---|
+| Say nothing is pending until caught up, at every start | A wallet that restarts while its members are down would take no orders. |
+| Sync every ending before telling it | A second sync on each payment's path. |
+| An unsynced file with the cache's sum and the machine's boot id | Chosen. A kill keeps it true, and damage or a restart of the machine breaks it. |
+
+## No change in a receipt
+
+The wallet merges an account's entries, so a payment's change was often its whole balance. Every payment now spends an entry of its exact amount.
+
+| Option | Transfers for each payment | Rounds |
+|---|---|---|
+| Keep small entries for change | 1 | 1, but any change bounds the balance |
+| Split, wait until that is saved, and pay | 1 and a share of the split | 2 |
+| Split, and send the payments right behind it (chosen) | The same | 1 |
+
+A member judges a transfer against its own lane, so both fit one round. A payment that overtakes its split is refused for now, and is sent again when
+the split is saved. The chain is one deep, and a split is never cancelled, so one payment's fate does not touch another's.
+
+## A payment with no id
+
+A retry and a new, equal payment are the same command line, and only time tells them apart. Failing every resumed run would make `until pay; do` loops
+pay twice. So a run within ten minutes of the last is a retry, and says so. A later one does nothing until it is told.
