@@ -50,6 +50,8 @@ pub(crate) struct Catalog {
     first: Option<Arc<Certificate>>,
     /// Whoever pages through a large old round should not decode it for each page.
     pub last_read: Option<(SegmentId, Arc<Round>)>,
+    /// History has copied the rounds below this one.
+    pub uncopied: u64,
     rounds: Recent<Round>,
     certificates: Recent<Certificate>,
 }
@@ -86,8 +88,9 @@ impl Archive {
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
         let certificates = Recent::new(budget(CACHED_CERTIFICATE_BYTES));
-        let (segments, last_read) = (BTreeMap::new(), None);
-        let catalog = Catalog { logged, stock, segments, first, last_read, rounds, certificates };
+        let (segments, last_read, uncopied) = Default::default();
+        let catalog =
+            Catalog { logged, stock, segments, first, last_read, uncopied, rounds, certificates };
         let shared = Shared {
             disk,
             config,
@@ -221,11 +224,13 @@ impl Archive {
         for (frame, record) in frames {
             segment.note(frame);
             catalog.logged.apply(id, &frame);
-            let bytes = (frame.end - frame.offset) as usize;
+            let (bytes, uncopied) = ((frame.end - frame.offset) as usize, catalog.uncopied);
             match (frame.kind, record) {
-                (_, Some(Record::Round(round))) => catalog.rounds.push(frame.number, bytes, round),
+                (_, Some(Record::Round(round))) => {
+                    catalog.rounds.push(frame.number, bytes, round, uncopied)
+                }
                 (Kind::Certified, Some(Record::Certified(certificate))) => {
-                    catalog.certificates.push(frame.number, bytes, certificate);
+                    catalog.certificates.push(frame.number, bytes, certificate, uncopied);
                 }
                 (Kind::Rebase, _) => {
                     catalog.rounds.clear();

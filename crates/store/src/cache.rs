@@ -4,6 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// Bounds what an idle member keeps, whose rounds are small.
 const MOST_ITEMS: usize = 128;
+/// What history has yet to copy may take this many times the budget. Beyond that it reads the log.
+const UNCOPIED_FACTOR: usize = 3;
 
 /// Items with rising numbers, within a budget of bytes.
 pub struct Recent<T> {
@@ -17,13 +19,17 @@ impl<T> Recent<T> {
         Self { items: VecDeque::new(), bytes: 0, budget_bytes }
     }
 
-    pub fn push(&mut self, number: u64, bytes: usize, item: Arc<T>) {
+    /// History has copied all below `uncopied`.
+    pub fn push(&mut self, number: u64, bytes: usize, item: Arc<T>, uncopied: u64) {
         if self.items.back().is_some_and(|(last, ..)| *last >= number) {
             self.clear();
         }
         self.items.push_back((number, bytes, item));
         self.bytes += bytes;
-        while self.bytes > self.budget_bytes || self.items.len() > MOST_ITEMS {
+        while let Some((oldest, ..)) = self.items.front()
+            && let factor = (if *oldest < uncopied { 1 } else { UNCOPIED_FACTOR })
+            && (self.bytes > factor * self.budget_bytes || self.items.len() > factor * MOST_ITEMS)
+        {
             self.bytes -= self.items.pop_front().map_or(0, |(_, bytes, _)| bytes);
         }
     }

@@ -1,6 +1,6 @@
 //! File names, the identity file, and background writes that keep out of the log's way.
 
-use std::{fmt, io};
+use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::HeadId;
@@ -103,6 +103,39 @@ pub fn write_in_steps(file: &dyn DiskFile, offset: u64, bytes: &[u8]) -> io::Res
         file.write_at(offset, step)?;
         file.sync()
     })
+}
+
+/// Appends to a new file, and leaves at most one step unsynced.
+pub struct SteppedFile {
+    pub file: Arc<dyn DiskFile>,
+    step_bytes: usize,
+    end: u64,
+    unsynced_bytes: usize,
+}
+
+impl SteppedFile {
+    pub fn new(file: Arc<dyn DiskFile>, step_bytes: usize) -> Self {
+        Self { file, step_bytes, end: 0, unsynced_bytes: 0 }
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.unsynced_bytes == self.step_bytes {
+                self.sync()?;
+            }
+            let now;
+            (now, bytes) = bytes.split_at(bytes.len().min(self.step_bytes - self.unsynced_bytes));
+            self.file.write_at(self.end, now)?;
+            self.end += now.len() as u64;
+            self.unsynced_bytes += now.len();
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.unsynced_bytes = 0;
+        self.file.sync()
+    }
 }
 
 pub fn shrink_in_steps(file: &dyn DiskFile, target: u64) -> io::Result<()> {

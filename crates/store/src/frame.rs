@@ -7,6 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::decode;
+use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{DiskFile, damaged, is_damage};
@@ -15,6 +16,8 @@ pub const HEADER_BYTES: usize = 41;
 const CHECKED_BYTES: usize = HEADER_BYTES - 8;
 /// The log writes whole blocks, so that the system never has to read one first.
 pub const BLOCK_BYTES: usize = 4096;
+
+const LONG_BYTES: usize = 256;
 
 /// What a frame means to the log, which can so be rebuilt without decoding a round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,8 +68,15 @@ impl Frame {
 }
 
 /// Covers the place too, so that a write that landed elsewhere is found out.
+#[inline]
 pub fn checksum(tag: u64, place: u64, bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, tag.wrapping_add(place))
+    let seed = tag.wrapping_add(place);
+    // The same hash. One library is inlined for a key, and the other uses the CPU's widest vectors.
+    if bytes.len() < LONG_BYTES {
+        xxh3_64_with_seed(bytes, seed)
+    } else {
+        XxHash3_64::oneshot_with_seed(seed, bytes)
+    }
 }
 
 /// The frame whose header starts `bytes`, and the checksum that its payload must have.

@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{EntryId, Invalid, Round, TransferId, encode, encoded_len, lane_order};
 
 use crate::frame::{Frame, HEADER_BYTES, Kind, checksum};
+use crate::layout::Layout;
+use crate::sorting::sorted_by_hash;
 use crate::spans::Span;
 use crate::{DiskFile, damaged};
 
@@ -20,8 +22,8 @@ const SLOT_BYTES: usize = 22;
 const PAGE_SLOTS: usize = (PAGE_BYTES - CHECK_BYTES - 4) / SLOT_BYTES;
 /// Leaves room, so that few pages spill into the next.
 const MEAN_PAGE_SLOTS: usize = PAGE_SLOTS * 7 / 8;
-/// How many new slots a look-up in memory may have to walk through.
-const UNSORTED_SLOTS: usize = 4096;
+/// The most slots that a chain in memory has, on average.
+const CHAIN_SLOTS: usize = 8;
 /// Borsh's prefix on a list or a run of bytes.
 pub const LENGTH_BYTES: usize = 4;
 
@@ -35,6 +37,7 @@ pub enum Key {
 impl Key {
     /// Seeded by the segment's secret, so that nobody can grind ids into one page. Readers check
     /// what a slot points at, so a collision costs one read.
+    #[inline]
     pub fn hash(&self, tag: u64) -> u32 {
         (match self {
             Self::Frame(kind, number) => checksum(tag, *kind as u64, &number.to_le_bytes()),
@@ -84,7 +87,10 @@ pub fn transfer_check(tag: u64, bytes: &[u8]) -> u32 {
 #[derive(Default)]
 pub struct Slots {
     slots: Vec<Slot>,
-    sorted: usize,
+    /// By the low bits of the hash, the number of the newest slot. Numbers start at 1.
+    chains: Vec<u32>,
+    /// For each slot that a look-up has had to see, the number of the one before it in its chain.
+    earlier: Vec<u32>,
     /// A flood of copies of one transfer must not make its look-up slow: each reason counts once.
     skipped: HashSet<(TransferId, [u8; 2])>,
 }
@@ -109,37 +115,39 @@ impl Slots {
                 continue;
             }
             self.slots.push(slot);
-            // A transfer starts with its version and its inputs.
-            let (_, inputs) = <(u8, Vec<EntryId>)>::deserialize(&mut &*bytes).unwrap_or_default();
-            let spends = inputs.into_iter().map(|input| Key::Spent(input).hash(tag));
+            let spends = Layout::of(bytes).inputs().map(|input| Key::Spent(input).hash(tag));
             self.slots.extend(spends.map(|hash| Slot { hash, ..slot }));
         }
     }
 
+    /// Oldest first.
     pub fn find(&mut self, hash: u32) -> Vec<Slot> {
-        if self.slots.len() - self.sorted > UNSORTED_SLOTS {
-            self.sort();
+        if self.chains.len() * CHAIN_SLOTS <= self.slots.len() {
+            self.chains = vec![0; self.slots.len().next_power_of_two()];
+            self.earlier.clear();
         }
-        let (sorted, unsorted) = self.slots.split_at(self.sorted);
-        let from = &sorted[sorted.partition_point(|slot| slot.hash < hash)..];
-        let matches = |slot: &&Slot| slot.hash == hash;
-        from.iter().take_while(matches).chain(unsorted.iter().filter(matches)).copied().collect()
-    }
-
-    fn sort(&mut self) {
-        // The stable sort merges the sorted run with the rest in linear time.
-        self.slots.sort_by_key(|slot| slot.hash);
-        self.sorted = self.slots.len();
+        let (mask, linked) = (self.chains.len() - 1, self.earlier.len());
+        for (slot, number) in self.slots[linked..].iter().zip(linked as u32 + 1..) {
+            let newest = &mut self.chains[slot.hash as usize & mask];
+            self.earlier.push(std::mem::replace(newest, number));
+        }
+        let index_of = |number: u32| (number as usize).checked_sub(1);
+        let newest = index_of(self.chains[hash as usize & mask]);
+        let chain = std::iter::successors(newest, |index| index_of(self.earlier[*index]));
+        let mut found: Vec<_> =
+            chain.map(|index| self.slots[index]).filter(|slot| slot.hash == hash).collect();
+        found.reverse();
+        found
     }
 
     /// The index file. Page 0 says how many pages the hashes are spread over, and which rounds the
     /// index has in full.
-    pub fn encode(&mut self, span: &Span, whole: Range<u64>) -> Vec<u8> {
-        self.sort();
+    pub fn encode(&self, span: &Span, whole: Range<u64>) -> Vec<u8> {
+        let sorted = sorted_by_hash(&self.slots, |slot| slot.hash, |slot| slot.hash);
         let homes = self.slots.len().div_ceil(MEAN_PAGE_SLOTS).max(1) as u32;
         let (mut file, seed) = (Vec::with_capacity((homes as usize + 2) * PAGE_BYTES), seed(span));
         put_page(&mut file, seed, &(homes, whole));
-        let mut rest = &self.slots[..];
+        let mut rest = &sorted[..];
         for page in 1.. {
             let due = rest.iter().take_while(|slot| home_page(slot.hash, homes) <= page);
             let (slots, later) = rest.split_at(due.take(PAGE_SLOTS).count());

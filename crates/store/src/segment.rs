@@ -8,7 +8,7 @@ use headwater_format::decode;
 use headwater_format::limits::MAX_CHUNK_BYTES;
 use parking_lot::Mutex;
 
-use crate::files::{self, SCRATCH, SegmentId};
+use crate::files::{SCRATCH, SegmentId};
 use crate::frame::{self, Frame, Kind, Scan};
 use crate::index::{IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
 use crate::spans::Span;
@@ -287,6 +287,10 @@ impl Reader<'_> {
         Ok(true)
     }
 
+    pub fn index_in_memory(&self) -> io::Result<()> {
+        self.catch_up(&mut self.segment.building.lock()).map(drop)
+    }
+
     /// Writes the index file of a segment that the log has left, and frees the one in memory.
     pub fn write_index(&self) -> io::Result<()> {
         let mut building = self.segment.building.lock();
@@ -302,10 +306,11 @@ impl Reader<'_> {
         let bytes = building.slots.encode(&self.span, whole);
         drop(building);
 
-        let file = self.disk().create(SCRATCH)?;
-        files::write_in_steps(&*file, 0, &bytes)?;
+        let mut scratch = self.archive.create_stepped(self.disk(), SCRATCH)?;
+        scratch.append(&bytes)?;
+        scratch.sync()?;
         self.disk().rename(SCRATCH, &self.span.id.index_name())?;
-        let (index, _) = IndexFile::open(&*file, &self.span)?;
+        let (index, _) = IndexFile::open(&*scratch.file, &self.span)?;
 
         let mut building = self.segment.building.lock();
         self.archive.shared.open_indexes.keep(|id| id != self.span.id);

@@ -1,19 +1,22 @@
 //! Background work: the next segment, index files, and pruning.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, atomic::Ordering};
-use std::{io, ops::RangeInclusive};
 
 use crate::archive::Catalog;
-use crate::files::{self, SPARE, STEP_BYTES, SegmentId};
+use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
 use crate::frame::BLOCK_BYTES;
+use crate::segment::Reader;
 use crate::spans::Span;
-use crate::{Archive, DiskFile, is_damage};
+use crate::{Archive, Disk, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
 const LARGE_WRITE_BYTES: u32 = 128 << 10;
-/// Pruned segments kept for reuse. A checkpoint frees many at once.
-const KEPT_FREE: RangeInclusive<u64> = 2..=16;
+/// Pruned segments are kept for reuse, as far as the limit has room, and at least this many.
+const LEAST_KEPT_FREE: u64 = 2;
+/// The most that background work leaves unsynced, under the heaviest traffic.
+const LARGEST_STEP_BYTES: usize = 1 << 20;
 
 /// The size of the log and its indexes. Above the limit, nothing more could be pruned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -37,7 +40,8 @@ pub(crate) struct Stock {
     next_sequence: u64,
     /// How much the log wrote to the segment before that.
     filled_bytes: u64,
-    writes_are_large: bool,
+    /// How much it wrote there at a time, on average.
+    write_bytes: u32,
     /// How many segments the last cut freed. The log needs about as many until the next.
     last_cut: u64,
 }
@@ -61,7 +65,7 @@ impl Stock {
             active_bytes: 0,
             next_sequence: ids.last().map_or(1, |last| last.sequence + 1),
             filled_bytes: 0,
-            writes_are_large: false,
+            write_bytes: 0,
             last_cut: 0,
         }
     }
@@ -91,7 +95,7 @@ impl Catalog {
     /// log, because filling it all at once holds up the log's syncs.
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
-        let wanted_bytes = if stock.writes_are_large { 0 } else { planned_bytes };
+        let wanted_bytes = if stock.write_bytes >= LARGE_WRITE_BYTES { 0 } else { planned_bytes };
         let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
@@ -144,6 +148,15 @@ impl Archive {
         self.catalog().log_bytes()
     }
 
+    /// A file for background work. Its syncs are in proportion to the log's own, which may wait
+    /// behind them.
+    pub(crate) fn create_stepped(&self, disk: &dyn Disk, name: &str) -> io::Result<SteppedFile> {
+        let write_bytes = self.catalog().stock.write_bytes as usize;
+        let step_bytes =
+            (2 * write_bytes).next_power_of_two().clamp(STEP_BYTES, LARGEST_STEP_BYTES);
+        Ok(SteppedFile::new(disk.create(name)?, step_bytes))
+    }
+
     /// What the limit leaves for parts that the object store has too.
     pub(crate) fn room_for_parts(&self) -> u64 {
         let (config, catalog) = (&self.shared.config, self.catalog());
@@ -169,7 +182,7 @@ impl Archive {
         let bytes = spare.as_ref().map_or(planned_bytes, |(.., bytes)| *bytes);
         stock.used.insert(id);
         (stock.active, stock.active_bytes) = (Some(id), bytes);
-        stock.writes_are_large = filled_bytes / writes.max(1) >= LARGE_WRITE_BYTES;
+        stock.write_bytes = filled_bytes / writes.max(1);
         drop(catalog);
         if let Some(spare) = spare {
             return Ok(spare);
@@ -279,9 +292,14 @@ impl Archive {
         let left = &spans[..spans.len().saturating_sub(active.is_some().into())];
         let readers: Vec<_> =
             left.iter().map(|span| self.reader(&mut catalog, span.clone())).collect();
+        let growing = spans.last().filter(|span| Some(span.id) == active);
+        let growing = growing.map(|span| self.reader(&mut catalog, span.clone()));
         drop(catalog);
-        for reader in readers.iter().filter(|reader| reader.segment.index_bytes().is_none()) {
-            match reader.write_index() {
+        let unindexed = readers.iter().filter(|reader| reader.segment.index_bytes().is_none());
+        // Its rounds are still in memory now.
+        let ahead = growing.iter().map(Reader::index_in_memory);
+        for indexed in unindexed.map(Reader::write_index).chain(ahead) {
+            match indexed {
                 // The log is shorter now, and the next upkeep goes on from there.
                 Err(error) if is_damage(&error) => self.ask_for_upkeep(),
                 other => other?,
@@ -310,11 +328,8 @@ impl Archive {
         let mut free = catalog.free_segments();
         let config = &self.shared.config;
         let room = config.history_bytes.saturating_sub(catalog.log_bytes());
-        let kept = catalog
-            .stock
-            .last_cut
-            .min(room / config.largest_segment_bytes())
-            .clamp(*KEPT_FREE.start(), *KEPT_FREE.end());
+        let kept =
+            catalog.stock.last_cut.min(room / config.largest_segment_bytes()).max(LEAST_KEPT_FREE);
         free.truncate(free.len().saturating_sub(kept as usize));
         free.iter().for_each(|id| _ = catalog.stock.used.remove(id));
         drop(catalog);

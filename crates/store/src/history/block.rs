@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{AppliedRound, AppliedTransfer, Certificate, Hash, HeadEvent, Header};
 use zstd::bulk::Compressor;
 
+use super::kept::KeptRound;
+use super::zstd_frame;
 use crate::damaged;
 
 pub const SLICE_TRANSFERS: usize = 128;
@@ -20,7 +22,9 @@ const BLOCK_BYTES: usize = 128 << 10;
 /// A block, and one more slice of the largest transfers and the most events.
 const MAX_BLOCK_BYTES: u64 = 16 << 20;
 /// Repeats are all that can be saved: the rest is hashes, keys and signatures.
-const COMPRESSION_LEVEL: i32 = 1;
+const COMPRESSION_LEVEL: i32 = -7;
+/// A full block of so few slices is nearly all transfers, and a sign of heavy traffic.
+const HEAVY_SLICES: usize = 4;
 
 /// One slice of one round.
 #[derive(
@@ -178,14 +182,17 @@ pub struct Packer {
     first: Place,
     last: Option<Header>,
     open: Vec<u8>,
+    /// How many `open` has, and where in it repeats may start.
+    slices: usize,
+    starts: Vec<u32>,
     compressor: Option<Compressor<'static>>,
     packed: Vec<Packed>,
 }
 
 impl Packer {
-    pub fn push(&mut self, round: &AppliedRound) -> io::Result<()> {
+    pub fn push(&mut self, round: &KeptRound) -> io::Result<()> {
         let positions = round.transfers.iter().map(|applied| applied.position);
-        let outline = Outline::new(&round.header, &round.events, positions);
+        let outline = Outline::new(round.header, round.events, positions);
         let mut slices = round.transfers.chunks(SLICE_TRANSFERS);
         self.last = Some(round.header.clone());
         for slice in outline.slices() {
@@ -198,7 +205,10 @@ impl Packer {
             if slice == 0 {
                 (&outline, &round.certificate).serialize(&mut self.open)?;
             }
-            slices.next().unwrap_or_default().serialize(&mut self.open)?;
+            let transfers = slices.next().unwrap_or_default();
+            (transfers.len() as u32).serialize(&mut self.open)?;
+            transfers.iter().try_for_each(|it| it.write(&mut self.open, &mut self.starts))?;
+            self.slices += 1;
             let length = ((self.open.len() - start) as u32).to_le_bytes();
             self.open[start - length.len()..start].copy_from_slice(&length);
             if self.open.len() >= BLOCK_BYTES {
@@ -221,15 +231,19 @@ impl Packer {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let compressor = match &mut self.compressor {
-            Some(compressor) => compressor,
-            none => none.insert(Compressor::new(COMPRESSION_LEVEL)?),
+        let is_heavy = self.slices <= HEAVY_SLICES && self.open.len() >= BLOCK_BYTES;
+        let mut bytes = match &mut self.compressor {
+            _ if is_heavy => zstd_frame::write(&self.open, &self.starts),
+            Some(compressor) => compressor.compress(&self.open)?,
+            none => none.insert(Compressor::new(COMPRESSION_LEVEL)?).compress(&self.open)?,
         };
-        let mut bytes = compressor.compress(&self.open)?;
+        debug_assert!(Block::unpack(&bytes).is_ok_and(|block| block.0 == self.open));
         bytes.shrink_to_fit();
         let last_header = self.last.as_ref().map(Header::hash).unwrap_or_default();
         self.packed.push(Packed { first: self.first, last_header, bytes });
         self.open.clear();
+        self.starts.clear();
+        self.slices = 0;
         Ok(())
     }
 }

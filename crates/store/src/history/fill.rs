@@ -145,8 +145,9 @@ impl Archive {
         let mut open = filling.take().unwrap_or(new);
         let (secret, mut packer) = (self.history().index().secret(), Packer::default());
         for (round, ids) in taken {
-            packer.push(round)?;
-            post(secret, round, ids, &mut open.postings);
+            let kept = round.into();
+            packer.push(&kept)?;
+            post(secret, &kept, ids, &mut open.postings);
             open.unpacked_bytes += encoded_len(round) as u64;
         }
         open.blocks.push(packer.finish()?);
@@ -178,7 +179,10 @@ impl Archive {
         };
         let (history, mut postings, draft) = (self.history(), Vec::new(), "draft-adopted");
         let secret = history.index().secret();
-        rounds.iter().zip(&ids).for_each(|(round, ids)| post(secret, round, ids, &mut postings));
+        rounds
+            .iter()
+            .zip(&ids)
+            .for_each(|(round, ids)| post(secret, &round.into(), ids, &mut postings));
         self.shared.config.require_room(&*history.disk)?;
         history.write_whole(draft, &part.to_string(), bytes)?;
         history.disk.sync_directory()?;
@@ -263,7 +267,7 @@ impl Archive {
         draft: &str,
         postings: Vec<Posting>,
     ) -> io::Result<()> {
-        let indexed = self.history().add_run(draft, part.rounds(), postings);
+        let indexed = self.add_run(draft, part.rounds(), postings);
         self.history().add_part(part);
         indexed
     }

@@ -9,9 +9,10 @@ use rangemap::RangeSet;
 use super::History;
 use super::block::Place;
 use super::holdings::{covers, with};
-use super::keys::{Key, Posting};
+use super::keys::{HASH_BITS, Key, Posting};
 use super::run::{Run, RunWriter, run_id};
-use crate::{Disk, is_damage};
+use crate::sorting::sorted_by_hash;
+use crate::{Archive, Disk, is_damage};
 
 /// The runs of one moment.
 pub struct Index {
@@ -167,23 +168,35 @@ impl History {
         drop(index);
         old.iter().for_each(|run| self.discard(&run.name()));
     }
+}
 
+impl Archive {
     /// `postings` are all those of `rounds`.
     pub(super) fn add_run(
         &self,
         draft: &str,
         rounds: Range<u64>,
-        mut postings: Vec<Posting>,
+        postings: Vec<Posting>,
     ) -> io::Result<()> {
-        let index = self.index();
+        let (history, index) = (self.history(), self.history().index());
         if index.covers(&rounds) {
             return Ok(());
         }
-        postings.sort_unstable_by_key(|it| u128::from(it.hash) << 64 | u128::from(it.place.0));
-        let rounds = with(RangeSet::new(), rounds);
-        let mut writer = RunWriter::create(&*self.disk, draft.into(), index.secret, &rounds)?;
-        postings.into_iter().try_for_each(|posting| writer.push(posting))?;
-        self.replace_runs(&[], Some(writer.finish(&*self.disk)?));
+        let top = |posting: &Posting| (posting.hash >> (HASH_BITS - u32::BITS)) as u32;
+        let sorted = sorted_by_hash(&postings, top, Posting::rank);
+        drop(postings);
+        let mut writer = self.create_run(draft.into(), &with(RangeSet::new(), rounds))?;
+        writer.extend(&sorted)?;
+        history.replace_runs(&[], Some(writer.finish(&*history.disk)?));
         Ok(())
+    }
+
+    pub(super) fn create_run(
+        &self,
+        draft: String,
+        rounds: &RangeSet<u64>,
+    ) -> io::Result<RunWriter> {
+        let (disk, secret) = (&*self.history().disk, self.history().index().secret());
+        Ok(RunWriter::new(self.create_stepped(disk, &draft)?, draft, disk.secret(), secret, rounds))
     }
 }

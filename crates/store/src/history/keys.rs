@@ -1,13 +1,15 @@
 //! What the index of history is asked for, and what it holds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, AppliedRound, EntryId, EventKind, PublicKey, TransferId};
+use headwater_format::{Address, EntryId, EventKind, PublicKey, TransferId};
 
 use super::block::{Place, SLICE_TRANSFERS};
+use super::kept::KeptRound;
 use crate::frame::checksum;
+use crate::layout::Layout;
 
 /// With 2^40 keys, one look-up in 256 reads a slice in vain.
-const HASH_BITS: u32 = 48;
+pub const HASH_BITS: u32 = 48;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Key {
@@ -19,6 +21,7 @@ pub enum Key {
 
 impl Key {
     /// Seeded by a secret, so that nobody can grind keys that collide.
+    #[inline(always)]
     pub fn hash(&self, secret: u64) -> u64 {
         let whole = match self {
             Self::Transfer(id) => checksum(secret, 0, &id.0),
@@ -41,29 +44,41 @@ pub struct Posting {
     pub place: Place,
 }
 
+impl Posting {
+    /// Sorts as postings do, and with no branch.
+    pub fn rank(&self) -> u128 {
+        u128::from(self.hash) << 64 | u128::from(self.place.0)
+    }
+}
+
 /// Adds the postings of `round`, whose transfers have these `ids`, in the order of their places.
-pub fn post(secret: u64, round: &AppliedRound, ids: &[TransferId], postings: &mut Vec<Posting>) {
+pub fn post(secret: u64, round: &KeptRound, ids: &[TransferId], postings: &mut Vec<Posting>) {
     // A few owners and addresses are in nearly every transfer.
     let mut recent = [Posting::default(); 256];
-    let mut add = |slice: usize, key: Key| {
-        let place = Place::new(round.header.number, slice);
-        let posting = Posting { hash: key.hash(secret), place };
-        if std::mem::replace(&mut recent[usize::from(posting.hash as u8)], posting) != posting {
+    let mut add_party = |postings: &mut Vec<Posting>, place, address: Address| {
+        let mut add = |hash| {
+            let posting = Posting { hash, place };
+            let is_repeat =
+                std::mem::replace(&mut recent[usize::from(hash as u8)], posting) == posting;
+            // A branch here would often be guessed wrong.
             postings.push(posting);
-        }
+            postings.truncate(postings.len() - usize::from(is_repeat));
+        };
+        add(Key::Address(address).hash(secret));
+        add(Key::Owner(address.owner).hash(secret));
     };
-    let keys = |address: Address| [Key::Address(address), Key::Owner(address.owner)];
-    for event in &round.events {
+    let place = |index| Place::new(round.header.number, index / SLICE_TRANSFERS);
+    for event in round.events {
         if let EventKind::Absorbed { entries, .. } = &event.kind {
-            entries.iter().flat_map(|entry| keys(entry.address)).for_each(|key| add(0, key));
+            entries.iter().for_each(|entry| add_party(postings, place(0), entry.address));
         }
     }
-    for (index, (applied, id)) in round.transfers.iter().zip(ids).enumerate() {
-        let (slice, body) = (index / SLICE_TRANSFERS, &applied.transfer.body);
-        add(slice, Key::Transfer(*id));
-        body.inputs.iter().for_each(|input| add(slice, Key::Spent(*input)));
-        let payers = applied.debits.iter().map(|debit| debit.address);
-        let payees = body.outputs.iter().map(|output| output.address);
-        payers.chain(payees).flat_map(keys).for_each(|key| add(slice, key));
+    for (index, (transfer, id)) in round.transfers.iter().zip(ids).enumerate() {
+        let (place, layout) = (place(index), Layout::of(&transfer.bytes));
+        postings.push(Posting { hash: Key::Transfer(*id).hash(secret), place });
+        let spent = layout.inputs().map(|input| Key::Spent(input).hash(secret));
+        postings.extend(spent.map(|hash| Posting { hash, place }));
+        transfer.debits().for_each(|debit| add_party(postings, place, debit.address));
+        layout.payees().for_each(|payee| add_party(postings, place, payee));
     }
 }

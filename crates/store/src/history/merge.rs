@@ -13,6 +13,7 @@ use crate::Archive;
 /// This many runs of one tier become one of the next. Each tier writes every posting once more.
 const MERGED_RUNS: usize = 8;
 const STEP_POSTINGS: usize = 64 << 10;
+const BATCH_POSTINGS: usize = 1 << 10;
 /// A part has about a posting for this many bytes of the log, or fewer.
 const LOG_BYTES_PER_POSTING: u64 = 256;
 
@@ -77,26 +78,37 @@ impl Archive {
         let mut rounds: RangeSet<_> = runs.iter().flat_map(|run| run.rounds()).collect();
         let first = self.expired_before().max(1);
         rounds.remove(0..first);
-        let secret = history.index().secret();
-        let output = RunWriter::create(&*history.disk, draft(tier), secret, &rounds)?;
+        let output = self.create_run(draft(tier), &rounds)?;
         Ok(Some(Merge { inputs, output, first }))
     }
 
     /// None once it is over.
     fn step(&self, Merge { mut inputs, mut output, first }: Merge) -> io::Result<Option<Merge>> {
         let history = self.history();
-        for _ in 0..STEP_POSTINGS {
-            let heads = inputs.iter_mut().filter_map(|input| Some((input.current()?, input)));
-            let Some((posting, input)) = heads.min_by_key(|(posting, _)| *posting) else {
+        // With the input's index in the lowest bits, so that the least is found with no branch.
+        let head = |input: &Postings, index: usize| {
+            input.current().map_or(u128::MAX, |it| it.rank() * MERGED_RUNS as u128 + index as u128)
+        };
+        let mut heads: [_; MERGED_RUNS] = std::array::from_fn(|index| head(&inputs[index], index));
+        let mut merged = Vec::with_capacity(BATCH_POSTINGS);
+        for _ in 0..STEP_POSTINGS / BATCH_POSTINGS {
+            for _ in 0..BATCH_POSTINGS {
+                let index = (least(heads) % MERGED_RUNS as u128) as usize;
+                let input = &mut inputs[index];
+                let Some(posting) = input.current() else { break };
+                merged.push(posting);
+                if let Err(error) = input.advance() {
+                    return history.unless_damaged(input.run(), Err(error));
+                }
+                heads[index] = head(input, index);
+            }
+            merged.retain(|posting| posting.place.round() >= first);
+            output.extend(&merged)?;
+            merged.clear();
+            if least(heads) == u128::MAX {
                 let runs: Vec<_> = inputs.iter().map(|input| input.run().clone()).collect();
                 history.replace_runs(&runs, Some(output.finish(&*history.disk)?));
                 return Ok(None);
-            };
-            if posting.place.round() >= first {
-                output.push(posting)?;
-            }
-            if let Err(error) = input.advance() {
-                return history.unless_damaged(input.run(), Err(error));
             }
         }
         Ok(Some(Merge { inputs, output, first }))
@@ -119,10 +131,15 @@ impl Archive {
                 return Ok(false);
             };
             let ids: Vec<_> = round.transfers.iter().map(|it| it.transfer.id()).collect();
-            post(index.secret(), &round, &ids, &mut postings);
+            post(index.secret(), &(&round).into(), &ids, &mut postings);
         }
-        history.add_run("draft-index-again", rounds, postings).map(|()| true)
+        self.add_run("draft-index-again", rounds, postings).map(|()| true)
     }
+}
+
+fn least([a, b, c, d, e, f, g, h]: [u128; MERGED_RUNS]) -> u128 {
+    let min = |x: u128, y: u128| std::hint::select_unpredictable(x < y, x, y);
+    min(min(min(a, b), min(c, d)), min(min(e, f), min(g, h)))
 }
 
 fn draft(tier: u32) -> String {

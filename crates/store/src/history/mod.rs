@@ -9,6 +9,7 @@ mod extent;
 mod fill;
 mod holdings;
 mod index;
+mod kept;
 mod keys;
 mod merge;
 mod part;
@@ -18,7 +19,9 @@ mod repair;
 mod run;
 mod share;
 mod stored;
+mod varint;
 mod write;
+mod zstd_frame;
 
 use std::collections::BTreeMap;
 use std::{io, sync::Arc};

@@ -3,13 +3,13 @@
 //! A part is a line that names the format, its blocks, a table of them, and the table's length.
 //! The same bytes serve on a member's disk, in an object store, between peers and as an archive.
 
-use std::{fmt, io, ops::Range, sync::Arc};
+use std::{fmt, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{AppliedRound, Hash, decode, encode};
 
 use super::block::{Assembly, Block, Packed, Packer, Place, ROUND_LIMIT};
-use crate::files::STEP_BYTES;
+use crate::files::SteppedFile;
 use crate::{Disk, DiskFile, damaged, misuse};
 
 const MAGIC: &[u8] = b"headwater-history-1\n";
@@ -195,42 +195,34 @@ impl Table {
 
 /// A part that is being written. After an error, start again.
 pub struct PartFile {
-    file: Arc<dyn DiskFile>,
+    file: SteppedFile,
     draft: &'static str,
     table: Table,
-    unsynced_bytes: usize,
 }
 
 impl PartFile {
-    pub fn create(disk: &dyn Disk, draft: &'static str) -> io::Result<Self> {
-        let file = disk.create(draft)?;
-        file.write_at(0, MAGIC)?;
-        Ok(Self { file, draft, table: Table::default(), unsynced_bytes: 0 })
+    /// `file` is empty, and named `draft`.
+    pub fn new(mut file: SteppedFile, draft: &'static str) -> io::Result<Self> {
+        file.append(MAGIC)?;
+        Ok(Self { file, draft, table: Table::default() })
     }
 
-    /// The log's next sync may wait behind all of them.
     pub fn append(&mut self, blocks: &[Packed]) -> io::Result<()> {
-        for block in blocks {
-            self.file.write_at(self.table.start_of(self.table.blocks()), &block.bytes)?;
-            self.table.push(block)?;
-            self.unsynced_bytes += block.bytes.len();
-        }
-        if self.unsynced_bytes >= STEP_BYTES {
-            self.unsynced_bytes = 0;
-            self.file.sync()?;
-        }
-        Ok(())
+        blocks.iter().try_for_each(|block| {
+            self.file.append(&block.bytes)?;
+            self.table.push(block)
+        })
     }
 
     /// Durable on return.
     pub fn finish(
-        self,
+        mut self,
         disk: &dyn Disk,
         rounds: Range<u64>,
         first_ms: u64,
     ) -> io::Result<PartName> {
         let (tail, name) = self.table.finish(rounds, first_ms);
-        self.file.write_at(name.bytes - tail.len() as u64, &tail)?;
+        self.file.append(&tail)?;
         self.file.sync()?;
         disk.rename(self.draft, &name.to_string())?;
         disk.sync_directory().map(|()| name)
@@ -241,7 +233,7 @@ impl PartFile {
 pub fn encode_part(rounds: &[AppliedRound]) -> io::Result<(PartName, Vec<u8>)> {
     let (mut packer, mut table, mut blocks) = (Packer::default(), Table::default(), Vec::new());
     let first = &rounds.first().ok_or_else(|| misuse("a part needs a round"))?.header;
-    rounds.iter().try_for_each(|round| packer.push(round))?;
+    rounds.iter().try_for_each(|round| packer.push(&round.into()))?;
     for block in packer.finish()? {
         table.push(&block)?;
         blocks.push(block.bytes);

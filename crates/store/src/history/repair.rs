@@ -55,7 +55,7 @@ impl Archive {
                 return Ok(false);
             };
             thinning.apply(&mut round);
-            packer.push(&round)?;
+            packer.push(&(&round).into())?;
             file.append(&packer.take())?;
         }
         file.append(&packer.finish()?)?;

@@ -3,23 +3,26 @@
 //! A run is a B-tree of checksummed pages, written from the bottom up, and then a summary. Leaves
 //! hold only the differences between postings. Memory has the summary and the top page.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{hint::select_unpredictable, io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{decode, encode};
-use integer_encoding::VarInt;
 use rangemap::RangeSet;
 
 use super::block::{Place, SLICE_BITS};
 use super::keys::Posting;
-use crate::files::STEP_BYTES;
+use super::varint;
+use crate::files::SteppedFile;
 use crate::frame::checksum;
 use crate::{Disk, DiskFile, damaged};
 
 const PAGE_BYTES: usize = 4096;
 /// A checksum, the page's height above the leaves, and how many items it has.
 const PAGE_HEADER_BYTES: usize = 8 + 1 + 2;
-const MAX_POSTING_BYTES: usize = 20;
+const MAX_POSTING_BYTES: usize = 2 * varint::MAX_BYTES;
+/// Pages are written about this many bytes at a time.
+const WRITE_BYTES: usize = 64 << 10;
+const LEAF_FULL_BYTES: usize = PAGE_BYTES - PAGE_HEADER_BYTES - MAX_POSTING_BYTES;
 const CHILD_BYTES: usize = 24;
 const PAGE_CHILDREN: usize = (PAGE_BYTES - PAGE_HEADER_BYTES) / CHILD_BYTES;
 /// The summary's offset and checksum.
@@ -100,7 +103,7 @@ impl Run {
         let top = &self.summary.top;
         let child = top.partition_point(|(lowest, _)| *lowest <= first).saturating_sub(1);
         let mut number = top.get(child).map_or(self.summary.pages, |(_, number)| *number);
-        let mut page = Box::new([0; PAGE_BYTES]);
+        let mut page = [0; PAGE_BYTES];
         for _ in 0..self.summary.height {
             let (_, count) = self.read_page(number, &mut page)?;
             let children = &page[PAGE_HEADER_BYTES..].as_chunks::<CHILD_BYTES>().0[..count];
@@ -109,13 +112,15 @@ impl Run {
             let child = children.partition_point(|bytes| parse(bytes).0 <= first).saturating_sub(1);
             number = parse(&children[child]).1;
         }
-        let (run, at, left, current) = (self.clone(), 0, 0, None);
-        let mut postings = Postings { run, page, next_page: number, at, left, current };
-        postings.advance()?;
-        while postings.current.is_some_and(|posting| posting < first) {
-            postings.advance()?;
+        let mut postings =
+            Postings { run: self.clone(), next_page: number, leaf: Vec::new(), at: 0 };
+        postings.turn_page()?;
+        loop {
+            postings.at = postings.leaf.partition_point(|posting| *posting < first);
+            if postings.current().is_some() || !postings.turn_page()? {
+                return Ok(postings);
+            }
         }
-        Ok(postings)
     }
 
     /// Returns its height, and how many items it has.
@@ -132,11 +137,10 @@ impl Run {
 /// A place in a run.
 pub struct Postings {
     run: Arc<Run>,
-    page: Box<[u8; PAGE_BYTES]>,
     next_page: u64,
+    /// Empty at the end.
+    leaf: Vec<Posting>,
     at: usize,
-    left: usize,
-    current: Option<Posting>,
 }
 
 impl Postings {
@@ -146,46 +150,64 @@ impl Postings {
 
     /// None at the end.
     pub fn current(&self) -> Option<Posting> {
-        self.current
+        self.leaf.get(self.at).copied()
     }
 
+    #[inline]
     pub fn advance(&mut self) -> io::Result<()> {
-        let mut before = self.current.take();
-        while self.left == 0 {
-            if self.next_page == self.run.summary.pages {
-                return Ok(());
-            }
-            let (height, count) = self.run.read_page(self.next_page, &mut self.page)?;
-            (self.next_page, self.at, before) = (self.next_page + 1, PAGE_HEADER_BYTES, None);
-            self.left = if height == 0 { count } else { 0 };
-        }
-        let hash = before.map_or(0, |before| before.hash) + self.number()?;
-        let step = self.number()?;
-        let step = if step % 2 == 0 { (step / 2) << SLICE_BITS } else { step / 2 };
-        let from = origin(before, hash, base(&self.run.summary.rounds));
-        (self.current, self.left) =
-            (Some(Posting { hash, place: Place(from.0 + step) }), self.left - 1);
-        Ok(())
+        self.at += 1;
+        if self.at < self.leaf.len() { Ok(()) } else { self.turn_page().map(drop) }
     }
 
-    fn number(&mut self) -> io::Result<u64> {
-        let read = u64::decode_var(&self.page[self.at..]);
-        let (number, length) = read.ok_or_else(|| damaged("a page of an index is cut short"))?;
-        self.at += length;
-        Ok(number)
+    /// Goes on to the next leaf. False at the end.
+    fn turn_page(&mut self) -> io::Result<bool> {
+        let (mut page, base) = ([0; PAGE_BYTES], base(&self.run.summary.rounds));
+        self.leaf.clear();
+        self.at = 0;
+        while self.leaf.is_empty() && self.next_page < self.run.summary.pages {
+            let (height, count) = self.run.read_page(self.next_page, &mut page)?;
+            self.next_page += 1;
+            if height == 0 {
+                let read = read_leaf(&page[PAGE_HEADER_BYTES..], count, base, &mut self.leaf);
+                read.ok_or_else(|| damaged("a page of an index is cut short"))?;
+            }
+        }
+        Ok(!self.leaf.is_empty())
     }
 }
 
+fn read_leaf(mut bytes: &[u8], count: usize, base: Place, leaf: &mut Vec<Posting>) -> Option<()> {
+    let mut before = leaf_origin(base);
+    leaf.resize(count, before);
+    for posting in leaf {
+        let (gap, length) = varint::read(bytes)?;
+        let (step, more) = varint::read(&bytes[length..])?;
+        bytes = &bytes[length + more..];
+        let step = select_unpredictable(step % 2 == 0, step >> 1 << SLICE_BITS, step >> 1);
+        let hash = before.hash + gap;
+        before = Posting { hash, place: Place(origin(before, hash, base) + step) };
+        *posting = before;
+    }
+    Some(())
+}
+
+/// What a leaf's first posting is counted from.
+fn leaf_origin(base: Place) -> Posting {
+    Posting { hash: 0, place: base }
+}
+
 /// The place that a posting's is counted from.
-fn origin(before: Option<Posting>, hash: u64, base: Place) -> Place {
-    before.filter(|before| before.hash == hash).map_or(base, |before| before.place)
+fn origin(before: Posting, hash: u64, base: Place) -> u64 {
+    select_unpredictable(before.hash == hash, before.place.0, base.0)
 }
 
 /// After an error, start again.
 pub struct RunWriter {
     run: Run,
+    file: SteppedFile,
     draft: String,
-    leaf: Vec<u8>,
+    leaf: Box<[u8; PAGE_BYTES]>,
+    leaf_bytes: usize,
     leaf_postings: usize,
     leaf_first: Posting,
     last: Option<Posting>,
@@ -195,45 +217,72 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn create(
-        disk: &dyn Disk,
+    /// `file` is empty, and named `draft`. `id` is random.
+    pub fn new(
+        file: SteppedFile,
         draft: String,
+        id: u64,
         secret: u64,
         rounds: &RangeSet<u64>,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let (rounds, top) = (rounds.iter().cloned().collect(), Vec::new());
         let summary = Summary { secret, rounds, postings: 0, pages: 0, height: 0, top };
-        let run = Run { id: disk.secret(), file: disk.create(&draft)?, summary };
-        let (leaf, leaf_postings, leaf_first, last, orphans, unwritten) = Default::default();
-        Ok(Self { run, draft, leaf, leaf_postings, leaf_first, last, orphans, unwritten })
+        let run = Run { id, file: file.file.clone(), summary };
+        let leaf = Box::new([0; PAGE_BYTES]);
+        let (leaf_bytes, leaf_postings, leaf_first, last, orphans, unwritten) = Default::default();
+        Self {
+            run,
+            file,
+            draft,
+            leaf,
+            leaf_bytes,
+            leaf_postings,
+            leaf_first,
+            last,
+            orphans,
+            unwritten,
+        }
     }
 
     /// In order, and only of the run's rounds. Repeats are left out.
-    pub fn push(&mut self, posting: Posting) -> io::Result<()> {
-        if self.last == Some(posting) {
-            return Ok(());
-        }
-        assert!(self.last < Some(posting), "postings come in order");
-        if PAGE_HEADER_BYTES + self.leaf.len() + MAX_POSTING_BYTES > PAGE_BYTES {
-            self.end_leaf();
-            if self.unwritten.len() >= STEP_BYTES {
-                self.write(&[])?;
+    pub fn extend(&mut self, mut postings: &[Posting]) -> io::Result<()> {
+        let base = base(&self.run.summary.rounds);
+        while let Some(first) = postings.first() {
+            if self.leaf_bytes > LEAF_FULL_BYTES {
+                self.end_leaf();
+                if self.unwritten.len() >= WRITE_BYTES {
+                    self.write()?;
+                }
             }
+            if self.leaf_postings == 0 {
+                if self.last == Some(*first) {
+                    postings = &postings[1..];
+                    continue;
+                }
+                assert!(self.last < Some(*first), "postings come in order");
+                self.leaf_first = *first;
+            }
+            // In locals, which stay in registers.
+            let (mut length, mut count) = (self.leaf_bytes, self.leaf_postings);
+            let mut before = self.last.filter(|_| count > 0).unwrap_or(leaf_origin(base));
+            while length <= LEAF_FULL_BYTES
+                && let Some(&posting) = postings.split_off_first()
+            {
+                if posting.rank() <= before.rank() && count > 0 {
+                    assert_eq!(posting, before, "postings come in order");
+                    continue;
+                }
+                let step = posting.place.0 - origin(before, posting.hash, base);
+                // Most rounds have one slice.
+                let is_whole_rounds = step.trailing_zeros() >= SLICE_BITS;
+                let step =
+                    select_unpredictable(is_whole_rounds, step >> SLICE_BITS << 1, step << 1 | 1);
+                length += varint::write(posting.hash - before.hash, &mut self.leaf[length..]);
+                length += varint::write(step, &mut self.leaf[length..]);
+                (before, count) = (posting, count + 1);
+            }
+            (self.leaf_bytes, self.leaf_postings, self.last) = (length, count, Some(before));
         }
-        let before = self.last.replace(posting).filter(|_| self.leaf_postings > 0);
-        if before.is_none() {
-            self.leaf_first = posting;
-        }
-        let step = posting.place.0 - origin(before, posting.hash, base(&self.run.summary.rounds)).0;
-        // Most rounds have one slice.
-        let is_whole_rounds = step.trailing_zeros() >= SLICE_BITS;
-        let step = if is_whole_rounds { (step >> SLICE_BITS) * 2 } else { step * 2 + 1 };
-        let mut bytes = [0; MAX_POSTING_BYTES];
-        let length = (posting.hash - before.map_or(0, |before| before.hash)).encode_var(&mut bytes);
-        let length = length + step.encode_var(&mut bytes[length..]);
-        self.leaf.extend_from_slice(&bytes[..length]);
-        self.leaf_postings += 1;
-        self.run.summary.postings += 1;
         Ok(())
     }
 
@@ -251,17 +300,18 @@ impl RunWriter {
         (summary.height, summary.top) = (height as u8, self.orphans.pop().unwrap_or_default());
         let (start, mut tail) = (self.run.bytes(), encode(&self.run.summary));
         tail.extend(encode(&(start, checksum(self.run.id, start, &tail))));
-        self.write(&tail)?;
+        self.unwritten.extend(tail);
+        self.write()?;
+        self.file.sync()?;
         disk.rename(&self.draft, &self.run.name())?;
         disk.sync_directory().map(|()| self.run)
     }
 
     fn end_leaf(&mut self) {
-        let (leaf, count) =
-            (std::mem::take(&mut self.leaf), std::mem::take(&mut self.leaf_postings));
-        self.put_page(0, self.leaf_first, count, &leaf);
-        self.leaf = leaf;
-        self.leaf.clear();
+        let (leaf, length) = (*self.leaf, std::mem::take(&mut self.leaf_bytes));
+        let count = std::mem::take(&mut self.leaf_postings);
+        self.run.summary.postings += count as u64;
+        self.put_page(0, self.leaf_first, count, &leaf[..length]);
     }
 
     /// Gives the orphans of that height a parent.
@@ -288,12 +338,10 @@ impl RunWriter {
         self.orphans[height].push((first, number));
     }
 
-    fn write(&mut self, tail: &[u8]) -> io::Result<()> {
-        let offset = self.run.bytes() - self.unwritten.len() as u64;
-        self.unwritten.extend_from_slice(tail);
-        self.run.file.write_at(offset, &self.unwritten)?;
+    fn write(&mut self) -> io::Result<()> {
+        self.file.append(&self.unwritten)?;
         self.unwritten.clear();
-        self.run.file.sync()
+        Ok(())
     }
 }
 
@@ -317,8 +365,10 @@ mod tests {
             all.sort();
             all.dedup();
             let (disk, rounds) = (FakeDisk::new(1), RangeSet::from_iter(Some(5..1 << 30)));
-            let mut writer = RunWriter::create(&disk, "draft".into(), 9, &rounds).unwrap();
-            all.iter().for_each(|posting| writer.push(*posting).unwrap());
+            let file = SteppedFile::new(disk.create("draft").unwrap(), 1 << 20);
+            let mut writer = RunWriter::new(file, "draft".into(), 8, 9, &rounds);
+            let repeated: Vec<_> = all.iter().flat_map(|posting| [*posting; 2]).collect();
+            repeated.chunks(999).for_each(|postings| writer.extend(postings).unwrap());
             let id = writer.finish(&disk).unwrap().id;
             let run = Arc::new(Run::open(&disk, id).unwrap());
             assert_eq!(run.summary.height, height);

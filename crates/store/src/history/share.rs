@@ -1,4 +1,4 @@
-//! One thread copies only about 250,000 transfers a second. When it falls behind, others take whole
+//! One thread spends much of its time waiting for syncs. When it falls behind, others take whole
 //! segments of the log that lie ahead of it.
 
 use std::{io, ops::Range, thread};
@@ -6,9 +6,7 @@ use std::{io, ops::Range, thread};
 use parking_lot::{Condvar, Mutex};
 
 use super::Backlog;
-use super::block::Packer;
-use super::keys::post;
-use super::write::Thinning;
+use super::write::OpenPart;
 use crate::Archive;
 
 /// For each share that may be under way: the drafts of its part and of its run.
@@ -68,20 +66,19 @@ impl Archive {
 impl Share {
     pub fn write(self) -> io::Result<()> {
         let (archive, (part_draft, run_draft)) = (&self.archive, DRAFTS[self.slot]);
-        let (mut file, history) = (archive.create_part(part_draft)?, archive.history());
-        let (mut thinning, mut packer) = (Thinning::default(), Packer::default());
-        let (secret, mut postings, mut first_ms) = (history.index().secret(), Vec::new(), None);
+        let (history, recent, mut open) = (archive.history(), Mutex::default(), None);
         for number in self.rounds.clone() {
-            let Some((mut round, ids, _)) = archive.read_logged(number)? else { return Ok(()) };
-            first_ms.get_or_insert(round.header.highest_time_ms());
-            thinning.apply(&mut round);
-            packer.push(&round)?;
-            post(secret, &round, &ids, &mut postings);
-            file.append(&packer.take())?;
+            let Some(logged) = archive.read_logged(number)? else { return Ok(()) };
+            let part = match &mut open {
+                Some(part) => part,
+                none => {
+                    none.insert(OpenPart::new(archive.create_part(part_draft)?, &logged.0.header))
+                }
+            };
+            part.push(&logged, history.index().secret(), &recent)?;
         }
-        file.append(&packer.finish()?)?;
-        let part = file.finish(&*history.disk, self.rounds.clone(), first_ms.unwrap_or(0))?;
-        archive.publish_part(part, run_draft, postings)
+        let part = open.expect("a share has a round").finish(&*history.disk)?;
+        archive.publish_part(part, run_draft, recent.into_inner().postings)
     }
 }
 

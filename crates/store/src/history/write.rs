@@ -2,16 +2,18 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use headwater_format::{AppliedRound, TransferId, encoded_len};
+use headwater_format::{AppliedRound, Certificate, Header, Round, encoded_len};
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::block::Packer;
 use super::holdings::with;
 use super::index::Recent;
+use super::kept::{KeptRound, KeptTransfer};
 use super::keys::post;
-use super::part::PartFile;
+use super::part::{PartFile, PartName};
 use super::{Backlog, History};
-use crate::{Archive, is_damage};
+use crate::{Archive, Disk, is_damage};
 
 /// Of the log.
 const STEP_BYTES: u64 = 4 << 20;
@@ -20,6 +22,8 @@ const PART_MS: u64 = 3_600_000;
 /// A certificate is as large as five transfers, and vouches for all the headers before it.
 const CERTIFICATE_GAP_MS: u64 = 20;
 const CERTIFICATE_GAP_ROUNDS: u64 = 16;
+
+type Logged = (Arc<Round>, Option<Arc<Certificate>>);
 
 /// Drops the certificates of rounds that follow closely on a certified one.
 #[derive(Default)]
@@ -30,16 +34,21 @@ pub struct Thinning {
 
 impl Thinning {
     pub fn apply(&mut self, AppliedRound { header, certificate, .. }: &mut AppliedRound) {
+        certificate.take_if(|_| !self.keeps(header));
+    }
+
+    /// Ask it of each round that has a certificate.
+    fn keeps(&mut self, header: &Header) -> bool {
         let is_close = self.kept.is_some_and(|(number, time_ms)| {
             header.number.abs_diff(number) < CERTIFICATE_GAP_ROUNDS
                 && header.time_ms.abs_diff(time_ms) < CERTIFICATE_GAP_MS
         });
         // A receipt cannot pass over a version 1 header without showing all of it.
-        if is_close && !header.is_v1() && !header.last {
-            *certificate = None;
-        } else if certificate.is_some() {
+        let keeps = !is_close || header.is_v1() || header.last;
+        if keeps {
             self.kept = Some((header.number, header.time_ms));
         }
+        keeps
     }
 }
 
@@ -79,31 +88,20 @@ impl Archive {
 
     pub(super) fn create_part(&self, draft: &'static str) -> io::Result<PartFile> {
         self.shared.config.require_room(&*self.history().disk)?;
-        PartFile::create(&*self.history().disk, draft)
+        PartFile::new(self.create_stepped(&*self.history().disk, draft)?, draft)
     }
 
-    /// With its transfers' ids, and its size in the log. None if the log has lost it meanwhile.
-    pub(super) fn read_logged(
-        &self,
-        number: u64,
-    ) -> io::Result<Option<(AppliedRound, Vec<TransferId>, u64)>> {
-        let read = self.round(number).and_then(|round| Ok((round, self.certificate(number)?)));
-        let (round, certificate) = match read {
-            Ok((Some(round), certificate)) => (round, certificate),
-            Err(error) if !is_damage(&error) => return Err(error),
-            _ => return Ok(None),
-        };
-        let ids = round.results.applied_ids().into_iter().map(|id| TransferId(id.0)).collect();
-        let applied = AppliedRound::new(&round, certificate.map(Arc::unwrap_or_clone));
-        Ok(Some((applied, ids, encoded_len(&round) as u64)))
+    /// From memory, unless history is far behind. None if the log has lost it meanwhile.
+    pub(super) fn read_logged(&self, number: u64) -> io::Result<Option<Logged>> {
+        match self.round(number).and_then(|round| Ok((round, self.certificate(number)?))) {
+            Ok((Some(round), certificate)) => Ok(Some((round, certificate))),
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => Ok(None),
+        }
     }
 
-    fn finish(
-        &self,
-        OpenPart { rounds, first_ms, packer, mut file, .. }: OpenPart,
-    ) -> io::Result<()> {
-        file.append(&packer.finish()?)?;
-        let part = file.finish(&*self.history().disk, rounds, first_ms)?;
+    fn finish(&self, open: OpenPart) -> io::Result<()> {
+        let part = open.finish(&*self.history().disk)?;
         // Until the run is there, readers look through the log.
         let postings = std::mem::take(&mut *self.history().recent.lock()).postings;
         self.publish_part(part, "draft-index", postings)
@@ -121,13 +119,17 @@ impl Archive {
         }
         let (mut backlog, mut step_bytes) = (Backlog::None, 0);
         for number in wanted.unwrap_or_default() {
-            let Some((applied, ids, log_bytes)) = self.read_logged(number)? else { break };
-            let time_ms = applied.header.highest_time_ms();
+            let Some(logged @ (round, _)) = &self.read_logged(number)? else { break };
+            let (time_ms, log_bytes) = (round.header.highest_time_ms(), encoded_len(round) as u64);
             let mut part = match open.take() {
                 Some(part) => part,
-                None => history.begin(self.create_part("draft-part")?, number, time_ms),
+                None => {
+                    *history.recent.lock() = Recent::default();
+                    OpenPart::new(self.create_part("draft-part")?, &round.header)
+                }
             };
-            history.push(&mut part, applied, &ids)?;
+            part.push(logged, history.index().secret(), &history.recent)?;
+            self.catalog().uncopied = number + 1;
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);
             if part.log_bytes >= self.shared.config.largest_segment_bytes()
                 || time_ms.saturating_sub(part.first_ms) >= PART_MS
@@ -139,9 +141,6 @@ impl Archive {
                 backlog = Backlog::Large;
                 break;
             }
-        }
-        if let Some(part) = &mut open {
-            part.file.append(&part.packer.take())?;
         }
         *writing = open;
         Ok(backlog)
@@ -155,27 +154,38 @@ impl History {
         let begun = self.shares.rounds().into_iter().chain(open.map(|open| open.rounds.clone()));
         begun.fold(self.holdings.lock().done(), with)
     }
+}
 
-    fn begin(&self, file: PartFile, first: u64, first_ms: u64) -> OpenPart {
-        *self.recent.lock() = Recent { rounds: first..first, postings: Vec::new() };
+impl OpenPart {
+    pub(super) fn new(file: PartFile, first: &Header) -> Self {
+        let (rounds, first_ms) = (first.number..first.number, first.highest_time_ms());
         let (thinning, packer) = Default::default();
-        OpenPart { rounds: first..first, first_ms, log_bytes: 0, thinning, packer, file }
+        Self { rounds, first_ms, log_bytes: 0, thinning, packer, file }
     }
 
-    fn push(
-        &self,
-        part: &mut OpenPart,
-        mut round: AppliedRound,
-        ids: &[TransferId],
+    /// Also adds the round's postings to `recent`.
+    pub(super) fn push(
+        &mut self,
+        (round, certificate): &Logged,
+        secret: u64,
+        recent: &Mutex<Recent>,
     ) -> io::Result<()> {
-        assert_eq!(round.header.number, part.rounds.end, "a part's rounds are consecutive");
-        part.thinning.apply(&mut round);
-        part.packer.push(&round)?;
-        part.rounds.end += 1;
-        let secret = self.index().secret();
-        let recent = &mut *self.recent.lock();
-        post(secret, &round, ids, &mut recent.postings);
-        recent.rounds.end = part.rounds.end;
-        Ok(())
+        assert_eq!(round.header.number, self.rounds.end, "a part's rounds are consecutive");
+        let certificate = certificate.as_deref().filter(|_| self.thinning.keeps(&round.header));
+        let kept = KeptRound::of_logged(round, certificate);
+        self.packer.push(&kept)?;
+        self.rounds.end += 1;
+        let id = |transfer: &KeptTransfer| round.results.ids[transfer.position as usize];
+        let ids: Vec<_> = kept.transfers.iter().map(id).collect();
+        let mut recent = recent.lock();
+        post(secret, &kept, &ids, &mut recent.postings);
+        recent.rounds = self.rounds.clone();
+        drop(recent);
+        self.file.append(&self.packer.take())
+    }
+
+    pub(super) fn finish(mut self, disk: &dyn Disk) -> io::Result<PartName> {
+        self.file.append(&self.packer.finish()?)?;
+        self.file.finish(disk, self.rounds, self.first_ms)
     }
 }

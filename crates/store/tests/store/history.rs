@@ -151,6 +151,13 @@ fn a_writer_that_is_far_behind_shares_out_segments() {
 }
 
 #[test]
+fn a_writer_that_is_far_behind_makes_the_same_parts_from_the_log_as_from_memory() {
+    let late = Past::with_pauses(Head::busy(), 200, |_| {});
+    late.head.keep_up();
+    assert_eq!(files(&late.head, ".part"), files(&Past::new(Head::busy(), 200).head, ".part"));
+}
+
+#[test]
 fn an_accounts_feed_reads_only_its_own_rounds() {
     let past = Past::new(Head::busy(), 200);
     let own = format!("history/{:012}", past.paid[7].1 + 1);

@@ -1,0 +1,76 @@
+//! What history keeps of a round, with its transfers left as bytes.
+
+use std::{borrow::Cow, hint::black_box, io};
+
+use borsh::BorshSerialize;
+use headwater_format::{
+    AppliedRound, AppliedTransfer, Certificate, Entry, HeadEvent, Header, Round, encode,
+};
+
+use crate::layout::{Layout, note_keys};
+
+const CACHE_LINE_BYTES: usize = 64;
+
+pub struct KeptRound<'a> {
+    pub header: &'a Header,
+    pub certificate: Option<&'a Certificate>,
+    pub events: &'a [HeadEvent],
+    pub transfers: Vec<KeptTransfer<'a>>,
+}
+
+pub struct KeptTransfer<'a> {
+    pub position: u32,
+    pub bytes: Cow<'a, [u8]>,
+    /// Each after that position.
+    debits: Cow<'a, [(u32, Entry)]>,
+}
+
+impl KeptTransfer<'_> {
+    pub fn debits(&self) -> impl Iterator<Item = &Entry> {
+        self.debits.iter().map(|(_, debit)| debit)
+    }
+
+    /// Appends it as an [`AppliedTransfer`] is encoded, and notes where in `block` repeats may start.
+    pub fn write(&self, block: &mut Vec<u8>, starts: &mut Vec<u32>) -> io::Result<()> {
+        self.position.serialize(block)?;
+        block.extend_from_slice(&self.bytes);
+        Layout::of(&self.bytes).note_repeats(block.len(), starts);
+        (self.debits.len() as u32).serialize(block)?;
+        self.debits().try_for_each(|Entry { amount, address }| {
+            amount.serialize(block)?;
+            // The address starts with its kind.
+            note_keys(block.len() + 1, address, starts);
+            address.serialize(block)
+        })
+    }
+}
+
+impl<'a> KeptRound<'a> {
+    pub fn of_logged(round: &'a Round, certificate: Option<&'a Certificate>) -> Self {
+        let Round { header, inputs, results } = round;
+        let (mut transfers, mut debits) =
+            (Vec::with_capacity(results.ids.len()), &results.debits[..]);
+        for (bytes, position) in inputs.transfers().zip(0..) {
+            // Or each transfer's length, which leads to the next, is a miss of the cache.
+            black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
+            let count = debits.iter().take_while(|(at, _)| *at == position).count();
+            let own;
+            (own, debits) = debits.split_at(count);
+            if results.skip_reason(position).is_none() {
+                transfers.push(KeptTransfer { position, bytes: bytes.into(), debits: own.into() });
+            }
+        }
+        Self { header, certificate, events: &inputs.events, transfers }
+    }
+}
+
+impl<'a> From<&'a AppliedRound> for KeptRound<'a> {
+    fn from(AppliedRound { header, certificate, events, transfers }: &'a AppliedRound) -> Self {
+        let kept = |&AppliedTransfer { position, ref transfer, ref debits }| {
+            let debits = debits.iter().map(|debit| (position, *debit)).collect();
+            KeptTransfer { position, bytes: encode(transfer).into(), debits }
+        };
+        let transfers = transfers.iter().map(kept).collect();
+        Self { header, certificate: certificate.as_ref(), events, transfers }
+    }
+}

@@ -1,0 +1,104 @@
+//! Finds a transfer's keys in its bytes. Decoding it would cost more than all else that the store does.
+
+use headwater_format::{Address, EntryId, PublicKey};
+
+const KEY_BYTES: usize = 32;
+const WITNESS_BYTES: usize = KEY_BYTES + 64;
+
+/// Of a transfer that decodes. From other bytes it gives what it can.
+pub struct Layout<'a> {
+    inputs: &'a [[u8; KEY_BYTES]],
+    outputs_left: usize,
+    rest: &'a [u8],
+}
+
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    take(bytes).map(|length| u32::from_le_bytes(length) as usize)
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (first, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*first)
+}
+
+impl<'a> Layout<'a> {
+    pub fn of(mut rest: &'a [u8]) -> Self {
+        let mut read = || {
+            let [_version] = take(&mut rest)?;
+            let count = take_length(&mut rest)?;
+            let inputs = rest.split_off(..count.checked_mul(KEY_BYTES)?)?.as_chunks().0;
+            Some((inputs, take_length(&mut rest)?))
+        };
+        let (inputs, outputs_left) = read().unwrap_or_default();
+        Self { inputs, outputs_left, rest }
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = EntryId> + use<'a> {
+        self.inputs.iter().copied().map(EntryId)
+    }
+
+    /// The address of each output.
+    pub fn payees(mut self) -> impl Iterator<Item = Address> + use<'a> {
+        std::iter::from_fn(move || self.next_payee().map(|(_, address)| address))
+    }
+
+    /// With how far from the end its owner's key starts.
+    #[inline]
+    fn next_payee(&mut self) -> Option<(usize, Address)> {
+        self.outputs_left = self.outputs_left.checked_sub(1)?;
+        let rest = &mut self.rest;
+        let (_amount, [_kind]) = (take::<8>(rest)?, take(rest)?);
+        let (left, owner, [has_account]) = (rest.len(), PublicKey(take(rest)?), take(rest)?);
+        let account = if has_account == 0 { None } else { Some(PublicKey(take(rest)?)) };
+        let reference_bytes = take_length(rest)?;
+        let (_reference, [_to_main_ledger]) = (rest.split_off(..reference_bytes)?, take(rest)?);
+        Some((left, Address { owner, account }))
+    }
+
+    /// Notes where each key starts, and the fee and validity, given the offset of the transfer's `end`.
+    pub fn note_repeats(mut self, end: usize, starts: &mut Vec<u32>) {
+        while let Some((left, address)) = self.next_payee() {
+            note_keys(end - left, &address, starts);
+        }
+        starts.push((end - self.rest.len()) as u32);
+        // All before the witnesses is shorter than one of them.
+        let witnesses = (1..=self.rest.len() / WITNESS_BYTES).rev();
+        starts.extend(witnesses.map(|left| (end - left * WITNESS_BYTES) as u32));
+    }
+}
+
+/// Of an address whose owner's key starts at `start`.
+#[inline]
+pub fn note_keys(start: usize, address: &Address, starts: &mut Vec<u32>) {
+    starts.push(start as u32);
+    starts.extend(address.account.map(|_| (start + KEY_BYTES + 1) as u32));
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Body, Output, Transfer, encode};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_finds_what_decoding_does(
+            inputs: Vec<[u8; 32]>,
+            outputs: Vec<(u64, [u8; 32], Option<[u8; 32]>, Vec<u8>, bool)>,
+            cut: usize,
+        ) {
+            let output = |(amount, owner, account, reference, to_main_ledger)| {
+                let address = Address { owner: PublicKey(owner), account: Option::map(account, PublicKey) };
+                Output { amount, address, reference, to_main_ledger }
+            };
+            let inputs = inputs.into_iter().map(EntryId).collect();
+            let body = Body::new(inputs, outputs.into_iter().map(output).collect());
+            let bytes = encode(&Transfer { body: body.clone(), witnesses: Vec::new() });
+            prop_assert!(Layout::of(&bytes).inputs().eq(body.inputs));
+            prop_assert!(Layout::of(&bytes).payees().eq(body.outputs.iter().map(|it| it.address)));
+            prop_assert!(Layout::of(&bytes[..cut % bytes.len()]).payees().count() <= body.outputs.len());
+        }
+    }
+}
