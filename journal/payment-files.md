@@ -12,11 +12,12 @@ A row is paid once for its id, so a file is only as safe as its ids. Two trials 
 | Option | Why not, or why |
 |---|---|
 | Treat `0041` and `41` as one id | Ids are hashed into history, so old payments would no longer match. It does nothing for dates. |
-| Demand a letter | Refuses `41`, which is stable, and takes `march-1` and `1e5`, which are not. |
+| Demand a letter | Refuses `41`, which is stable, and takes `Mar-27` and `1e5`, which are not. |
 | **List the forms that spreadsheets read as values** | Chosen. It errs towards refusing. |
 
 The list comes from the known parsing rules, with English month names only. It was not run against a spreadsheet program. Its first
-version refused `march-0001`, by reading the digits as a day and a year with nothing between them.
+version refused `march-0001`, by reading the digits as a day and a year with nothing between them. Refusing `march-1` was needless too: a
+spreadsheet does rewrite it, but into a form that is itself refused.
 
 `--literal-ids` has to exist: a file that 0.5.0 left half paid can be finished safely only under its old ids.
 
