@@ -47,6 +47,20 @@ impl Chunk {
         chunks
     }
 
+    /// None unless they are whole transfers, at least one, and not too many bytes.
+    pub fn from_bytes(bytes: Bytes) -> Option<Self> {
+        let chunk = Self { bytes, count: 0 };
+        let (count, framed) = chunk.transfers().fold((0, 0), |(count, framed), transfer| {
+            (count + 1, framed + LENGTH_BYTES + transfer.len())
+        });
+        let is_sound = count > 0 && framed == chunk.byte_len() && framed <= MAX_CHUNK_BYTES;
+        is_sound.then_some(Self { count, ..chunk })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     pub fn transfers(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
@@ -79,15 +93,8 @@ impl BorshSerialize for Chunk {
 
 impl BorshDeserialize for Chunk {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut chunk = Self { bytes: Vec::<u8>::deserialize_reader(reader)?.into(), count: 0 };
-        let (count, framed) = chunk.transfers().fold((0, 0), |(count, framed), transfer| {
-            (count + 1, framed + LENGTH_BYTES + transfer.len())
-        });
-        if count == 0 || framed != chunk.byte_len() || framed > MAX_CHUNK_BYTES {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a badly framed lane chunk"));
-        }
-        chunk.count = count;
-        Ok(chunk)
+        Self::from_bytes(Vec::<u8>::deserialize_reader(reader)?.into())
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a badly framed lane chunk"))
     }
 }
 

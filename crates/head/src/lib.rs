@@ -28,6 +28,7 @@ mod executor;
 mod ledger;
 
 mod votes;
+mod wire;
 
 mod evidence;
 mod lanes;

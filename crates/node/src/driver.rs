@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tracing::{debug, info, warn};
 
 use crate::clock::{self, Timer};
-use crate::link::{Outbox, Peers, Remote, frame};
+use crate::link::{Outbox, Peers, Remote, frame_pieces};
 use crate::storage::LogWriter;
 use crate::threads::Pools;
 use crate::tickets::Tickets;
@@ -244,10 +244,10 @@ impl Driver {
         let outlets = &self.outlets;
         match effect {
             Effect::Send { links, message } => {
-                let frame = frame(&message);
+                let pieces = frame_pieces(&message);
                 for link in links {
                     if let Some(outbox) = self.links.get_mut(&link) {
-                        outbox.stage(frame.clone());
+                        pieces.iter().for_each(|piece| outbox.stage(piece.clone()));
                     }
                 }
             }

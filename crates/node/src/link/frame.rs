@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use headwater_format::{decode, encoded_len};
+use headwater_format::{decode, encode, encoded_len};
+use headwater_head::Message;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub fn frame(value: &impl BorshSerialize) -> Bytes {
@@ -11,6 +12,13 @@ pub fn frame(value: &impl BorshSerialize) -> Bytes {
     let mut bytes = Vec::with_capacity(4 + length);
     (length as u32, value).serialize(&mut bytes).expect("writing to a Vec cannot fail");
     bytes.into()
+}
+
+/// The frame of a message to peers. A slice's chunks are pieces of their own, and are not copied.
+pub fn frame_pieces(message: &Message) -> Vec<Bytes> {
+    let Message::Slice(slice) = message else { return vec![frame(message)] };
+    let length = encode(&(encoded_len(message) as u32));
+    std::iter::once(length.into()).chain(slice.encode_shared()).collect()
 }
 
 pub async fn read_frame<T: BorshDeserialize>(
@@ -27,4 +35,21 @@ pub async fn read_length(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize
     let length = reader.read_u32_le().await? as usize;
     ensure!(length <= max_bytes, "it sent a message of {length} bytes; the limit is {max_bytes}");
     Ok(length)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::Chunk;
+    use headwater_head::Slice;
+
+    use super::*;
+
+    #[test]
+    fn pieces_make_the_usual_frame() {
+        let chunks = Chunk::pack_up_to(100, [&[1; 200][..], &[2; 30]]);
+        let slice = Slice { author: 1, is_to_pass_on: false, first: 5, chunks };
+        for message in [Message::Slice(slice), Message::Ping(7)] {
+            assert_eq!(frame_pieces(&message).concat(), frame(&message));
+        }
+    }
 }

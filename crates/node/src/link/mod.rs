@@ -11,7 +11,7 @@ mod secure;
 mod tests;
 mod tls;
 
-pub use frame::frame;
+pub use frame::{frame, frame_pieces};
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use peers::Peers;

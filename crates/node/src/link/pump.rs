@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use headwater_format::decode;
-use headwater_head::{Event, Incarnation, LinkId, MAX_MESSAGE_BYTES};
+use headwater_head::{Event, Incarnation, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -151,7 +151,11 @@ async fn read(
         let room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
         let bytes = read_slowly(&mut reader, length, link, inputs).await?;
         let input = match is_peer {
-            true => Input::Message { link, message: decode(&bytes)?, _room: room },
+            true => Input::Message {
+                link,
+                message: Message::decode_shared(&bytes.into())?,
+                _room: room,
+            },
             false => Input::FromMate { link, message: decode(&bytes)?, _room: room },
         };
         if inputs.send(input).await.is_err() {
