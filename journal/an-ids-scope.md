@@ -29,7 +29,7 @@ journal by default. So `sweep` marks its transfers too.
 | Any that comes before the account first spends | Chosen. A stranger must get to an unused address first, and can then only block ids. `former = []` undoes it. |
 
 **A wrong guess.** Having the new key read the old one's history seemed enough. But payers go on paying the old address, and a wallet that was left
-running pays its pending orders from that. So the mark also stops it. Without that rule the simulator pays twice, at seed 2,458.
+running pays its pending orders from that. So the mark also stops it. Without that rule the simulator pays twice. With all the rules it passed 60,000 seeds.
 
 The old key may be a thief's. A forged payment with other details is a conflict. A forged cancellation would tell a caller to pay again, so none counts
 after the sweep. The present addresses are read first, as the first ending of an id stays.
@@ -62,6 +62,9 @@ The wallet merges an account's entries, so a payment's change was often its whol
 
 A member judges a transfer against its own lane, so both fit one round. A payment that overtakes its split is refused for now, and is sent again when
 the split is saved. The chain is one deep, and a split is never cancelled, so one payment's fate does not touch another's.
+
+With three members, 32 callers made 1,920 payments one by one, and a batch made 5,000. They took 1,231 splits, and all but 31 were saved in their split's
+round. Nothing was timed. A command's payment with no id goes over HTTP, and took one more round in 20 of 20 runs.
 
 ## A payment with no id
 

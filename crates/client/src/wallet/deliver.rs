@@ -46,7 +46,7 @@ impl Client {
         }
     }
 
-    /// As [`Client::deliver`], for a transfer whose input `split` makes. One round can save both,
+    /// As [`Client::deliver`], for a transfer whose input `split` makes. It sends both at once,
     /// and what rejects the split rejects the transfer.
     pub async fn deliver_after(
         &self,
