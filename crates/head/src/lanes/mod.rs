@@ -9,6 +9,8 @@ mod receiving;
 mod round_size;
 mod routes;
 mod sending;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -10,7 +10,8 @@ use headwater_format::{Chunk, Part};
 use headwater_mutants::mutant;
 
 use super::chunks::{Mismatch, Name, chunk_weight};
-use super::parts::Parts;
+use super::parts::{MAX_OPEN_WEIGHT, Parts};
+use super::sending::SLICE_BYTES;
 use crate::links::Links;
 use crate::message::{Announced, Message, Offence, Slice};
 use crate::outbox::Outbox;
@@ -19,9 +20,10 @@ use crate::outbox::Outbox;
 const MAX_EARLY_WEIGHT: usize = MAX_PART_BYTES;
 /// Such bytes are kept for this long, and at most for twice as long.
 const EARLY_US: u64 = 1_000_000;
-/// The most that is passed on for an author beyond what its lane has put in rounds. Otherwise it
-/// could use up this member's upload, and have it lose its links.
-const MAX_CREDIT_WEIGHT: usize = 4 * MAX_PART_BYTES;
+/// The most that is passed on beyond what lanes have put in rounds, in equal shares for each author.
+/// Otherwise one could use up this member's upload, and have it lose its links. A share is twice
+/// what an honest author has open with one relay.
+const CREDIT_WEIGHT: usize = 2 * MAX_OPEN_WEIGHT;
 /// Awaited chunks are looked over this often, plus the network's delay. Counting looks, not time,
 /// keeps a member that was itself paused from asking for bytes that wait in its sockets.
 const LOOK_US: u64 = 30_000;
@@ -118,7 +120,9 @@ impl Receiving {
     ) -> Result<(), Offence> {
         let author = usize::from(slice.author);
         let is_peers = author != self.me && author < self.authors.len();
-        if !is_peers || slice.chunks.is_empty() || (slice.is_to_pass_on && author != sender) {
+        let bytes: usize = slice.chunks.iter().map(Chunk::byte_len).sum();
+        let is_sized = (1..SLICE_BYTES + MAX_CHUNK_BYTES).contains(&bytes);
+        if !is_peers || !is_sized || (slice.is_to_pass_on && author != sender) {
             return Err("it sent a slice that nobody could have given it");
         }
         let names = names(author, slice.first, slice.chunks.len())?;
@@ -135,10 +139,11 @@ impl Receiving {
     }
 
     fn pass_on(&mut self, slice: &Slice, links: &Links, out: &mut Outbox) {
-        let author = usize::from(slice.author);
+        let (author, credit) =
+            (usize::from(slice.author), CREDIT_WEIGHT / (self.authors.len() - 1));
         let used = &mut self.authors[author].used_credit;
         let weight: usize = slice.chunks.iter().map(chunk_weight).sum();
-        if *used + weight <= MAX_CREDIT_WEIGHT || mutant("pass-on-without-limit") {
+        if *used + weight <= credit || mutant("pass-on-without-limit") {
             *used += weight;
             let slice = Slice { is_to_pass_on: false, ..slice.clone() };
             links.broadcast_where(Message::Slice(slice), |peer| peer != author, out);

@@ -135,7 +135,7 @@ fn what_is_passed_on_for_an_author_is_bounded_across_its_links() {
         let mut world = relaying(4, 1)?;
         let chunks = Chunk::pack([&[0; 200_000][..]]);
         for link in 0..3 {
-            for first in (100 * link..).take(30) {
+            for first in (100 * link..).take(70) {
                 let chunks = chunks.clone();
                 let slice = Slice { author: LIAR as u8, is_to_pass_on: true, first, chunks };
                 world.tell(LIAR, 0, Message::Slice(slice));
@@ -145,7 +145,7 @@ fn what_is_passed_on_for_an_author_is_bounded_across_its_links() {
             world.run_blocks(2)?;
         }
         let each_peer_got = world.paths.count(PASSED_ON) / 2 * 200_000;
-        assert!((6_000_000..=8 << 20).contains(&each_peer_got), "{each_peer_got}");
+        assert!((30 << 20..=32 << 20).contains(&each_peer_got), "{each_peer_got}");
         world.trade(3)
     });
 }
