@@ -1,24 +1,31 @@
 /** Ed25519 keys, with signatures checked by ZIP-215 as the members and the ledger check them. */
 
+import { createPrivateKey, createPublicKey, type KeyObject, sign } from "node:crypto";
 import { readFile, stat } from "node:fs/promises";
 
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 
 import { ensure } from "./errors.js";
 import { inDomain } from "./wire.js";
 
 const KEY_FILE = /^\s*headwater-secret-key v1 ([0-9a-f]{64}) ([0-9a-f]{64})\s*$/;
+const PKCS8_PREFIX = hex.decode("302e020100300506032b657004220420");
+const SMALL_ORDER_YS = new Set(ED25519_TORSION_SUBGROUP.map(yOf));
 
 export class SecretKey {
   /** The public key, in hex. */
   readonly public: string;
-  readonly #seed: Uint8Array;
+  readonly #key: KeyObject;
 
   constructor(seed: Uint8Array) {
     ensure(seed.length === 32, "Key", "a key's seed is 32 bytes");
-    this.#seed = Uint8Array.from(seed);
-    this.public = hex.encode(ed25519.getPublicKey(this.#seed));
+    // Node's own signing is many times quicker than the library's.
+    const key = Buffer.concat([PKCS8_PREFIX, seed]);
+    this.#key = createPrivateKey({ key, format: "der", type: "pkcs8" });
+    const info = createPublicKey(this.#key).export({ format: "der", type: "spki" });
+    this.public = hex.encode(info.subarray(-32));
   }
 
   static generate(): SecretKey {
@@ -37,7 +44,7 @@ export class SecretKey {
   }
 
   sign(domain: string, hash: string): string {
-    return hex.encode(ed25519.sign(inDomain(domain, hex.decode(hash)), this.#seed));
+    return hex.encode(sign(null, inDomain(domain, hex.decode(hash)), this.#key));
   }
 }
 
@@ -48,10 +55,9 @@ export function isSigned(domain: string, hash: string, key: string, signature: s
 
 /** Anyone can sign for such a key. */
 export function hasSmallOrder(key: string): boolean {
-  try {
-    return ed25519.Point.fromBytes(hex.decode(key), true).isSmallOrder();
-  } catch {
-    // Off the curve: nobody can sign for it.
-    return false;
-  }
+  return SMALL_ORDER_YS.has(yOf(key));
+}
+
+function yOf(point: string): bigint {
+  return ed25519.Point.Fp.create(bytesToNumberLE(hex.decode(point)) % 2n ** 255n);
 }

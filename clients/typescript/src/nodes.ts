@@ -1,5 +1,9 @@
 /** Carries each request to the first of a member's nodes that answers it. */
 
+import http from "node:http";
+import https from "node:https";
+import { text } from "node:stream/consumers";
+
 import { Unreachable } from "./errors.js";
 
 const FIRST_PATIENCE_MS = 250;
@@ -26,7 +30,7 @@ export class Nodes {
   constructor(urls: string | readonly string[], token: string, timeoutMs: number) {
     this.#urls = (typeof urls === "string" ? urls.split(",") : urls).map(checked);
     if (this.#urls.length === 0) throw new TypeError("give at least one URL");
-    // fetch would quote a bad header, and so the secret, in its error.
+    // The HTTP library might quote a bad header, and so the secret, in its error.
     if (!/^[!-~]+$/.test(token.trim())) {
       throw new TypeError("a token is one word: the contents of its file");
     }
@@ -85,17 +89,22 @@ export class Nodes {
     const timer = setTimeout(abort, signal?.aborted ? 0 : timeoutMs);
     signal?.addEventListener("abort", abort);
     try {
-      const response = await fetch(url, {
-        method: body ? "POST" : "GET",
-        headers: {
-          authorization: `Bearer ${this.#token}`,
-          ...(body && { "content-type": "application/octet-stream" }),
-        },
-        body,
-        redirect: "error",
-        signal: request.signal,
+      const headers = {
+        authorization: `Bearer ${this.#token}`,
+        ...(body && { "content-type": "application/octet-stream" }),
+      };
+      // fetch takes several times as long for each request.
+      const { request: open } = url.startsWith("https:") ? https : http;
+      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+        const options = { method: body ? "POST" : "GET", headers, signal: request.signal };
+        open(url, options, resolve).on("error", reject).end(body);
       });
-      return { ok: response.ok, status: response.status, text: await response.text() };
+      const status = response.statusCode ?? 0;
+      return { ok: status >= 200 && status < 300, status, text: await text(response) };
+    } catch (error) {
+      // In mid-reply, an abort shows as a broken connection.
+      request.signal.throwIfAborted();
+      throw error;
     } finally {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);

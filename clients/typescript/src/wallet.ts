@@ -13,6 +13,8 @@ import { VERSION } from "./wire.js";
 
 const VALID_BLOCKS = 180;
 const NONCE_BYTES = 16;
+/** Heights are asked for again after this long, or a block if that is shorter. */
+const HEIGHTS_LAST_MS = 1000;
 
 /** An output, where only the amount and the address must be given. */
 export type Payout = Pick<Output, "amount" | "address"> & Partial<Output>;
@@ -26,6 +28,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
+  #heights = { staleAt: -Infinity, valid_from: 0n, valid_until: 0n };
 
   constructor(
     client: Client,
@@ -111,13 +114,22 @@ export class Wallet {
     // Two like payments from the same entries would share an id: both would be told `saved`.
     const last = outputs.at(-1);
     if (last?.reference.length === 0) last.reference = randomBytes(NONCE_BYTES);
+    const { valid_from, valid_until } = await this.#validHeights();
+    const body = { version: VERSION, inputs, outputs, fee: 0n, valid_from, valid_until };
+    return Transfer.sign(body, this.#key);
+  }
+
+  async #validHeights(): Promise<{ valid_from: bigint; valid_until: bigint }> {
+    const now = performance.now();
+    if (now < this.#heights.staleAt) return this.#heights;
     const status = await this.#client.status();
     // An idle head's own height may be far behind the ledger's.
     const height = Math.max(status.snapshot_height, status.ledger?.final_height ?? 0);
     const valid_from = BigInt(status.snapshot_height);
     const valid_until = BigInt(height + this.#validBlocks);
-    const body = { version: VERSION, inputs, outputs, fee: 0n, valid_from, valid_until };
-    return Transfer.sign(body, this.#key);
+    const staleAt = now + Math.min(HEIGHTS_LAST_MS, status.ledger?.block_ms ?? 0);
+    this.#heights = { staleAt, valid_from, valid_until };
+    return this.#heights;
   }
 }
 

@@ -1,5 +1,6 @@
 """Transfers inside a head: building, signing, encoding and the checks that need no state."""
 
+from functools import lru_cache
 from typing import Self
 
 from pydantic import ConfigDict
@@ -39,14 +40,14 @@ class Body(Model):
 
     @property
     def id(self) -> str:
-        return wire.hash_of("transfer", wire.BODY, self.model_dump())
+        return _id_of(self)
 
     def sign(self, *keys: SecretKey) -> "Transfer":
         """Raises `Invalid` if no head would take the result."""
         digest = self.id
         witnesses = (Witness(key=key.public, signature=key.sign(_DOMAIN, digest)) for key in keys)
         transfer = Transfer(body=self, witnesses=tuple(witnesses))
-        transfer.check()
+        transfer._check_shape()
         return transfer
 
     def check(self) -> None:
@@ -85,7 +86,7 @@ class Transfer(Model):
 
     def to_bytes(self) -> bytes:
         """What to keep on disk before sending."""
-        return wire.TRANSFER.build(self.model_dump())
+        return _bytes_of(self)
 
     @property
     def id(self) -> str:
@@ -97,14 +98,29 @@ class Transfer(Model):
 
     def check(self) -> None:
         """Raises `Invalid` unless the shape and the signatures are right."""
+        self._check_shape()
+        digest = self.id
+        are_true = all(is_signed(_DOMAIN, digest, w.key, w.signature) for w in self.witnesses)
+        require(are_true, "BadWitness", "a signature is false")
+
+    def _check_shape(self) -> None:
         self.body.check()
         fits = 1 <= len(self.witnesses) <= len(self.body.inputs) + 1
         require(fits, "BadWitness", "sign with at least one key, and at most one for each input")
         fits = len(self.to_bytes()) <= MAX_TRANSFER_BYTES
         require(fits, "TooLarge", f"it is over {MAX_TRANSFER_BYTES} bytes: use fewer outputs")
-        digest = self.id
-        are_true = all(is_signed(_DOMAIN, digest, w.key, w.signature) for w in self.witnesses)
-        require(are_true, "BadWitness", "a signature is false")
+
+
+# Encoding is slow, and a payment needs its id and bytes several times. A cache on the model itself
+# would be carried into a changed copy.
+@lru_cache
+def _id_of(body: Body) -> str:
+    return wire.hash_of("transfer", wire.BODY, body.model_dump())
+
+
+@lru_cache
+def _bytes_of(transfer: Transfer) -> bytes:
+    return wire.TRANSFER.build(transfer.model_dump())
 
 
 def _plain(parsed: object) -> object:

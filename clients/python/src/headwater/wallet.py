@@ -1,6 +1,8 @@
 """Builds and signs payments from one address."""
 
+import math
 import secrets
+import time
 from collections.abc import Sequence
 
 from .address import Address
@@ -12,6 +14,8 @@ from .transfer import MAX_INPUTS, Body, Output, Transfer
 
 VALID_BLOCKS = 180
 _NONCE_BYTES = 16
+# Heights are asked for again after this long, or a block if that is shorter.
+_HEIGHTS_LAST_MS = 1000
 
 
 class Wallet:
@@ -32,6 +36,7 @@ class Wallet:
         can_spend = key.public in (self.address.owner, self.address.account)
         require(can_spend, "Key", f"the key is not the owner or account key of {self.address}")
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
+        self._heights, self._stale_at = (0, 0), -math.inf
 
     def prepare(self, *outputs: Output) -> Transfer:
         """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
@@ -93,12 +98,20 @@ class Wallet:
         last = last.model_copy(
             update={"reference": last.reference or secrets.token_bytes(_NONCE_BYTES)}
         )
-        status = self._client.status()
-        # An idle head's own height may be far behind the ledger's.
-        height = max(status.snapshot_height, status.ledger.final_height if status.ledger else 0)
-        return Body(
-            inputs=tuple(inputs),
-            outputs=(*others, last),
-            valid_from=status.snapshot_height,
-            valid_until=height + self._valid_blocks,
-        ).sign(self._key)
+        first, final = self._valid_heights()
+        body = Body(
+            inputs=tuple(inputs), outputs=(*others, last), valid_from=first, valid_until=final
+        )
+        return body.sign(self._key)
+
+    def _valid_heights(self) -> tuple[int, int]:
+        if (now := time.monotonic()) >= self._stale_at:
+            status = self._client.status()
+            ledger, first = status.ledger, status.snapshot_height
+            # An idle head's own height may be far behind the ledger's.
+            self._heights = (
+                first,
+                max(first, ledger.final_height if ledger else 0) + self._valid_blocks,
+            )
+            self._stale_at = now + min(_HEIGHTS_LAST_MS, ledger.block_ms if ledger else 0) / 1000
+        return self._heights
