@@ -1,9 +1,8 @@
 //! What one head's connections share: which transfers are saved, and who waits for them.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -11,6 +10,9 @@ use crate::history::{NEVER, Trace};
 use crate::signing::Signed;
 
 const WORD_STEPS: usize = u64::BITS as usize;
+const NO_STEP: u32 = u32::MAX;
+/// Ends a list of held steps for good.
+const RELEASED: u32 = u32::MAX - 1;
 
 pub struct Board {
     pub signed: Signed,
@@ -20,10 +22,8 @@ pub struct Board {
     marks: Vec<Mark>,
     /// A bit for each step that a client on any host was told is saved.
     saved: Vec<AtomicU64>,
-    /// A bit for each key of `held`, which spares its lock for nearly every transfer.
+    /// A bit for each step that another has been held for.
     awaited: Vec<AtomicU64>,
-    /// The held steps, under the unsaved step that each waits for.
-    held: Mutex<HashMap<u32, Vec<u32>>>,
     /// By line.
     pub inboxes: Vec<Inbox>,
 }
@@ -33,6 +33,10 @@ struct Mark {
     saved_us: AtomicU64,
     snapshot: AtomicU64,
     saved_by: AtomicU8,
+    /// The steps that are held for this one form a list. Under overload nearly all are held, and
+    /// a lock on a common table would be the driver's limit.
+    first_held: AtomicU32,
+    next_held: AtomicU32,
 }
 
 #[derive(Default)]
@@ -53,13 +57,14 @@ impl Board {
             saved_us: NEVER.into(),
             snapshot: 0.into(),
             saved_by: 0.into(),
+            first_held: NO_STEP.into(),
+            next_held: NO_STEP.into(),
         };
         let marks = signed.plan.steps.iter().map(mark).collect();
         let words = signed.plan.steps.len().div_ceil(WORD_STEPS);
         let [saved, awaited] = [(); 2].map(|()| (0..words).map(|_| 0.into()).collect());
         let inboxes = signed.plan.lines.iter().map(|_| Inbox::default()).collect();
-        let (told, held) = Default::default();
-        Self { signed, told, marks, saved, awaited, held, inboxes }
+        Self { signed, told: 0.into(), marks, saved, awaited, inboxes }
     }
 
     pub fn is_sent(&self, step: usize) -> bool {
@@ -109,11 +114,16 @@ impl Board {
         while awaited != 0 {
             let step = word * WORD_STEPS + awaited.trailing_zeros() as usize;
             awaited &= awaited - 1;
-            let waiting = self.held.lock().remove(&(step as u32));
-            for held in waiting.into_iter().flatten() {
+            let mut held = self.marks[step].first_held.swap(RELEASED, SeqCst);
+            while held != NO_STEP {
+                let next = self.marks[held as usize].next_held.load(SeqCst);
                 let inbox = &self.inboxes[usize::from(self.signed.plan.steps[held as usize].line)];
-                inbox.released.lock().push(held);
-                inbox.wake.notify_one();
+                let mut released = inbox.released.lock();
+                if released.is_empty() {
+                    inbox.wake.notify_one();
+                }
+                released.push(held);
+                held = next;
             }
         }
     }
@@ -121,13 +131,14 @@ impl Board {
     /// If an input of `step` is not saved yet, returns true and later releases it to its line.
     pub fn hold(&self, step: usize) -> bool {
         self.unsaved_parents(step).any(|parent| {
-            let (mut held, (word, bit)) = (self.held.lock(), word_and_bit(parent));
+            let (word, bit) = word_and_bit(parent);
             self.awaited[word].fetch_or(bit, SeqCst);
-            let must_wait = !self.is_saved(parent);
-            if must_wait {
-                held.entry(parent as u32).or_default().push(step as u32);
-            }
-            must_wait
+            let join = |first| {
+                self.marks[step].next_held.store(first, SeqCst);
+                (first != RELEASED).then_some(step as u32)
+            };
+            !self.is_saved(parent)
+                && self.marks[parent].first_held.fetch_update(SeqCst, SeqCst, join).is_ok()
         })
     }
 

@@ -19,9 +19,6 @@ use super::outbox::Outbox;
 use crate::history::Heard;
 use crate::signing::Draft;
 
-/// Transfers that fall due this soon after others wait for it, and go in one frame. That is counted
-/// in their waits, and at high rates it saves most of the driver's system calls.
-const LEAST_GAP_US: u64 = 200;
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 /// A host that is gone answers nothing, and its replacement should not be kept waiting.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
@@ -37,6 +34,8 @@ pub struct Line {
     /// A client of each of the member's nodes.
     pub nodes: Vec<Client>,
     pub clock: Clock,
+    /// What falls due this soon after a frame waits for the next. That is counted in its wait.
+    pub gap_us: u64,
     /// From now on it waits only for answers to what it has sent.
     pub wind_up_us: u64,
     pub give_up_us: u64,
@@ -51,6 +50,12 @@ struct Desk {
 }
 
 type Stream = (StreamSender, StreamReceiver);
+
+/// Each frame costs the driver more than its transfers do, so the gap grows with the head's rate:
+/// from 0.2 ms at 20,000 a second to 1 ms at 100,000, where waits are tens of milliseconds.
+pub fn gap_us(rate_per_s: f64) -> u64 {
+    (rate_per_s as u64 / 100).clamp(200, 1000)
+}
 
 impl Line {
     pub async fn run(self, outbox: Outbox) -> Result<Vec<Heard>> {
@@ -86,7 +91,7 @@ impl Line {
                 if outbox.has_queued() {
                     desk.has_queued.notify_one();
                 }
-                next_us.max(now_us + LEAST_GAP_US)
+                next_us.max(now_us + self.gap_us)
             };
             let limit_us = if now_us < self.wind_up_us { self.wind_up_us } else { self.give_up_us };
             let deadline = self.clock.instant(next_us.min(limit_us).min(self.give_up_us));
@@ -96,7 +101,9 @@ impl Line {
             }
             tokio::select! {
                 slept = timer.sleep_until(deadline) => slept?,
-                () = self.inbox().wake.notified() => {}
+                () = self.inbox().wake.notified() => {
+                    timer.sleep_until(self.clock.instant(now_us + self.gap_us)).await?;
+                }
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::plan::Kind;
 
 const MAX_RETRY_US: u64 = 5_000_000;
 /// A duplicate of a transfer that is still held is put off by this much.
-const DUPLICATE_DELAY_US: u64 = 100_000;
+const DUPLICATE_DELAY_US: u64 = 500_000;
 const MAX_BATCH: usize = 512;
 
 type Agenda = BinaryHeap<Reverse<(u64, u32)>>;
@@ -251,10 +251,12 @@ impl Outbox {
             Answer::Refused(_) if is_last_try => Verdict::Refused { resend_us: now_us },
             Answer::Unknown | Answer::Forgotten if is_last_try => Verdict::Unknown,
             Answer::Refused(_) => {
-                return Verdict::Refused { resend_us: self.refuse(step, advice_us(), now_us) };
+                return Verdict::Refused {
+                    resend_us: self.refuse(step, answer, advice_us(), now_us),
+                };
             }
             Answer::Unknown | Answer::Forgotten => {
-                self.refuse(step, None, now_us);
+                self.refuse(step, answer, None, now_us);
                 return Verdict::Unknown;
             }
             Answer::Pending => {
@@ -268,11 +270,13 @@ impl Outbox {
     }
 
     /// Returns when the step will be sent again.
-    fn refuse(&mut self, step: u32, advice_us: Option<u64>, now_us: u64) -> u64 {
+    fn refuse(&mut self, step: u32, answer: Answer, advice_us: Option<u64>, now_us: u64) -> u64 {
+        let is_busy = answer == Answer::Refused(Refusal::Busy);
         let waiting = self.open.get_mut(&step).filter(|open| open.stage != Stage::Queued);
         let Some(open) = waiting else { return now_us };
-        // Like the clients: the advice, or longer once it has proved too short.
-        let backoff_us = open.retry_us.saturating_sub(self.first_retry_us);
+        // A head that is not saving cannot know for how long, so the wait grows as well.
+        let backoff_us =
+            if is_busy { 0 } else { open.retry_us.saturating_sub(self.first_retry_us) };
         let wait_us = advice_us.map_or(open.retry_us, |advice_us| advice_us.max(backoff_us));
         (open.stage, open.resend_us) = (Stage::Refused, now_us + wait_us);
         self.resends.push(Reverse((open.resend_us, step)));

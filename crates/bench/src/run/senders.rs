@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use super::Stage;
 use super::board::Board;
 use super::clock::Clock;
-use super::line::Line;
+use super::line::{self, Line};
 use super::network::Entrances;
 use super::outbox::Outbox;
 use crate::history::{Heard, NEVER};
@@ -72,11 +72,13 @@ impl Senders {
         wind_up_us: u64,
         give_up_us: impl Fn(usize) -> u64,
     ) -> Result<Vec<Heard>> {
+        let workload = &stage.workload;
+        let gap_us = line::gap_us(workload.top_rate() * workload.group(self.head).rate_scale);
         let spawn = |outbox: Outbox| {
             let (index, member) = (outbox.line, usize::from(outbox.member));
             let (board, nodes) = (self.board.clone(), self.entrances[member].each.clone());
             let give_up_us = give_up_us(member);
-            let line = Line { board, index, nodes, clock, wind_up_us, give_up_us };
+            let line = Line { board, index, nodes, clock, gap_us, wind_up_us, give_up_us };
             stage.punctual.spawn(line.run(outbox))
         };
         let lines = try_join_all(outboxes.into_iter().map(spawn)).await?;

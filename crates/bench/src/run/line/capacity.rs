@@ -55,8 +55,15 @@ async fn the_driver_alone() {
         let cpu_before_us = cpu_us();
         let lines = outboxes.into_iter().enumerate().map(|(index, outbox)| {
             let (board, nodes) = (board.clone(), vec![client.clone()]);
-            let line =
-                Line { board, index, nodes, clock, wind_up_us: 60_000_000, give_up_us: 60_000_000 };
+            let line = Line {
+                board,
+                index,
+                nodes,
+                clock,
+                gap_us: gap_us(rate),
+                wind_up_us: 60_000_000,
+                give_up_us: 60_000_000,
+            };
             tokio::spawn(line.run(outbox))
         });
         futures_util::future::try_join_all(lines).await.unwrap();
