@@ -49,7 +49,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             tick_us: 2_000,
-            max_open_transfers: 100_000,
+            max_open_transfers: 1 << 16,
             pending_after_ms: 500,
             read_timeout_ms: 5_000,
             relay_above_bytes_per_s: 100_000_000,

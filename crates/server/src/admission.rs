@@ -17,7 +17,7 @@ const GROWING_PERIODS: u32 = 4;
 /// and would take longer than this to drain.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
 /// It is then kept this long: enough to keep the head busy, and too short for clients to resend.
-const OVERLOAD_QUEUE: Duration = Duration::from_millis(600);
+const OVERLOAD_QUEUE: Duration = Duration::from_millis(400);
 /// The overload is over after this long with no refusal,
 const CALM: Duration = Duration::from_secs(1);
 /// or when the rate falls to this share, as the short queue may be the cause.
@@ -28,7 +28,10 @@ const LENIENCE: Duration = Duration::from_secs(5);
 const STALL: Duration = Duration::from_millis(700);
 /// A queue this short is never an overload.
 const LEAST_QUEUE: usize = 1024;
-const LONGEST_ADVICE: Duration = Duration::from_secs(5);
+/// The refused are booked to come back at this many times the head's rate, so that it can rise.
+const OVERBOOKING: f64 = 2.0;
+/// A refusal is cheap, and a head that has put all its clients off for long stands idle.
+const LONGEST_ADVICE: Duration = Duration::from_secs(1);
 
 pub struct Admission {
     tuning: Tuning,
@@ -119,13 +122,15 @@ impl Admission {
     }
 
     /// When the refused among `answers` should be sent again, if waiting is what they need. Each is
-    /// booked after those refused before it, so that they come back no faster than they are saved.
+    /// booked after those refused before it, so that they do not all come back at once.
     pub fn advise(&self, answers: impl Iterator<Item = Answer>, now: Instant) -> Option<Duration> {
         let waits = answers.filter_map(shortest_wait);
         let (count, shortest) =
             waits.fold((0, Duration::ZERO), |all, it| (all.0 + 1, it.max(all.1)));
         let mut queue = (count > 0).then(|| self.queue())?;
-        let turn = Duration::from_secs_f64(f64::from(count) / queue.rate.max(LEAST_QUEUE as f64));
+        let turn = Duration::from_secs_f64(
+            f64::from(count) / (OVERBOOKING * queue.rate.max(LEAST_QUEUE as f64)),
+        );
         queue.booked_until = (queue.booked_until.max(now) + turn).min(now + LONGEST_ADVICE);
         Some(shortest.max(queue.booked_until - now))
     }

@@ -25,6 +25,9 @@ const TRICKLE: u64 = 6_000;
 const FADING: Duration = Duration::from_secs(10);
 /// The trickle comes in steps, as each hand-over wakes several threads.
 const STEP: Duration = Duration::from_millis(20);
+/// A token that is short for this long while its transfers are being saved is refused what it cannot
+/// pay for. Left to wait unread, its client would resend, and resends use up credit and earn none.
+const PATIENCE: Duration = Duration::from_millis(600);
 /// Repays resends of saved transfers, as after a fail-over. New saves fill it again.
 const MOST_FOR_RESENDS: u64 = MOST;
 /// A transfer that costs more is always checked apart: a few bad ones would hold up a whole batch.
@@ -62,6 +65,12 @@ struct Account {
     updated: Instant,
     /// Rises with bad signatures, and falls with saved transfers.
     forgery_weight: u64,
+    /// The last time that it could not pay for all.
+    short_at: Option<Instant>,
+    /// The first and the last new save of this shortage.
+    earning: Option<(Instant, Instant)>,
+    /// The cost of transfers that were refused unpaid, whose refunds are therefore not due.
+    unpaid: u64,
 }
 
 /// The sum of some answers' effects on a token's credit.
@@ -104,11 +113,15 @@ impl Credit {
             for_resends: MOST_FOR_RESENDS,
             updated: Instant::now(),
             forgery_weight: 0,
+            short_at: None,
+            earning: None,
+            unpaid: 0,
         };
         Self { account: Mutex::new(account), repaid: Notify::new(), line: Default::default() }
     }
 
-    /// Pays for as many of `costs` as it can, and returns their number. Waits until that is one.
+    /// Pays for as many of `costs` as it can, and returns their number. Waits until that is one,
+    /// or returns none if they are all to be refused as `busy`.
     pub async fn pay(&self, costs: &[u64]) -> usize {
         if let Ok(paid) = self.account().pay(costs) {
             return paid;
@@ -128,7 +141,12 @@ impl Credit {
         let mut account = self.account();
         let forgiven = resent.min(account.for_resends);
         account.for_resends = MOST_FOR_RESENDS.min(account.for_resends - forgiven + interest);
-        let amount = refund + interest + forgiven;
+        let undue = refund.min(account.unpaid);
+        account.unpaid -= undue;
+        if saved > 0 {
+            account.on_saved();
+        }
+        let amount = refund - undue + interest + forgiven;
         account.balance = MOST.min(account.balance + amount);
         let weight = (account.forgery_weight + forged * FORGERY_WEIGHT).saturating_sub(saved);
         account.forgery_weight = weight.min(MOST_WEIGHT);
@@ -154,10 +172,25 @@ impl Account {
         self.pass_time();
         let lacking = costs.first().map_or(0, |first| first.saturating_sub(self.balance));
         if lacking > 0 {
+            self.short_at = Some(Instant::now());
+            if self
+                .earning
+                .is_some_and(|(first, last)| last > first + PATIENCE && last.elapsed() < PATIENCE)
+            {
+                self.unpaid += costs.iter().sum::<u64>();
+                return Ok(0);
+            }
             return Err(Duration::from_secs_f64(lacking as f64 / TRICKLE as f64).max(STEP));
         }
         let take = |cost: &u64| self.balance.checked_sub(*cost).map(|left| self.balance = left);
         Ok(costs.iter().map_while(take).count())
+    }
+
+    fn on_saved(&mut self) {
+        let now = Instant::now();
+        let is_short = self.short_at.is_some_and(|at| now < at + PATIENCE / 2);
+        let unbroken = self.earning.filter(|(_, last)| now < *last + PATIENCE);
+        self.earning = is_short.then(|| (unbroken.map_or(now, |(first, _)| first), now));
     }
 
     fn pass_time(&mut self) {
@@ -219,6 +252,25 @@ mod tests {
     async fn a_new_token_can_resend_much_and_fail_little() {
         assert!(passed(&Credit::new(), 1, RESENT).await > 100_000);
         assert!(passed(&Credit::new(), 1, MISSING).await < 5_500);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_that_stays_short_while_it_earns_is_refused_and_gains_nothing_by_that() {
+        let (credit, began) = (Credit::new(), Instant::now());
+        let answer = |count, answer| {
+            let mut repayment = Repayment::default();
+            (0..count).for_each(|_| repayment.add(USUAL, answer, 7));
+            credit.repay(repayment);
+        };
+        let all_it_can = async || credit.pay(&[USUAL; 10_000]).await;
+        while all_it_can().await > 0 && all_it_can().await > 0 {
+            tokio::time::sleep(STEP).await;
+            answer(1, FRESH);
+            assert!(began.elapsed() < PATIENCE * 2);
+        }
+        assert!(began.elapsed() >= PATIENCE);
+        answer(10_000, Answer::Refused(Refusal::Busy));
+        assert!(credit.account().balance < USUAL);
     }
 
     #[tokio::test(start_paused = true)]

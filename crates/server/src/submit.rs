@@ -71,6 +71,11 @@ impl Submitter {
             let is_screened = has_dear || credit.is_suspect();
             let most = if is_screened { SCREENED_AT_ONCE.min(costs.len()) } else { costs.len() };
             let count = credit.pay(&costs[..most]).await;
+            if count == 0 {
+                self.tell(transfers.drain(..most), Refusal::Busy);
+                costs = &costs[most..];
+                continue;
+            }
             let rest = transfers.split_off(count);
             let mut paid = std::mem::replace(&mut transfers, rest);
             let least_screened = if credit.is_suspect() { 0 } else { DEAR };

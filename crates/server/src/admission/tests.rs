@@ -85,7 +85,7 @@ fn an_overload_is_cut_to_the_capacity_with_a_short_wait_and_bounded_memory() {
     for (capacity, times) in [(100, 2), (100, 5), (1500, 2), (1500, 5)] {
         let outcome = run(|_| capacity * times, |_| capacity, |_| 20);
         assert_eq!(outcome.saved, capacity * STEPS / 3, "{outcome:?}");
-        assert!(outcome.longest_wait <= 75, "{outcome:?}");
+        assert!(outcome.longest_wait <= 50, "{outcome:?}");
         let all_but_one = outcome.most_open - 1;
         assert!(Tuning::default().has_room(all_but_one, all_but_one * TRANSFER_BYTES));
     }
@@ -110,7 +110,7 @@ fn advice_grows_with_the_refused_and_is_only_for_those_that_waiting_helps() {
     let admission = Admission::new(Tuning::default(), now);
     let forged = Answer::Refused(Refusal::Invalid(headwater_format::Invalid::BadWitness));
     assert_eq!(admission.advise([Answer::Pending, forged].into_iter(), now), None);
-    let waits = [1, 1000, 1000].map(|count| admission.advise(repeat_n(BUSY, count), now).unwrap());
+    let waits = [1, 500, 500].map(|count| admission.advise(repeat_n(BUSY, count), now).unwrap());
     assert!(waits[0] < waits[1] && waits[1] < waits[2]);
     assert_eq!(admission.advise(repeat_n(BUSY, 1 << 20), now), Some(LONGEST_ADVICE));
 }
