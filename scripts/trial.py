@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a shortened workload, and prints its waits beside what the machine was doing.
 
-    scripts/trial.py target/release/headwater --seconds 30 --stages --perf 20 -- --member-cores 2
+scripts/trial.py target/release/headwater --seconds 30 --stages --perf 20 -- --member-cores 2
 """
 
 import argparse
@@ -11,9 +11,12 @@ import os
 import re
 import subprocess
 import tempfile
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
+
+from flood import KINDS, flood
 
 WORKLOADS = Path(__file__).parent.parent / "workloads"
 LEAD_S = 2
@@ -117,6 +120,8 @@ def summary(line: str, series: bool) -> str:
     if series:
         text += "\np99 by second:"
         text += "".join(f" {second['p99_ms']:.0f}" for second in report["seconds"][RAMP_S:])
+        text += "\nthousands saved:"
+        text += "".join(f" {second['saved'] // 1000}" for second in report["seconds"][RAMP_S:])
         text += "\nMiB:" + "".join(f" {usage['rss_mib']:.0f}" for usage in report["usage"][::5])
     return text
 
@@ -133,6 +138,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--series", action="store_true", help="show waits and memory over time")
     parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
     parser.add_argument("--perf", type=int, default=0, metavar="LINES", help="profile at the end")
+    parser.add_argument("--flood", choices=KINDS, help="send junk during the second half")
     parser.add_argument("--print", action="store_true", help="print the workload, and run nothing")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     return parser.parse_intermixed_args()
@@ -161,6 +167,9 @@ def main() -> None:
                 members = members_of(run.pid)
                 if args.pin:
                     pin(members)
+                if args.flood:
+                    junk = (min(members), args.flood, LEAD_S + RAMP_S + args.seconds / 2)
+                    threading.Thread(target=flood, args=junk, daemon=True).start()
                 time.sleep(LEAD_S + RAMP_S)
                 start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
                 machine = observe(members, args.seconds - 2)
