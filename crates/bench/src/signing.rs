@@ -1,16 +1,15 @@
-//! Turns a plan into transfers: ids and signatures ahead of time, bytes when each is sent.
+//! Turns a plan into transfers: ids, signatures and bytes, all ahead of time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use headwater_format::{
-    Address, Body, DepositId, EntryId, Hash, Output, SecretKey, Signature, Transfer, TransferId,
-    Witness, hash_bytes,
+    Address, Body, DepositId, EntryId, Hash, Output, SecretKey, TransferId, Witness, hash_bytes,
 };
 use rayon::prelude::*;
 
-use crate::plan::{Custody, Kind, Plan, Step};
+use crate::plan::{Custody, Kind, Plan};
 
-const BATCH_STEPS: usize = 1 << 14;
+const BATCH_STEPS: usize = 1 << 12;
 
 /// The secrets and addresses of a plan's keys.
 pub struct KeyRing {
@@ -50,23 +49,22 @@ pub struct Terms {
     pub valid_until: u64,
 }
 
-/// Keeps 96 bytes a transfer instead of its encoding, which is several times that.
 pub struct Signed {
     pub plan: Plan,
     pub addresses: Vec<Address>,
     /// By step. Deposits after the first have none until they are made.
     pub ids: Vec<TransferId>,
-    signatures: Vec<Signature>,
+    /// One for each [`BATCH_STEPS`]. Encoding a transfer as it is sent would take less memory, and
+    /// a dozen cache misses on the cores that members need.
+    encoded: Vec<Encoded>,
     terms: Terms,
 }
 
-/// Room to build a transfer in, so that none needs memory of its own.
-pub struct Draft(Transfer);
-
-impl Default for Draft {
-    fn default() -> Self {
-        Self(Transfer { body: Body::new(Vec::new(), Vec::new()), witnesses: Vec::new() })
-    }
+/// The bytes of consecutive steps. Those that another host sends have none.
+struct Encoded {
+    bytes: Box<[u8]>,
+    /// Where each step begins, and the last ends.
+    bounds: Vec<u32>,
 }
 
 impl Signed {
@@ -78,7 +76,7 @@ impl Signed {
         is_sent_here: impl Fn(Kind, usize) -> bool + Sync,
     ) -> Self {
         let ids = vec![terms.funding];
-        let mut signed = Self { plan, addresses, ids, signatures: Vec::new(), terms };
+        let mut signed = Self { plan, addresses, ids, encoded: Vec::new(), terms };
         signed.hash_ids();
         let (plan, ids) = (&signed.plan, &signed.ids);
         let goes_by = |step: usize, line: u16| {
@@ -87,29 +85,36 @@ impl Signed {
         let copies = plan.duplicates.iter().map(|copy| (copy.step as usize, copy.line));
         let copied: HashSet<usize> =
             copies.filter(|&(step, line)| goes_by(step, line)).map(|(step, _)| step).collect();
-        let sign = |(step, planned): (usize, &Step)| {
-            if !goes_by(step, planned.line) && !copied.contains(&step) {
-                return Signature::default();
+        let encode = |first: usize| {
+            let (mut bytes, mut bounds, mut body) = (Vec::new(), vec![0], empty_body());
+            for (step, planned) in (first..).zip(&plan.steps[first..]).take(BATCH_STEPS) {
+                if goes_by(step, planned.line) || copied.contains(&step) {
+                    let mut witness = Witness::new(&secrets[signer(plan, step)], ids[step]);
+                    witness.signature.0[40] ^= u8::from(planned.kind == Kind::BadSignature);
+                    signed.fill(step, &mut body);
+                    let transfer = (&body, &[witness][..]);
+                    transfer.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+                }
+                bounds.push(bytes.len() as u32);
             }
-            let mut signature = Witness::new(&secrets[signer(plan, step)], ids[step]).signature;
-            signature.0[40] ^= u8::from(planned.kind == Kind::BadSignature);
-            signature
+            Encoded { bytes: bytes.into(), bounds }
         };
-        signed.signatures = plan.steps.par_iter().enumerate().map(sign).collect();
+        let firsts = (0..plan.steps.len()).into_par_iter().step_by(BATCH_STEPS);
+        signed.encoded = firsts.with_max_len(1).map(encode).collect();
         signed
     }
 
     /// An id covers its parents' ids. Few steps have a parent in their own batch, and only those
     /// are hashed in order.
     fn hash_ids(&mut self) {
-        let (count, mut draft) = (self.plan.steps.len(), Draft::default());
+        let (count, mut draft) = (self.plan.steps.len(), empty_body());
         self.ids.reserve_exact(count - 1);
         for first in (1..count).step_by(BATCH_STEPS) {
-            let early = |draft: &mut Draft, step| {
+            let early = |draft: &mut Body, step| {
                 self.plan.parents(step).all(|parent| parent < first).then(|| self.id(step, draft))
             };
             let batch = (first..count.min(first + BATCH_STEPS)).into_par_iter();
-            let batch: Vec<_> = batch.with_min_len(256).map_init(Draft::default, early).collect();
+            let batch: Vec<_> = batch.with_min_len(256).map_init(empty_body, early).collect();
             for (step, id) in (first..).zip(batch) {
                 self.ids.push(id.unwrap_or_else(|| self.id(step, &mut draft)));
             }
@@ -121,24 +126,21 @@ impl Signed {
         Hash(self.ids.iter().fold([0; 32], |sum, id| std::array::from_fn(|at| sum[at] ^ id.0[at])))
     }
 
-    /// Appends the bytes of `step`, which are the same every time.
-    pub fn encode(&self, step: usize, Draft(transfer): &mut Draft, into: &mut Vec<u8>) {
-        let address = self.addresses[signer(&self.plan, step)];
-        let key = address.account.unwrap_or(address.owner);
-        transfer.witnesses.clear();
-        transfer.witnesses.push(Witness { key, signature: self.signatures[step] });
-        self.fill(step, &mut transfer.body);
-        transfer.serialize(into).expect("writing to a Vec cannot fail");
+    pub fn bytes(&self, step: usize) -> &[u8] {
+        let (Encoded { bytes, bounds }, at) =
+            (&self.encoded[step / BATCH_STEPS], step % BATCH_STEPS);
+        &bytes[bounds[at] as usize..bounds[at + 1] as usize]
     }
 
-    fn id(&self, step: usize, Draft(transfer): &mut Draft) -> TransferId {
+    fn id(&self, step: usize, body: &mut Body) -> TransferId {
         if self.plan.steps[step].kind == Kind::Deposit {
             return TransferId::default();
         }
-        self.fill(step, &mut transfer.body);
-        transfer.body.id()
+        self.fill(step, body);
+        body.id()
     }
 
+    /// Into a body that is used again, so that no transfer needs memory of its own.
     fn fill(&self, step: usize, body: &mut Body) {
         let (plan, ids) = (&self.plan, &self.ids);
         let kind = plan.steps[step].kind;
@@ -168,6 +170,10 @@ impl Signed {
             first.reference = (step as u32).to_le_bytes().into();
         }
     }
+}
+
+fn empty_body() -> Body {
+    Body::new(Vec::new(), Vec::new())
 }
 
 /// The number of the key that signs `step`.

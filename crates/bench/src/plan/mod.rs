@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
+use rayon::prelude::*;
 
 use crate::workload::Workload;
 
@@ -117,8 +118,18 @@ impl Plan {
 
     /// The numbers of the coins that `step` spends.
     pub fn inputs(&self, step: usize) -> &[u32] {
+        &self.inputs[self.input_span(step)]
+    }
+
+    /// Where the inputs of `step` are among those of all steps.
+    pub fn input_span(&self, step: usize) -> Range<usize> {
         let end = self.steps.get(step + 1).map_or(self.inputs.len(), |s| s.first_input as usize);
-        &self.inputs[self.steps[step].first_input as usize..end]
+        self.steps[step].first_input as usize..end
+    }
+
+    /// The step that made each input of all steps.
+    pub fn all_parents(&self) -> Vec<u32> {
+        self.inputs.par_iter().map(|&coin| self.coins[coin as usize].made_by).collect()
     }
 
     /// The numbers of the coins that `step` makes.

@@ -18,6 +18,8 @@ pub struct Board {
     pub signed: Signed,
     /// The highest snapshot that any client has been told is saved.
     pub told: AtomicU64,
+    /// Looked up beforehand, as each would be a cache miss.
+    parents: Vec<u32>,
     /// Of what this host's connections sent and heard.
     marks: Vec<Mark>,
     /// A bit for each step that a client on any host was told is saved.
@@ -64,7 +66,15 @@ impl Board {
         let words = signed.plan.steps.len().div_ceil(WORD_STEPS);
         let [saved, awaited] = [(); 2].map(|()| (0..words).map(|_| 0.into()).collect());
         let inboxes = signed.plan.lines.iter().map(|_| Inbox::default()).collect();
-        Self { signed, told: 0.into(), marks, saved, awaited, inboxes }
+        Self {
+            parents: signed.plan.all_parents(),
+            signed,
+            told: 0.into(),
+            marks,
+            saved,
+            awaited,
+            inboxes,
+        }
     }
 
     pub fn is_sent(&self, step: usize) -> bool {
@@ -144,7 +154,8 @@ impl Board {
 
     fn unsaved_parents(&self, step: usize) -> impl Iterator<Item = usize> {
         // Step 0 is a deposit, and is credited before anything is sent.
-        self.signed.plan.parents(step).filter(|&parent| parent != 0 && !self.is_saved(parent))
+        let parents = self.parents[self.signed.plan.input_span(step)].iter().map(|&it| it as usize);
+        parents.filter(|&parent| parent != 0 && !self.is_saved(parent))
     }
 
     /// Dates all that has happened so far to the start of traffic.

@@ -17,7 +17,6 @@ use super::board::{Board, Inbox};
 use super::clock::{Clock, PreciseTimer};
 use super::outbox::Outbox;
 use crate::history::Heard;
-use crate::signing::Draft;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 /// A host that is gone answers nothing, and its replacement should not be kept waiting.
@@ -188,21 +187,14 @@ impl Line {
     }
 
     async fn write(&self, desk: &Desk, mut sender: StreamSender) -> Result<Infallible, Error> {
-        let (mut bytes, mut draft) = (Vec::new(), Draft::default());
         loop {
             let steps = desk.outbox.lock().take_batch(self.clock.now_us());
             if steps.is_empty() {
                 desk.has_queued.notified().await;
                 continue;
             }
-            bytes.clear();
-            let encode = |&step: &u32| {
-                let start = bytes.len();
-                self.board.signed.encode(step as usize, &mut draft, &mut bytes);
-                (u64::from(step), start..bytes.len())
-            };
-            let spans: Vec<_> = steps.iter().map(encode).collect();
-            let batch: Vec<_> = spans.into_iter().map(|(tag, span)| (tag, &bytes[span])).collect();
+            let tagged = |&step: &u32| (step.into(), self.board.signed.bytes(step as usize));
+            let batch: Vec<_> = steps.iter().map(tagged).collect();
             sender.submit(&batch).await?;
         }
     }
