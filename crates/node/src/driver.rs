@@ -3,7 +3,9 @@
 mod grouped;
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 
 use anyhow::Result;
 use headwater_format::{Transfer, ViewQuery};
@@ -15,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tracing::{debug, info, warn};
 
 use crate::clock::{self, Timer};
-use crate::link::{Outbox, Peers, Remote, frame_pieces};
+use crate::link::{Link, Peers, Remote, describe, frame};
 use crate::storage::LogWriter;
 use crate::threads::Pools;
 use crate::tickets::Tickets;
@@ -29,8 +31,8 @@ pub type Inputs = mpsc::Sender<Input>;
 pub enum Input {
     Event(Event),
     Group(group::Event),
-    LinkUp { link: LinkId, outbox: Outbox },
-    Message { link: LinkId, message: Message, _room: OwnedSemaphorePermit },
+    LinkUp { id: LinkId, link: Link },
+    Bulk { link: LinkId, message: Message, _room: OwnedSemaphorePermit },
     FromMate { link: LinkId, message: group::Message, _room: OwnedSemaphorePermit },
     LinkDown { link: LinkId, why: String },
 }
@@ -61,7 +63,7 @@ pub struct Driver {
     outlets: Outlets,
     timer: Timer,
     tickets: Tickets,
-    links: BTreeMap<LinkId, Outbox>,
+    links: BTreeMap<LinkId, Link>,
     records: Vec<Record>,
     quick_jobs: Vec<Job>,
 }
@@ -95,35 +97,51 @@ impl Driver {
     /// Can be cancelled at any await, and then called again.
     pub async fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
         loop {
-            self.run_quick_jobs();
             self.drain();
             self.poll();
+            // Peers wait for the slowest member, so its messages have left before its own checks.
+            while !self.quick_jobs.is_empty() {
+                self.run_quick_jobs();
+                self.poll();
+            }
             if self.core.is_fenced() {
                 // Each new link would displace the process that has taken this member's place.
                 self.outlets.peers.stop();
             }
-            if !self.quick_jobs.is_empty() {
-                // Peers wait for the slowest member, so its messages leave before its own checks.
-                tokio::task::yield_now().await;
-                continue;
-            }
             if is_done(self) {
                 return Ok(());
             }
-            let wake_at_us = self.core.wake_at_us();
-            let due = wake_at_us <= clock::mono_us();
-            if due || !self.inputs.is_empty() || !self.calls.is_empty() {
-                // Links may share this thread, and must write what was just sent.
-                tokio::task::yield_now().await;
-                continue;
-            }
+            self.wait().await?;
+        }
+    }
+
+    /// Always lets the runtime look at the sockets, or a busy driver would never hear its peers.
+    async fn wait(&mut self) -> Result<()> {
+        let (wake_at_us, mut has_waited) = (self.core.wake_at_us(), false);
+        let is_due = wake_at_us <= clock::mono_us();
+        let a_link =
+            poll_fn(|cx| match self.links.values().any(|it| it.is_ready_or_wake(cx.waker())) {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            });
+        let nothing = poll_fn(|_| {
+            has_waited = true;
+            Poll::<()>::Pending
+        });
+        if !is_due {
             tokio::select! {
                 biased;
+                () = a_link => {}
                 Some(input) = self.inputs.recv() => self.take(input),
                 Some(call) = self.calls.recv() => self.admit(call),
                 woken = self.timer.wake_by(wake_at_us) => woken?,
+                () = nothing => {}
             }
         }
+        if !has_waited {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     pub fn owes_no_answer(&self) -> bool {
@@ -140,6 +158,7 @@ impl Driver {
 
     /// Takes only what is there already, so that a stream of events cannot put off the poll.
     fn drain(&mut self) {
+        self.read_links();
         for _ in 0..self.inputs.len() {
             let Ok(input) = self.inputs.try_recv() else { break };
             self.take(input);
@@ -152,16 +171,19 @@ impl Driver {
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Message { link, message, .. } => self.handle(Event::Message { link, message }),
+            Input::Bulk { link, message, .. } => self.handle(Event::Message { link, message }),
             Input::Event(event) => self.handle(event),
             Input::FromMate { link, message, .. } => {
                 self.handle_in_group(group::Event::Message { link, message });
             }
             Input::Group(event) => self.handle_in_group(event),
-            Input::LinkUp { link, outbox } => {
-                let remote = outbox.remote.clone();
+            Input::LinkUp { id: link, link: mut end } => {
+                let remote = end.remote.clone();
+                if let Err(error) = end.adopt() {
+                    return warn!(peer = remote.peer(), %error, "cannot take a link");
+                }
                 info!(peer = remote.peer(), node = remote.node(), link, "link up");
-                self.links.insert(link, outbox);
+                self.links.insert(link, end);
                 match remote {
                     Remote::Peer { peer, incarnation } => {
                         self.handle(Event::LinkUp { link, peer, incarnation })
@@ -189,7 +211,7 @@ impl Driver {
     }
 
     fn lose(&mut self, link: LinkId, why: &str) {
-        let Some(Outbox { remote, .. }) = self.links.remove(&link) else { return };
+        let Some(remote) = self.links.remove(&link).map(|it| it.remote.clone()) else { return };
         info!(peer = remote.peer(), node = remote.node(), link, why, "link down");
         match remote {
             Remote::Peer { .. } => self.handle(Event::LinkDown { link }),
@@ -198,16 +220,18 @@ impl Driver {
     }
 
     fn disconnect(&mut self, link: LinkId, why: &str) {
-        if let Some(mut outbox) = self.links.remove(&link) {
-            info!(
-                peer = outbox.remote.peer(),
-                node = outbox.remote.node(),
-                link,
-                why,
-                "link dropped"
-            );
-            outbox.flush();
+        if let Some(Link { remote, .. }) = &self.links.remove(&link) {
+            info!(peer = remote.peer(), node = remote.node(), link, why, "link dropped");
         }
+    }
+
+    fn read_links(&mut self) {
+        let (core, mut now) = (&mut self.core, None);
+        let mut heard = |event| {
+            core.handle(*now.get_or_insert_with(clock::now), group::Event::Member(event));
+        };
+        let lost = failures(&mut self.links, |link| link.read(&mut heard));
+        lost.into_iter().for_each(|(link, why)| self.lose(link, &why));
     }
 
     /// Each peer gets one write.
@@ -231,28 +255,29 @@ impl Driver {
 
     /// False if a link was lost.
     fn flush_links(&mut self) -> bool {
-        let flushed = self.links.iter_mut().map(|(&link, outbox)| (link, outbox.flush()));
-        let full: Vec<_> = flushed.filter(|(_, fits)| !fits).collect();
-        for &(link, _) in &full {
-            self.lose(link, "the peer is too far behind in reading");
-        }
-        full.is_empty()
+        let lost = failures(&mut self.links, Link::flush);
+        lost.iter().for_each(|(link, why)| self.lose(*link, why));
+        lost.is_empty()
+    }
+
+    fn on_each(&mut self, links: &[LinkId], mut step: impl FnMut(&mut Link)) {
+        links.iter().for_each(|link| self.links.get_mut(link).into_iter().for_each(&mut step));
     }
 
     fn apply(&mut self, effect: Effect) {
         log_stage(&effect);
         let outlets = &self.outlets;
         match effect {
+            Effect::Send { links, message } if message.is_bulk() => {
+                let message = Arc::new(message);
+                self.on_each(&links, |link| link.stage_bulk(message.clone()));
+            }
             Effect::Send { links, message } => {
-                let pieces = frame_pieces(&message);
-                for link in links {
-                    if let Some(outbox) = self.links.get_mut(&link) {
-                        pieces.iter().for_each(|piece| outbox.stage(piece.clone()));
-                    }
-                }
+                let frame = frame(&message);
+                self.on_each(&links, |link| link.stage(frame.clone()));
             }
             Effect::Reading { link, is_paused } => {
-                self.links.get(&link).into_iter().for_each(|it| it.pause_reading(is_paused));
+                self.links.get(&link).into_iter().for_each(|it| it.pause_bulk(is_paused));
             }
             Effect::Disconnect { link, why } => self.disconnect(link, &why),
             Effect::Append(record) => self.records.push(record),
@@ -275,6 +300,14 @@ impl Driver {
             Effect::Notice(notice) => info!("{}", escaped(&notice)),
         }
     }
+}
+
+/// Takes `step` on every link, and returns those that it failed on.
+fn failures(
+    links: &mut BTreeMap<LinkId, Link>,
+    mut step: impl FnMut(&mut Link) -> Result<()>,
+) -> Vec<(LinkId, String)> {
+    links.iter_mut().filter_map(|(&id, link)| Some((id, describe(&step(link).err()?)))).collect()
 }
 
 impl Outlets {

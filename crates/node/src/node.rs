@@ -39,7 +39,7 @@ where
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
     let path = path.to_owned();
-    threads.run(async move { serve(path, setup, pools, stop()?).await })
+    threads.run(async move { start(path, setup, pools, stop()?).await })
 }
 
 /// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
@@ -58,7 +58,13 @@ fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
     Ok((ledger.context("`ledger`")?, config.tower.clone()))
 }
 
-async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> Result<()> {
+/// Returns the future that drives the member until `stop` completes.
+async fn start(
+    path: PathBuf,
+    setup: Setup,
+    pools: Pools,
+    stop: impl Future,
+) -> Result<impl Future<Output = Result<()>>> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
     let (new_addresses, addresses) = watch::channel(addresses);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
@@ -109,7 +115,7 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
         tuning: Tuning::default(),
     };
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
-    let (mut core, _links_in_group) = match group {
+    let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
@@ -164,20 +170,23 @@ async fn serve(path: PathBuf, setup: Setup, pools: Pools, stop: impl Future) -> 
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
-    let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-    driver.run_while(stop).await?;
+    Ok(async move {
+        let _links_in_group = links_in_group;
+        let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
+        driver.run_while(stop).await?;
 
-    info!("stopping");
-    driver.begin_stopping();
-    let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
-    drop(stop_api);
-    let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
-    drop(stop_kit);
-    let parts = timeout(STOP_STEP_PATIENCE, async { tokio::join!(api, kit) });
-    driver.run_while(parts).await?;
-    let _ = timeout(STOP_STEP_PATIENCE, driver.finish()).await;
-    info!("stopped");
-    Ok(())
+        info!("stopping");
+        driver.begin_stopping();
+        let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
+        drop(stop_api);
+        let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
+        drop(stop_kit);
+        let parts = timeout(STOP_STEP_PATIENCE, async { tokio::join!(api, kit) });
+        driver.run_while(parts).await?;
+        let _ = timeout(STOP_STEP_PATIENCE, driver.finish()).await;
+        info!("stopped");
+        Ok(())
+    })
 }
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {

@@ -3,17 +3,19 @@
 use std::io;
 use std::time::Duration;
 
+use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::coop::unconstrained;
 
-/// With fewer cores, hops between threads cost more than they spread.
-const CORES_FOR_NETWORK_THREADS: usize = 6;
 const DISK_THREADS: usize = 4;
 /// For clients' reads of history, and for resolving names.
 const BLOCKING_THREADS: usize = 24;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(5);
 
 pub struct Threads {
-    /// Links, the client API and the ledger's follower.
+    /// The driver, with the connections that carry votes.
+    voter: Runtime,
+    /// Handshakes, bulk data, links within a group, the client API and the ledger's follower.
     network: Runtime,
     compute: Runtime,
     /// One thread each, so that neither queues behind signatures, and its data stays in one cache.
@@ -38,13 +40,10 @@ pub struct Pools {
 
 impl Threads {
     pub fn new(cores: usize) -> io::Result<Self> {
-        let mut network = Builder::new_current_thread();
-        if cores >= CORES_FOR_NETWORK_THREADS {
-            network = Builder::new_multi_thread();
-            network.worker_threads(cores / 2);
-        }
-        network.enable_all();
+        let (mut voter, mut network) = (Builder::new_current_thread(), Builder::new_multi_thread());
+        network.worker_threads(cores.div_ceil(2)).enable_all();
         Ok(Self {
+            voter: voter.enable_all().build()?,
             network: build(network, "network", BLOCKING_THREADS)?,
             compute: build(Builder::new_current_thread(), "compute", cores)?,
             execute: build(Builder::new_current_thread(), "execute", 1)?,
@@ -66,15 +65,17 @@ impl Threads {
         }
     }
 
-    /// Runs `main` on the calling thread, and abandons whatever else is running when it ends.
-    pub fn run<T: Send + 'static>(self, main: impl Future<Output = T> + Send + 'static) -> T {
-        let result = if self.network.metrics().num_workers() == 1 {
-            // As a task it queues behind the links that woke it, with no system call.
-            self.network.block_on(self.network.spawn(main)).expect("a panic aborts the process")
-        } else {
-            self.network.block_on(main)
-        };
+    /// Runs `start`, whose tasks go to the network's threads, and then the future that it returns,
+    /// which has the calling thread to itself. Abandons whatever else is running when that ends.
+    pub fn run<F: Future<Output = Result<()>>>(
+        self,
+        start: impl Future<Output = Result<F>>,
+    ) -> Result<()> {
+        // No task waits for this thread, so nothing is to put off its writes.
+        let vote = |main| self.voter.block_on(unconstrained(main));
+        let result = self.network.block_on(start).and_then(vote);
         [
+            self.voter,
             self.network,
             self.compute,
             self.execute,

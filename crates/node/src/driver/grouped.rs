@@ -27,7 +27,7 @@ impl Driver {
             group::Effect::Speak(incarnation) => peers.start(incarnation, inputs),
             group::Effect::FallSilent => {
                 peers.stop();
-                self.links.retain(|_, outbox| outbox.remote.peer().is_none());
+                self.links.retain(|_, link| link.remote.peer().is_none());
             }
             group::Effect::Probe { peer, incarnation } => peers.probe(peer, incarnation, inputs),
             group::Effect::Notice(it) if it.is_serious() => tracing::warn!("{}", escaped(&it)),

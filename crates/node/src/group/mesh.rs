@@ -59,8 +59,8 @@ impl Parties for Mates {
         Some(Contact { name: name.clone(), address: address.clone(), turn })
     }
 
-    async fn accept(&self, socket: TcpStream) -> Result<Proven<String>> {
-        self.0.accept(socket).await.map(|(stream, node)| proven(stream, node))
+    async fn accept(&self, socket: TcpStream) -> Result<Option<Proven<String>>> {
+        self.0.accept(socket).await.map(|(stream, node)| Some(proven(stream, node)))
     }
 
     async fn dial(&self, socket: TcpStream, node: &String) -> Result<Proven<String>> {
@@ -69,5 +69,5 @@ impl Parties for Mates {
 }
 
 fn proven(stream: Stream, node: String) -> Proven<String> {
-    Proven { name: node.clone(), remote: Remote::Mate { node }, stream }
+    Proven { name: node.clone(), remote: Remote::Mate { node }, stream, second: None }
 }

@@ -7,32 +7,37 @@ use headwater_format::{decode, encode, encoded_len};
 use headwater_head::Message;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+pub const LENGTH_BYTES: usize = 4;
+/// No message is empty, so this can be a signal.
+pub const EMPTY_FRAME: Bytes = Bytes::from_static(&[0; LENGTH_BYTES]);
+
 pub fn frame(value: &impl BorshSerialize) -> Bytes {
     let length = encoded_len(value);
-    let mut bytes = Vec::with_capacity(4 + length);
+    let mut bytes = Vec::with_capacity(LENGTH_BYTES + length);
     (length as u32, value).serialize(&mut bytes).expect("writing to a Vec cannot fail");
     bytes.into()
 }
 
 /// The frame of a message to peers. A slice's chunks are pieces of their own, and are not copied.
-pub fn frame_pieces(message: &Message) -> Vec<Bytes> {
-    let Message::Slice(slice) = message else { return vec![frame(message)] };
+pub fn frame_pieces(message: &Message) -> impl Iterator<Item = Bytes> + use<> {
+    let Message::Slice(slice) = message else { return vec![frame(message)].into_iter() };
     let length = encode(&(encoded_len(message) as u32));
-    std::iter::once(length.into()).chain(slice.encode_shared()).collect()
+    std::iter::once(length.into()).chain(slice.encode_shared()).collect::<Vec<_>>().into_iter()
 }
 
 pub async fn read_frame<T: BorshDeserialize>(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
 ) -> Result<T> {
-    let length = read_length(reader, max_bytes).await?;
-    let mut bytes = vec![0; length];
+    let mut length = [0; LENGTH_BYTES];
+    reader.read_exact(&mut length).await?;
+    let mut bytes = vec![0; checked_length(length, max_bytes)?];
     reader.read_exact(&mut bytes).await?;
     Ok(decode(&bytes)?)
 }
 
-pub async fn read_length(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<usize> {
-    let length = reader.read_u32_le().await? as usize;
+pub fn checked_length(length: [u8; LENGTH_BYTES], max_bytes: usize) -> Result<usize> {
+    let length = u32::from_le_bytes(length) as usize;
     ensure!(length <= max_bytes, "it sent a message of {length} bytes; the limit is {max_bytes}");
     Ok(length)
 }
@@ -49,7 +54,7 @@ mod tests {
         let chunks = Chunk::pack_up_to(100, [&[1; 200][..], &[2; 30]]);
         let slice = Slice { author: 1, is_to_pass_on: false, first: 5, chunks };
         for message in [Message::Slice(slice), Message::Ping(7)] {
-            assert_eq!(frame_pieces(&message).concat(), frame(&message));
+            assert_eq!(frame_pieces(&message).collect::<Vec<_>>().concat(), frame(&message));
         }
     }
 }

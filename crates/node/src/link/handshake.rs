@@ -11,12 +11,15 @@ use headwater_format::{Claim, Domain, Hash, HeadId, Manifest, SecretKey, Signatu
 use headwater_head::Incarnation;
 use tokio::net::TcpStream;
 
-use super::secure::{LINK_VERSION, Securer, Stream, in_time};
+use super::secure::{Binding, LINK_VERSION, Securer, Stream, in_time};
 
 pub struct Session {
     pub stream: Stream,
     pub peer: usize,
     pub incarnation: Incarnation,
+    pub binding: Binding,
+    /// The first connection of the link, if this is its second.
+    pub joins: Option<Binding>,
 }
 
 /// Who this process is to its peers.
@@ -43,6 +46,7 @@ struct Introduction {
     from: u8,
     to: u8,
     incarnation: Incarnation,
+    joins: Option<Binding>,
 }
 
 impl Introduction {
@@ -75,15 +79,24 @@ impl Identity {
     }
 
     pub async fn dial(&self, socket: TcpStream, peer: usize) -> Result<Session> {
+        self.dial_joining(socket, peer, None).await
+    }
+
+    pub async fn dial_joining(
+        &self,
+        socket: TcpStream,
+        peer: usize,
+        joins: Option<Binding>,
+    ) -> Result<Session> {
         in_time(async {
             let mut secured = self.securer.dial(socket).await?;
             let binding = secured.binding;
-            secured.send(&self.hello(peer, &binding)).await?;
+            secured.send(&self.hello(peer, &binding, joins)).await?;
             let reply: Result<Hello, String> = secured.receive().await?;
             let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
-            let (from, incarnation) = self.check(hello, &binding)?;
+            let (from, Introduction { incarnation, .. }) = self.check(hello, &binding)?;
             ensure!(from == peer, "member {from} answered, not member {peer}");
-            Ok(Session { stream: secured.stream, peer, incarnation })
+            Ok(Session { stream: secured.stream, peer, incarnation, binding, joins })
         })
         .await
     }
@@ -92,25 +105,31 @@ impl Identity {
         in_time(async {
             let mut secured = self.securer.accept(socket).await?;
             let checked = self.check(secured.receive().await?, &secured.binding);
-            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &secured.binding));
+            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &secured.binding, None));
             secured.send(&reply.map_err(ToString::to_string)).await?;
-            let (peer, incarnation) = checked?;
-            Ok(Session { stream: secured.stream, peer, incarnation })
+            let (peer, Introduction { incarnation, joins, .. }) = checked?;
+            Ok(Session {
+                stream: secured.stream,
+                peer,
+                incarnation,
+                binding: secured.binding,
+                joins,
+            })
         })
         .await
     }
 
-    fn hello(&self, peer: usize, binding: &[u8; 32]) -> Hello {
+    fn hello(&self, peer: usize, binding: &Binding, joins: Option<Binding>) -> Hello {
         let (from, to) = (self.member as u8, peer as u8);
         let introduction =
-            Introduction { head: self.head, from, to, incarnation: self.incarnation };
+            Introduction { head: self.head, from, to, incarnation: self.incarnation, joins };
         Hello {
             signature: self.key.sign(Domain::Link, &introduction.digest(binding)),
             introduction,
         }
     }
 
-    fn check(&self, hello: Hello, binding: &[u8; 32]) -> Result<(usize, Incarnation)> {
+    fn check(&self, hello: Hello, binding: &[u8; 32]) -> Result<(usize, Introduction)> {
         let Hello { introduction, signature } = hello;
         let (from, to) = (usize::from(introduction.from), usize::from(introduction.to));
         let same_head = introduction.head == self.head;
@@ -121,7 +140,7 @@ impl Identity {
         ensure!(proven, "the signature is not by member {from}'s head key");
         let me = self.member;
         ensure!(to == me && from != me, "member {me} is at this address: check [peers]");
-        Ok((from, introduction.incarnation))
+        Ok((from, introduction))
     }
 }
 
@@ -132,7 +151,7 @@ mod tests {
     #[test]
     fn a_hello_is_useless_in_another_session() {
         let (sender, receiver) = (identity(0, 0, 0), identity(0, 1, 1));
-        assert!(receiver.check(sender.hello(1, &[1; 32]), &[1; 32]).is_ok());
-        assert!(receiver.check(sender.hello(1, &[1; 32]), &[2; 32]).is_err());
+        assert!(receiver.check(sender.hello(1, &[1; 32], None), &[1; 32]).is_ok());
+        assert!(receiver.check(sender.hello(1, &[1; 32], None), &[2; 32]).is_err());
     }
 }

@@ -1,16 +1,18 @@
 //! The peer port. Both members of a pair dial, and the lower one first.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 
+use super::ends::{Remote, Second};
 use super::handshake::{Identity, Session};
 use super::port::{Contact, Parties, Port, Proven, Turn};
-use super::pump::Remote;
+use super::secure::{Binding, Stream};
 use crate::driver::Inputs;
 
 /// One for each node of a group, and one for a node that is being moved.
@@ -24,7 +26,11 @@ pub struct Mesh {
     addresses: watch::Receiver<Addresses>,
 }
 
-struct OtherMembers(Identity);
+struct OtherMembers {
+    identity: Identity,
+    /// The links that peers have dialled, by their first connection, until they have a second.
+    joinable: Mutex<BTreeMap<(usize, Binding), oneshot::Sender<Stream>>>,
+}
 
 impl Mesh {
     pub fn new(listener: TcpListener, addresses: watch::Receiver<Addresses>) -> Self {
@@ -37,7 +43,11 @@ impl Mesh {
 
     /// See [`Port::start`].
     pub fn start(&self, identity: Identity, inputs: Inputs) -> JoinSet<()> {
-        self.port.start(OtherMembers(identity), &self.addresses, inputs)
+        self.port.start(
+            OtherMembers { identity, joinable: Mutex::default() },
+            &self.addresses,
+            inputs,
+        )
     }
 }
 
@@ -52,25 +62,42 @@ impl Parties for OtherMembers {
     const QUIET_FAILURES: u32 = 3;
 
     fn slots(&self) -> usize {
-        self.0.members() * MAX_ADDRESSES
+        self.identity.members() * MAX_ADDRESSES
     }
 
     fn contact(&self, addresses: &Addresses, slot: usize) -> Option<Contact<usize>> {
-        let (me, peer) = (self.0.member(), slot / MAX_ADDRESSES);
+        let (me, peer) = (self.identity.member(), slot / MAX_ADDRESSES);
         let address = addresses.get(&peer)?.get(slot % MAX_ADDRESSES)?.clone();
         let turn = if me < peer { Turn::First } else { Turn::Second };
         (peer != me).then_some(Contact { name: peer, address, turn })
     }
 
-    async fn accept(&self, socket: TcpStream) -> Result<Proven<usize>> {
-        self.0.accept(socket).await.map(proven)
+    async fn accept(&self, socket: TcpStream) -> Result<Option<Proven<usize>>> {
+        let session = self.identity.accept(socket).await?;
+        let mut joinable = self.joinable.lock().expect("a panic aborts the process");
+        joinable.retain(|_, link| !link.is_closed());
+        if let Some(first) = session.joins {
+            let link = joinable.remove(&(session.peer, first));
+            let _ = link.context("it brought bulk data for no link")?.send(session.stream);
+            return Ok(None);
+        }
+        let (link, second) = oneshot::channel();
+        joinable.insert((session.peer, session.binding), link);
+        Ok(Some(proven(session, Box::pin(async { Ok(second.await?) }))))
     }
 
-    async fn dial(&self, socket: TcpStream, peer: &usize) -> Result<Proven<usize>> {
-        self.0.dial(socket, *peer).await.map(proven)
+    async fn dial(&self, socket: TcpStream, &peer: &usize) -> Result<Proven<usize>> {
+        let (identity, at) = (self.identity.clone(), socket.peer_addr()?);
+        let session = identity.dial(socket, peer).await?;
+        let first = Some(session.binding);
+        let second = async move {
+            let socket = TcpStream::connect(at).await?;
+            Ok(Box::pin(identity.dial_joining(socket, peer, first)).await?.stream)
+        };
+        Ok(proven(session, Box::pin(second)))
     }
 }
 
-fn proven(Session { stream, peer, incarnation }: Session) -> Proven<usize> {
-    Proven { name: peer, remote: Remote::Peer { peer, incarnation }, stream }
+fn proven(Session { stream, peer, incarnation, .. }: Session, second: Second) -> Proven<usize> {
+    Proven { name: peer, remote: Remote::Peer { peer, incarnation }, stream, second: Some(second) }
 }

@@ -1,5 +1,9 @@
 //! Links to peers: encrypted, and authenticated by the manifest's head keys.
 
+mod direct;
+mod ends;
+#[cfg(test)]
+mod ends_tests;
 mod frame;
 mod handshake;
 mod mesh;
@@ -10,11 +14,13 @@ mod secure;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod wire;
 
-pub use frame::{frame, frame_pieces};
+pub use ends::{Link, Remote};
+pub use frame::frame;
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use peers::Peers;
 pub use port::{Contact, Parties, Port, Proven, Turn};
-pub use pump::{Outbox, Remote, SENT_BYTES};
 pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};
+pub use wire::{SENT_BYTES, describe};

@@ -2,6 +2,7 @@
 
 use headwater_group::Event;
 use headwater_head::Incarnation;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::{Identity, Mesh, connect};
@@ -10,16 +11,19 @@ use crate::driver::{Input, Inputs};
 pub struct Peers {
     mesh: Mesh,
     identity: Identity,
-    /// They dial and accept, and carry the links.
+    network: Handle,
+    /// They dial and accept, and keep the links.
     tasks: JoinSet<()>,
 }
 
 impl Peers {
+    /// Its tasks will run on the calling runtime.
     pub fn new(mesh: Mesh, identity: Identity) -> Self {
-        Self { mesh, identity, tasks: JoinSet::new() }
+        Self { mesh, identity, network: Handle::current(), tasks: JoinSet::new() }
     }
 
     pub fn start(&mut self, incarnation: Incarnation, inputs: &Inputs) {
+        let _network = self.network.enter();
         self.tasks = self.mesh.start(self.identity.as_incarnation(incarnation), inputs.clone());
     }
 
@@ -29,6 +33,7 @@ impl Peers {
 
     /// Reports if any of the peer's nodes shakes hands. The handshake has a time limit.
     pub fn probe(&mut self, peer: usize, incarnation: Incarnation, inputs: &Inputs) {
+        let _network = self.network.enter();
         while self.tasks.try_join_next().is_some() {}
         for address in self.mesh.addresses_of(peer) {
             let (identity, inputs) = (self.identity.as_incarnation(incarnation), inputs.clone());

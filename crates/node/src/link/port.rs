@@ -18,8 +18,9 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::pump::{self, Remote};
+use super::ends::{self, Remote, Second};
 use super::secure::{Stream, connect};
+use super::wire::describe;
 use crate::driver::Inputs;
 
 /// For strangers, and as many again for the addresses of known parties.
@@ -50,7 +51,11 @@ pub trait Parties: Send + Sync + 'static {
     /// Each has its own task, so that a frozen node delays no other.
     fn slots(&self) -> usize;
     fn contact(&self, book: &Self::Book, slot: usize) -> Option<Contact<Self::Name>>;
-    fn accept(&self, socket: TcpStream) -> impl Future<Output = Result<Proven<Self::Name>>> + Send;
+    /// None if the connection has joined a link that exists.
+    fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> impl Future<Output = Result<Option<Proven<Self::Name>>>> + Send;
     fn dial(
         &self,
         socket: TcpStream,
@@ -78,6 +83,8 @@ pub struct Proven<Name> {
     pub name: Name,
     pub remote: Remote,
     pub stream: Stream,
+    /// For a peer's bulk data.
+    pub second: Option<Second>,
 }
 
 type Arrival = (TcpStream, SocketAddr);
@@ -179,13 +186,13 @@ impl<P: Parties> Links<P> {
         self: &Arc<Self>,
         link: LinkId,
         from: SocketAddr,
-        Proven { name, remote, stream }: Proven<P::Name>,
+        Proven { name, remote, stream, second }: Proven<P::Name>,
     ) -> impl Future<Output = ()> + use<P> {
         self.doorway.expect(&name.to_string(), from.ip());
         self.counts.send_modify(|counts| *counts.entry(name.clone()).or_default() += 1);
         let links = self.clone();
         Box::pin(async move {
-            pump::run(link, stream, remote, &links.inputs).await;
+            ends::keep(link, remote, stream, second, &links.inputs).await;
             links.counts.send_modify(|counts| *counts.entry(name).or_default() -= 1);
         })
     }
@@ -198,8 +205,9 @@ impl<P: Parties> Links<P> {
             let (links, link) = (self.clone(), self.new_link_id());
             tasks.spawn(async move {
                 match visit.run(Box::pin(links.parties.accept(socket))).await {
-                    Some(Ok(proven)) => links.run_link(link, from, proven).await,
-                    Some(Err(error)) => links.log_refusal(from, &pump::describe(&error)),
+                    Some(Ok(Some(proven))) => links.run_link(link, from, proven).await,
+                    Some(Ok(None)) => {}
+                    Some(Err(error)) => links.log_refusal(from, &describe(&error)),
                     None => links.log_refusal(from, "too many handshakes are under way"),
                 }
             });
@@ -277,7 +285,7 @@ impl<P: Parties> Links<P> {
                 continue;
             }
             failures = failures.saturating_add(1);
-            if let Some(why) = failure.map(|error| pump::describe(&error))
+            if let Some(why) = failure.map(|error| describe(&error))
                 && failures > P::QUIET_FAILURES
                 && why != logged
             {

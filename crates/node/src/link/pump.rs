@@ -1,162 +1,196 @@
-//! Moves messages over one link, in both directions.
+//! A connection that a task serves, so that its bytes cost the driver's thread nothing: a peer's
+//! bulk data, or all that passes between two nodes of a group.
 
-use std::io::IoSlice;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use headwater_format::decode;
-use headwater_head::{Event, Incarnation, LinkId, MAX_MESSAGE_BYTES, Message};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use headwater_format::{decode, encoded_len};
+use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::timeout;
 
-use super::frame::read_length;
+use super::frame::{EMPTY_FRAME, frame_pieces};
 use super::secure::Stream;
+use super::wire::{Wire, weight};
 use crate::driver::{Input, Inputs};
 
 /// A peer further behind than this loses its link, and catches up over the next one.
 /// Broadcasts share their bytes, so this is about the bound for all links together.
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Received, and not yet taken by the core. One larger message may wait alone.
 const MAX_UNREAD_BYTES: usize = 4 << 20;
-/// Counted for each frame on top of its length, for its allocation and its place in the queue.
-const FRAME_OVERHEAD_BYTES: usize = 128;
-/// How much is encrypted ahead of the socket, and so the most that one system call writes.
-const WRITE_BUFFER_BYTES: usize = 256 * 1024;
-const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(250);
-const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
-
 /// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
 const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
+const BATCHES_PER_WRITE: usize = 64;
+const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(250);
+/// The core's pings do not pass over a connection for bulk data, so it shows its own life.
+const IDLE_GAP: Duration = Duration::from_secs(3);
+/// Counting gaps, not time, keeps a member that was itself paused from dropping good links.
+const SILENT_GAPS: u32 = 4;
 
-/// What this process has written to its links, before encryption.
-pub static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
-
-/// Who is at the other end.
-#[derive(Clone)]
-pub enum Remote {
-    Peer {
-        peer: usize,
-        incarnation: Incarnation,
-    },
-    /// Another node of this member's group.
-    Mate {
-        node: String,
-    },
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cargo {
+    Bulk,
+    Group,
 }
 
-impl Remote {
-    pub fn peer(&self) -> Option<usize> {
-        if let Self::Peer { peer, .. } = self { Some(*peer) } else { None }
-    }
+pub enum Outgoing {
+    Frame(Bytes),
+    /// The task encodes it.
+    Bulk(Arc<Message>),
+}
 
-    pub fn node(&self) -> Option<&str> {
-        if let Self::Mate { node } = self { Some(node) } else { None }
+impl Outgoing {
+    fn weight(&self) -> usize {
+        weight(match self {
+            Self::Frame(frame) => frame.len(),
+            Self::Bulk(message) => encoded_len(&**message),
+        })
     }
 }
 
-/// The driver's end of a link. Dropping it closes the link, once what was sent has left.
-pub struct Outbox {
-    pub remote: Remote,
-    staged: Vec<Bytes>,
-    batches: mpsc::UnboundedSender<Vec<Bytes>>,
+/// With its weight.
+type Batch = (Vec<Outgoing>, usize);
+
+/// The driver's end. Dropping it closes the connection, once what was sent has left.
+pub struct Feed {
+    staged: Vec<Outgoing>,
+    batches: mpsc::UnboundedSender<Batch>,
     queued_bytes: Arc<AtomicUsize>,
     is_paused: watch::Sender<bool>,
-    _open: oneshot::Sender<()>,
 }
 
-impl Outbox {
+/// The task's end.
+pub struct Pump {
+    link: LinkId,
+    cargo: Cargo,
+    batches: mpsc::UnboundedReceiver<Batch>,
+    queued_bytes: Arc<AtomicUsize>,
+    pauses: watch::Receiver<bool>,
+}
+
+pub fn pump(link: LinkId, cargo: Cargo) -> (Feed, Pump) {
+    let ((sender, batches), (is_paused, pauses)) =
+        (mpsc::unbounded_channel(), watch::channel(false));
+    let pump = Pump { link, cargo, batches, queued_bytes: Arc::default(), pauses };
+    let queued_bytes = pump.queued_bytes.clone();
+    (Feed { staged: Vec::new(), batches: sender, queued_bytes, is_paused }, pump)
+}
+
+impl Feed {
     /// TCP then slows the peer down.
     pub fn pause_reading(&self, is_paused: bool) {
         self.is_paused.send_replace(is_paused);
     }
 
-    pub fn stage(&mut self, frame: Bytes) {
-        self.staged.push(frame);
+    pub fn stage(&mut self, outgoing: Outgoing) {
+        self.staged.push(outgoing);
     }
 
-    /// Sends all staged frames in one write. False if the peer is too far behind.
+    /// Hands over all that is staged, for one write. False if the other end is too far behind.
     pub fn flush(&mut self) -> bool {
         if self.staged.is_empty() {
             return true;
         }
-        let fits = self.queued_bytes.fetch_add(weight(&self.staged), Relaxed) <= MAX_QUEUED_BYTES;
+        let weight = self.staged.iter().map(Outgoing::weight).sum();
+        let fits = self.queued_bytes.fetch_add(weight, Relaxed) <= MAX_QUEUED_BYTES;
         if fits {
             // If the link has just failed, the driver is about to hear of it.
-            let _ = self.batches.send(std::mem::take(&mut self.staged));
+            let _ = self.batches.send((std::mem::take(&mut self.staged), weight));
         }
         fits
     }
 }
 
-fn weight(frames: &[Bytes]) -> usize {
-    frames.iter().map(|frame| frame.len() + FRAME_OVERHEAD_BYTES).sum()
-}
+/// Reading and writing take turns within one task, so the lock is never contended.
+struct Shared(Mutex<Wire>);
 
-/// Hands the link to the driver, and runs until either end closes it.
-pub async fn run(link: LinkId, mut stream: Stream, remote: Remote, inputs: &Inputs) {
-    let is_peer = remote.peer().is_some();
-    let buffer_limit = Some(WRITE_BUFFER_BYTES);
-    match &mut stream {
-        Stream::Client(tls) => tls.get_mut().1.set_buffer_limit(buffer_limit),
-        Stream::Server(tls) => tls.get_mut().1.set_buffer_limit(buffer_limit),
+impl Shared {
+    fn with<T>(&self, step: impl FnOnce(&mut Wire) -> T) -> T {
+        step(&mut self.0.lock().expect("a panic aborts the process"))
     }
-    let (batches, outgoing) = mpsc::unbounded_channel();
-    let (_open, dropped) = oneshot::channel();
-    let queued = Arc::new(AtomicUsize::new(0));
-    let (is_paused, pauses) = watch::channel(false);
-    let (staged, queued_bytes) = (Vec::new(), queued.clone());
-    let outbox = Outbox { remote, staged, batches, queued_bytes, is_paused, _open };
-    if inputs.send(Input::LinkUp { link, outbox }).await.is_err() {
-        return;
-    }
-    let (reader, writer) = tokio::io::split(stream);
-    let given_up = async {
-        let _ = dropped.await;
-        tokio::time::sleep(FLUSH_PATIENCE).await;
-    };
-    let result = tokio::select! {
-        biased;
-        result = write(writer, outgoing, &queued) => result,
-        result = read(reader, link, is_peer, pauses, inputs) => result,
-        () = given_up => Ok(()),
-    };
-    if let Err(error) = result {
-        let _ = inputs.send(Input::LinkDown { link, why: describe(&error) }).await;
+
+    async fn drive<T>(&self, step: fn(&mut Wire, &mut Context) -> Poll<T>) -> T {
+        poll_fn(|cx| self.with(|wire| step(wire, cx))).await
     }
 }
 
-pub fn describe(error: &anyhow::Error) -> String {
-    match error.downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
-        Some(std::io::ErrorKind::UnexpectedEof) => "it closed the connection".into(),
-        _ => format!("{error:#}"),
+impl Pump {
+    /// Runs until the connection fails, or its feed is dropped and all is sent.
+    pub async fn run(mut self, stream: Stream, inputs: &Inputs) -> Result<()> {
+        let (link, cargo, pauses) = (self.link, self.cargo, self.pauses.clone());
+        let limit = if cargo == Cargo::Bulk { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
+        let wire = Shared(Mutex::new(Wire::new(stream, limit)));
+        tokio::select! {
+            biased;
+            result = self.write(&wire) => result,
+            result = read(&wire, link, cargo, pauses, inputs) => result,
+        }
+    }
+
+    async fn write(&mut self, wire: &Shared) -> Result<()> {
+        let mut batches = Vec::new();
+        loop {
+            let next = self.batches.recv_many(&mut batches, BATCHES_PER_WRITE);
+            let count = match self.cargo {
+                Cargo::Bulk => timeout(IDLE_GAP, next).await.ok(),
+                Cargo::Group => Some(next.await),
+            };
+            match count {
+                Some(0) => return wire.drive(Wire::poll_close).await,
+                Some(_) => {}
+                None => wire.with(|wire| wire.push(EMPTY_FRAME)),
+            }
+            let weight = batches.iter().map(|(_, weight)| weight).sum();
+            for outgoing in batches.drain(..).flat_map(|(batch, _)| batch) {
+                wire.with(|wire| match outgoing {
+                    Outgoing::Frame(frame) => wire.push(frame),
+                    Outgoing::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
+                });
+            }
+            wire.drive(Wire::poll_flush).await?;
+            self.queued_bytes.fetch_sub(weight, Relaxed);
+        }
     }
 }
 
 async fn read(
-    mut reader: impl AsyncRead + Unpin,
+    wire: &Shared,
     link: LinkId,
-    is_peer: bool,
+    cargo: Cargo,
     mut pauses: watch::Receiver<bool>,
     inputs: &Inputs,
 ) -> Result<()> {
-    let limit = if is_peer { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
     let room = Arc::new(Semaphore::new(MAX_UNREAD_BYTES));
     loop {
+        let length = hear(wire, cargo, Wire::poll_length).await?;
         // An error means that the link is being closed.
         let _ = pauses.wait_for(|is_paused| !is_paused).await;
-        let length = read_length(&mut reader, limit).await?;
-        let room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
-        let bytes = read_slowly(&mut reader, length, link, inputs).await?;
-        let input = match is_peer {
-            true => Input::Message {
-                link,
-                message: Message::decode_shared(&bytes.into())?,
-                _room: room,
-            },
-            false => Input::FromMate { link, message: decode(&bytes)?, _room: room },
+        let _room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
+        let mut told = None;
+        let bytes = loop {
+            if let Some(bytes) = hear(wire, cargo, Wire::poll_frame).await? {
+                break bytes;
+            }
+            // On a slow link one message can take longer than a member waits for a sign of life.
+            if told.get_or_insert_with(Instant::now).elapsed() >= SIGN_OF_LIFE_GAP {
+                told = None;
+                let _ = inputs.send(Event::Receiving { link }.into()).await;
+            }
+        };
+        let input = match cargo {
+            Cargo::Group => Input::FromMate { link, message: decode(&bytes)?, _room },
+            Cargo::Bulk if bytes.is_empty() => continue,
+            Cargo::Bulk => {
+                let message = Message::decode_shared(&bytes)?;
+                ensure!(message.is_bulk(), "it sent a message out of order, among bulk data");
+                Input::Bulk { link, message, _room }
+            }
         };
         if inputs.send(input).await.is_err() {
             return Ok(());
@@ -164,49 +198,18 @@ async fn read(
     }
 }
 
-/// On a slow link one message can take longer than a member waits for a sign of life.
-async fn read_slowly(
-    reader: &mut (impl AsyncRead + Unpin),
-    length: usize,
-    link: LinkId,
-    inputs: &Inputs,
-) -> Result<Vec<u8>> {
-    let (mut bytes, mut told) = (Vec::with_capacity(length), None);
-    loop {
-        let rest = (length - bytes.len()) as u64;
-        let read = (&mut *reader).take(rest).read_buf(&mut bytes).await?;
-        if bytes.len() == length {
-            return Ok(bytes);
-        }
-        ensure!(read > 0, "it closed the connection");
-        if told.get_or_insert_with(Instant::now).elapsed() >= SIGN_OF_LIFE_GAP {
-            told = None;
-            let _ = inputs.send(Event::Receiving { link }.into()).await;
+async fn hear<T>(
+    wire: &Shared,
+    cargo: Cargo,
+    step: fn(&mut Wire, &mut Context) -> Poll<Result<T>>,
+) -> Result<T> {
+    if cargo == Cargo::Group {
+        return wire.drive(step).await;
+    }
+    for _ in 0..SILENT_GAPS {
+        if let Ok(heard) = timeout(IDLE_GAP, wire.drive(step)).await {
+            return heard;
         }
     }
-}
-
-async fn write(
-    mut writer: impl AsyncWrite + Unpin,
-    mut outgoing: mpsc::UnboundedReceiver<Vec<Bytes>>,
-    queued_bytes: &AtomicUsize,
-) -> Result<()> {
-    while let Some(mut frames) = outgoing.recv().await {
-        while frames.len() < 64
-            && let Ok(more) = outgoing.try_recv()
-        {
-            frames.extend(more);
-        }
-        let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame)).collect();
-        let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            let written = writer.write_vectored(rest).await?;
-            ensure!(written > 0, "it closed the connection");
-            SENT_BYTES.fetch_add(written as u64, Relaxed);
-            IoSlice::advance_slices(&mut rest, written);
-        }
-        writer.flush().await?;
-        queued_bytes.fetch_sub(weight(&frames), Relaxed);
-    }
-    Ok(writer.shutdown().await?)
+    bail!("its connection for bulk data has gone silent")
 }

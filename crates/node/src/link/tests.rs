@@ -3,13 +3,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION};
-use headwater_head::{Incarnation, Message};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use headwater_head::Incarnation;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 
+use super::ends_tests::{hear, next_link};
 use super::handshake::Session;
-use super::{Addresses, Identity, MAGIC, Mesh, Outbox, Remote, Stream, frame, pump};
+use super::{Addresses, Identity, MAGIC, Mesh};
 use crate::driver::Input;
 use crate::group::{MateIdentity, link_to_mates};
 
@@ -37,7 +38,7 @@ async fn sockets() -> (TcpStream, TcpStream) {
     (near, listener.accept().await.unwrap().0)
 }
 
-async fn meet(dialler: Identity, listener: Identity) -> (Result<Session>, Result<Session>) {
+pub async fn meet(dialler: Identity, listener: Identity) -> (Result<Session>, Result<Session>) {
     let (near, far) = sockets().await;
     tokio::join!(dialler.dial(near, 1), listener.accept(far))
 }
@@ -73,63 +74,6 @@ async fn a_listener_without_the_key_is_refused() {
     assert!(complaint(near).contains("not by member 1's head key"));
 }
 
-/// A running link as its driver sees it, and the peer's end as a bare stream.
-async fn link() -> (Outbox, mpsc::Receiver<Input>, Stream) {
-    let (near, far) = meet(identity(0, 0, 0), identity(0, 1, 1)).await;
-    let (inputs, mut queue) = mpsc::channel(4);
-    let Session { stream, peer, incarnation } = near.unwrap();
-    tokio::spawn(
-        async move { pump::run(1, stream, Remote::Peer { peer, incarnation }, &inputs).await },
-    );
-    let Some(Input::LinkUp { outbox, .. }) = queue.recv().await else { panic!("no link") };
-    (outbox, queue, far.unwrap().stream)
-}
-
-#[tokio::test]
-async fn a_members_bad_frame_ends_its_link_after_the_good_ones() {
-    let (too_long, undecodable) = (u32::MAX.to_le_bytes().to_vec(), frame(&[0xff_u8; 9]).to_vec());
-    for (bad, complaint) in [(too_long, "the limit is"), (undecodable, "malformed bytes")] {
-        let (_outbox, mut queue, mut peer) = link().await;
-        peer.write_all(&[frame(&Message::Ping(7)).to_vec(), bad].concat()).await.unwrap();
-        let (first, second) = (queue.recv().await, queue.recv().await);
-        assert!(matches!(first, Some(Input::Message { message: Message::Ping(7), .. })));
-        assert!(matches!(second, Some(Input::LinkDown { why, .. }) if why.contains(complaint)));
-    }
-}
-
-#[tokio::test]
-async fn all_that_was_sent_arrives_in_order_and_then_the_link_closes() {
-    let (mut outbox, _queue, mut peer) = link().await;
-    let frames: Vec<_> = (0..200).map(|n| frame(&vec![n as u8; n * n])).collect();
-    for batch in frames.chunks(7) {
-        batch.iter().for_each(|frame| outbox.stage(frame.clone()));
-        assert!(outbox.flush());
-    }
-    let mut received = vec![0; frames.concat().len()];
-    peer.read_exact(&mut received).await.unwrap();
-    assert!(received == frames.concat());
-
-    outbox.stage(frames[1].clone());
-    outbox.flush();
-    drop(outbox);
-    received.clear();
-    peer.read_to_end(&mut received).await.unwrap();
-    assert_eq!(received, frames[1]);
-}
-
-#[tokio::test]
-async fn a_peer_that_does_not_read_overflows_its_queue_and_is_let_go() {
-    let (mut outbox, mut queue, _peer) = link().await;
-    let mebibyte = frame(&vec![0_u8; 1 << 20]);
-    let mut sends = (0..1000).map(|_| {
-        outbox.stage(mebibyte.clone());
-        outbox.flush()
-    });
-    assert!(sends.any(|fits| !fits));
-    drop(outbox);
-    assert!(queue.recv().await.is_none());
-}
-
 #[tokio::test]
 async fn a_mesh_finds_the_live_address_of_a_peer_and_can_start_again() {
     let bind = async || {
@@ -149,14 +93,13 @@ async fn a_mesh_finds_the_live_address_of_a_peer_and_can_start_again() {
         let mut caller = TcpStream::connect(&live_at).await.unwrap();
         assert_eq!(caller.read(&mut [0]).await.unwrap(), 0, "a stopped mesh hangs up");
         let mut started = far.start(identity(0, 1, 1), far_inputs.clone());
-        let Some(Input::LinkUp { link, outbox: _far, .. }) = far_queue.recv().await else {
-            panic!("no link")
-        };
+        let (link, mut far_end) = next_link(&mut far_queue).await;
         assert!(link > std::mem::replace(&mut last_link, link));
-        let near_end = near_queue.recv().await;
-        assert!(matches!(near_end, Some(Input::LinkUp { .. })));
+        let (_, mut near_end) = next_link(&mut near_queue).await;
         started.shutdown().await;
-        assert!(matches!(near_queue.recv().await, Some(Input::LinkDown { .. })));
+        assert!(hear(&mut far_end, 1).await.1.unwrap().contains("fallen silent"));
+        drop(far_end);
+        assert!(hear(&mut near_end, 1).await.1.is_some());
     }
 }
 
