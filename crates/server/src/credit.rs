@@ -19,7 +19,9 @@ const WITNESS_BYTES: usize = 32 + 64;
 const MOST: u64 = 600_000;
 /// What a token has without earning it: a full frame of usual transfers.
 const FREE: u64 = 25_000;
-/// Refills up to [`FREE`], each second.
+/// All that a token gets back unearned once it has lost that much, or it could send bursts of junk.
+const FREE_AFTER_LOSSES: u64 = 1_000;
+/// Refills up to what is free, each second.
 const TRICKLE: u64 = 6_000;
 /// Earned credit fades with this time constant, so that none is hoarded for one burst of junk.
 const FADING: Duration = Duration::from_secs(10);
@@ -49,7 +51,7 @@ pub fn cost(transfer: &[u8]) -> u64 {
     let most_witnesses = (inputs + 1).min(transfer.len() / WITNESS_BYTES);
     let witnesses = (1..=most_witnesses).rev().find(is_count).unwrap_or(1);
     let cost = (inputs + transfer.len() / BYTES_PER_COST) as u64 + WITNESS_COST * witnesses as u64;
-    cost.min(FREE)
+    cost.min(FREE_AFTER_LOSSES)
 }
 
 pub struct Credit {
@@ -65,6 +67,8 @@ struct Account {
     updated: Instant,
     /// Rises with bad signatures, and falls with saved transfers.
     forgery_weight: u64,
+    /// The cost of failures, less the interest earned since. At most [`FREE`].
+    lost: u64,
     /// The last time that it could not pay for all.
     short_at: Option<Instant>,
     /// The first and the last new save of this shortage.
@@ -80,6 +84,7 @@ pub struct Repayment {
     interest: u64,
     /// The cost of transfers that were saved before they came.
     resent: u64,
+    lost: u64,
     saved: u64,
     forged: u64,
 }
@@ -95,13 +100,17 @@ impl Repayment {
                 self.interest += cost / 2;
                 self.saved += 1;
             }
-            Answer::Refused(Refusal::Invalid(Invalid::BadWitness)) => self.forged += 1,
+            Answer::Refused(Refusal::Invalid(Invalid::BadWitness)) => {
+                self.forged += 1;
+                self.lost += cost;
+            }
             // The member's own state is no fault of the token's.
             Answer::Refused(
                 Refusal::Busy | Refusal::Stalled | Refusal::CatchingUp | Refusal::Closing,
             )
             | Answer::Rejected(Rejection::Settled) => self.refund += cost,
-            _ => {}
+            Answer::Pending => {}
+            _ => self.lost += cost,
         }
     }
 }
@@ -113,6 +122,7 @@ impl Credit {
             for_resends: MOST_FOR_RESENDS,
             updated: Instant::now(),
             forgery_weight: 0,
+            lost: 0,
             short_at: None,
             earning: None,
             unpaid: 0,
@@ -137,10 +147,11 @@ impl Credit {
         }
     }
 
-    pub fn repay(&self, Repayment { refund, interest, resent, saved, forged }: Repayment) {
+    pub fn repay(&self, Repayment { refund, interest, resent, lost, saved, forged }: Repayment) {
         let mut account = self.account();
         let forgiven = resent.min(account.for_resends);
         account.for_resends = MOST_FOR_RESENDS.min(account.for_resends - forgiven + interest);
+        account.lost = (account.lost + lost + resent - forgiven).saturating_sub(interest).min(FREE);
         let undue = refund.min(account.unpaid);
         account.unpaid -= undue;
         if saved > 0 {
@@ -203,7 +214,10 @@ impl Account {
             Some(earned) => {
                 FREE + (earned as f64 * (-passed.div_duration_f64(FADING)).exp()) as u64
             }
-            None => FREE.min(self.balance + (passed.as_secs_f64() * TRICKLE as f64) as u64),
+            None => {
+                let free = FREE_AFTER_LOSSES.max(FREE - self.lost).max(self.balance);
+                free.min(self.balance + (passed.as_secs_f64() * TRICKLE as f64) as u64)
+            }
         };
     }
 }
@@ -271,6 +285,14 @@ mod tests {
         assert!(began.elapsed() >= PATIENCE);
         answer(10_000, Answer::Refused(Refusal::Busy));
         assert!(credit.account().balance < USUAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_gives_a_token_that_fails_no_second_burst() {
+        let credit = Credit::new();
+        passed(&credit, 1, MISSING).await;
+        tokio::time::sleep(FADING).await;
+        assert!(credit.pay(&[USUAL; 10_000]).await < 200);
     }
 
     #[tokio::test(start_paused = true)]

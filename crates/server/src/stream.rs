@@ -11,8 +11,8 @@ use bytes::Bytes;
 use futures_util::SinkExt;
 use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use headwater_api::{
-    ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, Outcome, RetryAfter, ServerFrame,
-    Snapshots,
+    ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, MAX_FRAME_TRANSFERS, Outcome,
+    RetryAfter, ServerFrame, Snapshots,
 };
 use headwater_format::{Answer, Refusal, encode};
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ use crate::problem::{Problem, Result};
 use crate::submit::{self, Answers, Submitter, Unanswered};
 
 const FRAME_SNAPSHOTS: usize = 64;
+const JOINED_BYTES: usize = 128 * 1024;
 /// Before a follower looks again for something that the member could not give yet.
 const FOLLOW_RETRY: Duration = Duration::from_millis(200);
 /// For what is over its token's rate, which is no reason to put other tokens off.
@@ -34,12 +35,15 @@ const OVER_RATE_RETRY: Duration = Duration::from_millis(200);
 /// The connection is over.
 struct Ended;
 
+type Received = Option<std::result::Result<Message, axum::Error>>;
 type Step = std::result::Result<(), Ended>;
 
 struct Stream {
     app: Arc<App>,
     grant: Arc<Grant>,
     socket: WebSocket,
+    /// What came after frames that were joined, and could not join them.
+    read_ahead: Option<Received>,
     /// Whether the client asked for [`RetryAfter`] frames.
     takes_advice: bool,
     submitter: Submitter,
@@ -63,8 +67,17 @@ pub async fn converse(
     let (snapshots, followed) = mpsc::channel(1);
     let (submitting, follower) = (Fuse::terminated(), JoinSet::new());
     let snapshots = Some(snapshots);
-    let stream =
-        Stream { app, grant, socket, takes_advice, submitter, submitting, snapshots, follower };
+    let stream = Stream {
+        app,
+        grant,
+        socket,
+        read_ahead: None,
+        takes_advice,
+        submitter,
+        submitting,
+        snapshots,
+        follower,
+    };
     tokio::select! { _ = stream.run(&mut unanswered, followed) => {}, _ = cut_off => {} }
     tokio::spawn(unanswered.settle());
 }
@@ -80,7 +93,7 @@ impl Stream {
                 Some(answers) = open.next() => self.answer(answers).await?,
                 // It fails only when the node stops, which the last branch sees.
                 _ = &mut self.submitting, if is_submitting => {}
-                message = self.socket.recv(), if !is_submitting && open.len() < most_open => {
+                message = receive(&mut self.socket, &mut self.read_ahead), if !is_submitting && open.len() < most_open => {
                     self.take(message, open).await?;
                 }
                 Some(message) = followed.recv() => self.send(message).await?,
@@ -105,11 +118,7 @@ impl Stream {
         Ok(())
     }
 
-    async fn take(
-        &mut self,
-        message: Option<std::result::Result<Message, axum::Error>>,
-        open: &mut Unanswered,
-    ) -> Step {
+    async fn take(&mut self, message: Received, open: &mut Unanswered) -> Step {
         let frame = match message.ok_or(Ended)? {
             Ok(Message::Binary(frame)) => ClientFrame::decode(frame).map_err(Problem),
             Ok(Message::Text(_)) => Err(Problem::bad_request("send binary frames, not text")),
@@ -138,6 +147,7 @@ impl Stream {
         open: &mut Unanswered,
     ) -> Result<Answers> {
         self.grant.require(Scope::Pay)?;
+        self.join_arrived(&mut transfers, open.len());
         let too_many = transfers.split_off(self.grant.allow_transfers(transfers.len()));
         self.submitting = self.submitter.clone().submit(open.list(transfers)).boxed().fuse();
         let busy = Answer::Refused(Refusal::Busy);
@@ -145,6 +155,25 @@ impl Stream {
             self.app.metrics.record([(Outcome::Refused, Instant::now(), too_many.len() as u32)]);
         }
         Ok(too_many.into_iter().map(|(tag, _)| (tag, busy)).collect())
+    }
+
+    /// Adds the transfers of frames that have arrived too, as a frame costs more than a transfer.
+    fn join_arrived(&mut self, transfers: &mut Vec<(u64, Bytes)>, open: usize) {
+        let (most_open, mut bytes) = (self.app.limits.stream_transfers.get() as usize, 0);
+        while bytes < JOINED_BYTES
+            && transfers.len() < MAX_FRAME_TRANSFERS.min(most_open.saturating_sub(open))
+            && let Some(message) = self.socket.recv().now_or_never()
+        {
+            if let Some(Ok(Message::Binary(frame))) = &message
+                && let Ok(ClientFrame::Submit(more)) = ClientFrame::decode(frame.clone())
+            {
+                bytes += frame.len();
+                transfers.extend(more);
+            } else {
+                self.read_ahead = Some(message);
+                return;
+            }
+        }
     }
 
     async fn answer(&mut self, answers: Answers) -> Step {
@@ -185,6 +214,14 @@ impl Stream {
     async fn end(&mut self, problem: Problem) -> Step {
         self.send(error_frame(problem)).await?;
         self.send(Message::Close(None)).await.and(Err(Ended))
+    }
+}
+
+/// Cancel-safe.
+async fn receive(socket: &mut WebSocket, read_ahead: &mut Option<Received>) -> Received {
+    match read_ahead.take() {
+        Some(message) => message,
+        None => socket.recv().await,
     }
 }
 

@@ -32,6 +32,19 @@ async fn a_stream_keeps_order_and_tags_and_bounds_what_is_open() {
 }
 
 #[tokio::test]
+async fn frames_that_arrive_together_go_on_together_also_if_the_client_then_leaves() {
+    let mut rig = Rig::start(|_| {}).await;
+    let (mut sender, receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    // The server shares this thread, so it reads nothing until the test waits.
+    for transfer in [b"a", b"b", b"c"] {
+        sender.submit(&[(0, transfer)]).await.unwrap();
+    }
+    drop((sender, receiver));
+    let taken: Vec<_> = rig.submission().await.0.into_iter().map(|(_, bytes)| bytes).collect();
+    assert_eq!(taken, [&b"a"[..], b"b", b"c"]);
+}
+
+#[tokio::test]
 async fn an_oversized_transfer_harms_no_other() {
     let mut rig = Rig::start(|_| {}).await;
     let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
