@@ -12,6 +12,7 @@ use crate::consensus::{Position, RaftMessage};
 use crate::content::{Batch, Reach};
 use crate::health::Health;
 use crate::notice::Notice;
+use crate::pulse::{Beat, Lead};
 use crate::roster::Roster;
 use crate::start::Standing;
 
@@ -36,6 +37,11 @@ pub enum Event {
     Message {
         link: LinkId,
         message: Message,
+    },
+    /// What that link's [`Pulse`](crate::Pulse) hears has changed.
+    Pulse {
+        link: LinkId,
+        beat: Option<Beat>,
     },
     /// The operator's list of nodes has changed.
     Listed(BTreeSet<String>),
@@ -62,6 +68,8 @@ pub enum Effect {
     Speak(Incarnation),
     /// Close all links to peers, and make no more.
     FallSilent,
+    /// What each [`Pulse`](crate::Pulse) is to be given from now on.
+    Beat(Option<Lead>),
     Notice(Notice),
     /// Shake hands with this peer as this incarnation, and hang up.
     Probe {

@@ -43,6 +43,7 @@ mod report;
 mod member;
 
 pub use config::{Config, LinkId, Now, Tuning};
+pub use executor::STUCK_US;
 pub use headwater_api::{
     Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed, Standing,
     Status,

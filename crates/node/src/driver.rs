@@ -54,6 +54,7 @@ pub struct Outlets {
     pub queries: watch::Sender<Option<ViewQuery>>,
     pub offers: broadcast::Sender<Arc<Transfer>>,
     pub to_tower: watch::Sender<Arc<Contact>>,
+    pub lead: watch::Sender<Option<group::Lead>>,
 }
 
 pub struct Driver {

@@ -20,7 +20,7 @@ use tracing::{info, warn};
 
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
-use crate::group::{MateIdentity, Nodes, link_to_mates};
+use crate::group::{Beats, MateIdentity, Nodes, link_to_mates};
 use crate::history::{Bucket, use_bucket};
 use crate::link::{Addresses, Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
@@ -115,6 +115,7 @@ async fn start(
         tuning: Tuning::default(),
     };
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
+    let lead = watch::Sender::new(None);
     let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
@@ -122,7 +123,8 @@ async fn start(
         }
         Some((group, listener)) => {
             let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
-            let links = link_to_mates(identity, listener, nodes, inputs.clone());
+            let beats = Beats::start(lead.subscribe())?;
+            let links = link_to_mates(identity, listener, beats, nodes, inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
             let replica = Replica::new(group, core_config, stored.summary, &stored.archive, now);
@@ -144,6 +146,7 @@ async fn start(
         queries: watch::Sender::new(None),
         offers: start_offering(&ledger),
         to_tower: watch::Sender::default(),
+        lead,
     };
     let queries = outlets.queries.subscribe();
     let lease_file = LeaseFile::open(&config.data, least);

@@ -61,6 +61,13 @@ impl Network {
         self.sockets.get(&link).map(|&(index, side)| self.connections[index][side].made_us)
     }
 
+    /// The node that would get what is sent on a link now, and what it calls that link.
+    pub fn far_end(&self, link: LinkId) -> Option<(usize, LinkId)> {
+        let &(index, side) = self.sockets.get(&link)?;
+        let (near, far) = (&self.connections[index][side], &self.connections[index][1 - side]);
+        Some((far.node, far.link?)).filter(|_| !self.cuts.contains(&(near.node, far.node)))
+    }
+
     /// The node at the far end of a link that is still open here.
     pub fn peer_on(&self, link: LinkId) -> Option<usize> {
         self.sockets.get(&link).map(|socket| self.far_node(*socket))

@@ -11,6 +11,7 @@ use headwater_store::{Archive, FakeDisk, Log, Record};
 
 use crate::Verdict;
 use crate::dice::Dice;
+use crate::group::Beats;
 use crate::network::{Packet, Socket};
 use crate::world::World;
 
@@ -30,6 +31,7 @@ pub(crate) enum Task {
     KeepHistory,
     Dial,
     CallTower,
+    Beat,
 }
 
 pub(crate) struct Process {
@@ -41,6 +43,7 @@ pub(crate) struct Process {
     /// The member and the node at the far end of each.
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub will_dial: bool,
+    pub beats: Beats,
     /// The long poll that waits at the ledger, and when it was sent.
     pub poll: Option<(ViewQuery, Now)>,
     pub last_tip: Option<BlockRef>,
@@ -244,6 +247,7 @@ impl World {
             incarnation: this.listed.is_none().then_some(incarnation),
             links: BTreeMap::new(),
             will_dial: true,
+            beats: Beats::default(),
             poll: None,
             last_tip: None,
             for_tower: Arc::default(),
@@ -256,7 +260,8 @@ impl World {
             announced: None,
             backlog: Vec::new(),
         });
-        for task in [Task::Poll, Task::Dial, Task::CallTower] {
+        let beat = this.listed.map(|_| Task::Beat);
+        for task in [Task::Poll, Task::Dial, Task::CallTower].into_iter().chain(beat) {
             let delay_us = self.dice.up_to(self.setup.hiccup_us);
             self.schedule(node, delay_us, task);
         }
@@ -303,6 +308,7 @@ impl World {
 
     pub(crate) fn perform(&mut self, node: usize, task: Task) -> Verdict {
         let Some(task) = self.shirk(node, task) else { return Ok(()) };
+        let Some(task) = self.stick(node, task) else { return Ok(()) };
         let this = &mut self.nodes[node];
         let Some(process) = &mut this.process else { return Ok(()) };
         match task {
@@ -333,6 +339,7 @@ impl World {
             }
             Task::Dial => self.dial(node),
             Task::CallTower => self.call_tower(node),
+            Task::Beat => self.beat(node),
         }
         Ok(())
     }

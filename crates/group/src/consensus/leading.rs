@@ -1,14 +1,19 @@
 //! What only a leader does: propose, stream, have its term confirmed, and hand over.
 
+use headwater_head::STUCK_US;
 use headwater_mutants::mutant;
 use raft::{INVALID_ID, ReadState, StateRole};
 
 use super::streams::Stream;
-use super::timers::HEARTBEAT_US;
 use super::{Consensus, ME, Position, Progress, RaftMessage, Seat};
+use crate::pulse::BEAT_US;
 
 /// A follower that has not taken over by then is given up on.
 const HAND_OVER_US: u64 = 500_000;
+/// Pings share the link with entries, so their answers show that replication is not stuck.
+const PING_US: u64 = 500_000;
+/// How long a leader goes on when no follower echoes its beats, or says anything else.
+const LONELY_US: u64 = 400_000;
 
 pub(super) struct Leading {
     term: u64,
@@ -16,7 +21,9 @@ pub(super) struct Leading {
     first: u64,
     streams: [Option<Stream>; 2],
     heard_us: u64,
-    heartbeat_at_us: u64,
+    echoed_us: u64,
+    /// None if the next ping is due at once.
+    pinged_us: Option<u64>,
     hand_over_until_us: Option<u64>,
     /// Confirmations of the term are numbered, and one is under way at a time.
     wanted: u64,
@@ -116,11 +123,17 @@ impl Consensus {
         self.note_role(now_us);
     }
 
+    /// Stops leading, and leaves the others time to notice that and to elect one of themselves.
+    pub fn resign(&mut self, now_us: u64) {
+        self.step_down(0, now_us);
+        self.timers.on_leader_gone(now_us + LONELY_US);
+    }
+
     pub(super) fn note_role(&mut self, now_us: u64) {
         let term = (self.raft.raft.state == StateRole::Leader).then(|| self.term());
         if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
             self.timers.on_leader_heard(now_us);
-            self.timers.on_leader_gone(now_us + HEARTBEAT_US);
+            self.timers.on_leader_gone(now_us + BEAT_US);
         }
         if let Some(term) = term.filter(|_| self.leading.is_none()) {
             self.floor = None;
@@ -129,7 +142,8 @@ impl Consensus {
                 first: self.position().index,
                 streams: [None, None],
                 heard_us: now_us,
-                heartbeat_at_us: now_us,
+                echoed_us: now_us,
+                pinged_us: None,
                 hand_over_until_us: None,
                 wanted: 0,
                 asked: 0,
@@ -144,6 +158,15 @@ impl Consensus {
         let Some(leading) = &mut self.leading else { return };
         leading.heard_us = now_us;
         leading.streams[seat.0].iter_mut().for_each(|it| it.on_acknowledged(acknowledged));
+    }
+
+    pub(super) fn on_echoes_stopped(&mut self, now_us: u64) {
+        self.leading.iter_mut().for_each(|leading| leading.echoed_us = now_us);
+    }
+
+    /// A follower that has given this leader up goes back to it only on a ping or an entry.
+    pub(super) fn on_doubted(&mut self) {
+        self.leading.iter_mut().for_each(|leading| leading.pinged_us = None);
     }
 
     /// Returns whether these entries may go to that follower.
@@ -167,15 +190,16 @@ impl Consensus {
     }
 
     pub(super) fn tend_followers(&mut self, now_us: u64, overslept: bool, progress: &mut Progress) {
-        let is_established = self.committed().is_some();
+        let (is_established, is_echoed) = (self.committed().is_some(), self.is_echoed());
         let Some(leading) = &mut self.leading else { return };
-        self.timers.on_led(leading.term, now_us);
-        let lonely_us = self.timers.lonely_leader_us();
         if overslept {
-            leading.heard_us = leading.heard_us.max(now_us.saturating_sub(lonely_us / 2));
+            leading.heard_us = leading.heard_us.max(now_us.saturating_sub(LONELY_US / 2));
         }
-        if now_us > leading.heard_us + lonely_us {
-            return self.step_down(0, now_us);
+        let lonely_at_us = leading.heard_us.max(leading.echoed_us) + LONELY_US;
+        let stuck_at_us = leading.heard_us + STUCK_US;
+        let gives_up_at_us = if is_echoed { stuck_at_us } else { stuck_at_us.min(lonely_at_us) };
+        if gives_up_at_us <= now_us {
+            return self.resign(now_us);
         }
         if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
             self.raft.raft.abort_leader_transfer();
@@ -184,11 +208,14 @@ impl Consensus {
             leading.asked += 1;
             self.raft.read_index(context(leading));
         }
-        if leading.heartbeat_at_us <= now_us {
-            leading.heartbeat_at_us = now_us + HEARTBEAT_US;
+        // A ping is how a node that has not joined finds its leader.
+        let gap_us = if leading.streams.iter().all(Option::is_some) { PING_US } else { BEAT_US };
+        if leading.pinged_us.is_none_or(|at_us| at_us + gap_us <= now_us) {
+            leading.pinged_us = Some(now_us);
             self.raft.ping();
         }
-        self.wake_at_us = leading.heartbeat_at_us;
+        let times = [leading.pinged_us.map(|at_us| at_us + gap_us), leading.hand_over_until_us];
+        self.wake_at_us = times.into_iter().flatten().fold(gives_up_at_us, u64::min);
         let is_overrun =
             |seat: &Seat| leading.streams[seat.0].as_ref().is_some_and(Stream::is_overrun);
         progress.overrun.extend(Seat::BOTH.into_iter().filter(is_overrun));

@@ -22,6 +22,7 @@ use self::terms::Terms;
 use self::timers::Timers;
 use self::wire::Kind;
 pub use self::wire::RaftMessage;
+use crate::pulse::Beat;
 use crate::start::Floor;
 
 /// Ids never leave a node: to itself each is the first voter.
@@ -81,6 +82,8 @@ pub struct Consensus {
     floor: Option<Floor>,
     stance: Stance,
     timers: Timers,
+    /// By seat.
+    beats: [Option<Beat>; 2],
     wake_at_us: u64,
     leading: Option<Leading>,
     /// The term and seat of the leader that has sent this node an image, and every entry since.
@@ -99,6 +102,7 @@ impl Consensus {
             floor: Some(floor),
             stance: Stance::default(),
             timers: Timers::new(0, now_us),
+            beats: [None; 2],
             wake_at_us: now_us,
             leading: None,
             joined: None,
@@ -145,6 +149,30 @@ impl Consensus {
         self.stance = stance;
     }
 
+    pub fn set_beats(&mut self, beats: [Option<Beat>; 2], now_us: u64) {
+        let (was_beating, was_echoed) = (self.is_leader_beating(), self.is_echoed());
+        self.beats = beats;
+        if was_beating && !self.is_leader_beating() {
+            self.timers.on_beats_stopped(now_us);
+        }
+        if was_echoed && !self.is_echoed() {
+            self.on_echoes_stopped(now_us);
+        }
+    }
+
+    fn is_leader_beating(&self) -> bool {
+        let beat = self.leader().and_then(|seat| self.beats[seat.0]);
+        beat == Some(Beat::Leads { term: self.term() })
+    }
+
+    fn is_echoed(&self) -> bool {
+        self.beats.contains(&Some(Beat::Echo))
+    }
+
+    fn stand_at_us(&self) -> u64 {
+        if self.is_leader_beating() { u64::MAX } else { self.timers.stand_at_us() }
+    }
+
     /// The link to that node is gone. It may come back with an older disk.
     pub fn on_link_lost(&mut self, seat: Seat, now_us: u64) {
         if self.leader() == Some(seat) {
@@ -163,8 +191,22 @@ impl Consensus {
 
     /// Returns the data of the entries that this adds to the log.
     pub fn step(&mut self, from: Seat, message: RaftMessage, now_us: u64) -> Vec<Bytes> {
-        if !self.timers.is_loyal(now_us) && self.leader().is_some() && asks_for_vote(&message) {
-            self.raft.raft.leader_id = INVALID_ID;
+        let was_beating = self.is_leader_beating();
+        let entries = self.take(from, message, now_us);
+        if was_beating && !self.is_leader_beating() {
+            // An election has begun, and its own time-outs count from now.
+            self.timers.on_leader_heard(now_us);
+        }
+        entries
+    }
+
+    fn take(&mut self, from: Seat, message: RaftMessage, now_us: u64) -> Vec<Bytes> {
+        if asks_for_vote(&message) {
+            let is_loyal = self.is_leader_beating() || self.timers.is_loyal(now_us);
+            if !is_loyal && self.leader().is_some() {
+                self.raft.raft.leader_id = INVALID_ID;
+            }
+            self.on_doubted();
         }
         if !self.admits(from, &message) {
             return Vec::new();
@@ -175,7 +217,6 @@ impl Consensus {
         if message.term == self.term() {
             if self.leader() == Some(from) && matches!(message.kind, Kind::Append | Kind::Heartbeat)
             {
-                self.timers.on_led(message.term, now_us);
                 self.timers.on_leader_heard(now_us);
             }
             self.on_follower_heard(from, now_us);
@@ -236,13 +277,13 @@ impl Consensus {
             self.take_ready(now_us, &mut progress);
         }
         if self.leading.is_none() {
-            self.wake_at_us = self.timers.stand_at_us();
+            self.wake_at_us = self.stand_at_us();
         }
         progress
     }
 
     fn stand_if_due(&mut self, now_us: u64) {
-        if self.leading.is_some() || now_us < self.timers.stand_at_us() {
+        if self.leading.is_some() || now_us < self.stand_at_us() {
             return;
         }
         self.raft.raft.leader_id = INVALID_ID;

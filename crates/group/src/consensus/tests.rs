@@ -3,6 +3,7 @@
 use headwater_mutants::with_mutant;
 
 use super::*;
+use crate::pulse::BEAT_US;
 use crate::start::{Standing, terms_of_entry};
 
 const OTHER: Seat = Seat(0);
@@ -67,7 +68,7 @@ fn a_confirmation_needs_an_answer_to_a_question_that_was_asked_after_it() {
     pass(&mut follower, &mut leader, START_US);
     pass(&mut leader, &mut fresh(), START_US);
     assert!((first..second).contains(&leader.confirmed()));
-    talk(&mut leader, &mut follower, START_US + timers::HEARTBEAT_US);
+    talk(&mut leader, &mut follower, START_US + BEAT_US);
     assert_eq!(leader.confirmed(), second);
 }
 
@@ -87,4 +88,29 @@ fn a_follower_that_was_held_up_itself_reads_its_news_before_it_stands() {
     let (_, mut follower) = leader_and_follower();
     assert!(follower.poll(100 * START_US).messages.is_empty());
     assert!(!follower.poll(follower.wake_at_us()).messages.is_empty());
+}
+
+#[test]
+fn beats_postpone_an_election_only_in_the_leaders_own_term() {
+    for (earlier_by, stands) in [(0, false), (1, true)] {
+        let (leader, mut follower) = leader_and_follower();
+        let term = leader.term() - earlier_by;
+        follower.set_beats([Some(Beat::Leads { term }), None], START_US);
+        follower.poll(START_US);
+        let at_us = follower.wake_at_us().min(100 * START_US);
+        assert_eq!(!follower.poll(at_us).messages.is_empty(), stands);
+    }
+}
+
+#[test]
+fn echoes_confirm_no_term_and_do_not_hide_that_replication_is_stuck() {
+    let (mut leader, _) = leader_and_follower();
+    leader.set_beats([Some(Beat::Echo); 2], START_US);
+    let (wanted, mut now_us) = (leader.confirm(), START_US);
+    while leader.is_leader() {
+        assert!(leader.confirmed() < wanted);
+        now_us = now_us.max(leader.wake_at_us());
+        leader.poll(now_us);
+    }
+    assert_eq!(now_us, START_US + headwater_head::STUCK_US);
 }

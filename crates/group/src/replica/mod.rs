@@ -1,5 +1,6 @@
 //! Joins a member to its group: routes events to the parts, and runs their stages in order.
 
+mod beating;
 mod clients;
 mod copying;
 mod report;
@@ -33,6 +34,7 @@ pub struct Replica {
     consensus: Option<Consensus>,
     stage: Stage,
     handover: Handover,
+    beating: beating::Beating,
     calls: Calls,
     callers: Callers,
     copying: copying::Copying,
@@ -72,6 +74,7 @@ impl Replica {
             consensus: None,
             stage: Stage::Following,
             handover: Handover::default(),
+            beating: Default::default(),
             callers: Callers::default(),
             copying: Default::default(),
             reports: Default::default(),
@@ -97,6 +100,7 @@ impl Replica {
                 }
                 (None, _) => {}
             },
+            Event::Pulse { link, beat } => self.on_pulse(link, beat),
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
             Event::Reached { peer } => self.reports.on_reached(peer),
             Event::Stopping => self.is_stopping = true,
@@ -109,7 +113,9 @@ impl Replica {
         self.set_time(now);
         self.out.begin_poll();
         self.start_if_heard();
+        self.tell_beats();
         self.tell_durable();
+        self.step_down_if_stuck();
         self.note_deposed();
         self.feed_member();
         self.promote_if_ready();
@@ -121,6 +127,7 @@ impl Replica {
         self.out.wake_by(self.member.wake_at_us());
         self.hand_over_if_better();
         self.write_and_send();
+        self.renew_lead();
         self.join_if_due();
         self.report();
         self.note_lost_links();

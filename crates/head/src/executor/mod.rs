@@ -26,11 +26,14 @@ use crate::jobs::load::Executed;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::outbox::{LogPosition, Outbox};
 
+/// A group's leader whose work has stood still for this long is replaced.
+pub const STUCK_US: u64 = 2_000_000;
+
 struct Loaded {
     state: SharedState,
     view: View,
-    /// A job has the round after the view's.
-    is_running: bool,
+    /// Since when a job has had the round after the view's.
+    running_since_us: Option<u64>,
 }
 
 enum Slot {
@@ -94,7 +97,7 @@ impl Executor {
 
     pub fn install(&mut self, state: State, on_disk: Vec<CheckpointRef>) {
         let (view, state) = (View::of(&state), Arc::new(RwLock::new(state)));
-        self.slot = Slot::Ready(Box::new(Loaded { state, view, is_running: false }));
+        self.slot = Slot::Ready(Box::new(Loaded { state, view, running_since_us: None }));
         self.loads += 1;
         self.checkpoints.on_loaded(on_disk);
     }
@@ -103,7 +106,10 @@ impl Executor {
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
         let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
-        assert!(!std::mem::replace(&mut loaded.is_running, true), "rounds run one at a time");
+        assert!(
+            loaded.running_since_us.replace(out.now_us()).is_none(),
+            "rounds run one at a time"
+        );
         if round.transfers() < self.identity.tuning.inline_transfers
             && let Some(mut state) = loaded.state.try_write()
         {
@@ -122,7 +128,7 @@ impl Executor {
     pub fn on_ran(&mut self, executed: &Executed, view: View, out: &mut Outbox) -> LogPosition {
         let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
         assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
-        (loaded.view, loaded.is_running) = (view, false);
+        (loaded.view, loaded.running_since_us) = (view, None);
         out.append(Record::Round(executed.round.clone()))
     }
 
@@ -165,11 +171,16 @@ impl Executor {
 
     /// Whether the state may be a round past [`Self::header`].
     pub fn is_running(&self) -> bool {
-        self.loaded().is_some_and(|loaded| loaded.is_running)
+        self.stuck_at_us().is_some()
+    }
+
+    /// When the job that is running will have taken too long.
+    pub fn stuck_at_us(&self) -> Option<u64> {
+        Some(self.loaded()?.running_since_us? + STUCK_US)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.loaded().is_some_and(|loaded| !loaded.is_running)
+        self.is_loaded() && !self.is_running()
     }
 
     pub fn is_loaded(&self) -> bool {

@@ -186,10 +186,16 @@ impl Member {
         self.report().has_given_up()
     }
 
+    /// When the round that is running will have taken too long.
+    pub fn stuck_at_us(&self) -> Option<u64> {
+        self.executor.stuck_at_us()
+    }
+
     pub fn trouble(&self) -> Option<NodeTrouble> {
+        let is_stuck = self.stuck_at_us().is_some_and(|at_us| at_us <= self.out.now_us());
         let troubles = [
             (self.life.halted().is_some(), NodeTrouble::Halted),
-            (!self.executor.is_loaded(), NodeTrouble::CatchingUp),
+            (!self.executor.is_loaded() || is_stuck, NodeTrouble::CatchingUp),
             (!self.ledger.is_leased(&self.out), NodeTrouble::NoLedger),
         ];
         troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))

@@ -18,6 +18,22 @@ pub struct MateIdentity {
     securer: Securer,
 }
 
+/// What both ends call one link.
+pub type Session = Hash;
+
+pub struct Shaken {
+    pub stream: Stream,
+    pub node: String,
+    pub session: Session,
+    pub beside: Option<Session>,
+}
+
+impl Shaken {
+    fn new(Secured { stream, binding }: Secured, node: String, beside: Option<Session>) -> Self {
+        Self { stream, node, session: hash_of("group session", &binding), beside }
+    }
+}
+
 /// `from` and `to` differ, so a hello cannot be reflected.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
@@ -35,27 +51,33 @@ impl MateIdentity {
         &self.name
     }
 
-    pub async fn dial(&self, socket: TcpStream, node: &str) -> Result<Stream> {
+    /// A link for heartbeats names the link that it is `beside`.
+    pub async fn dial(
+        &self,
+        socket: TcpStream,
+        node: &str,
+        beside: Option<Session>,
+    ) -> Result<Shaken> {
         in_time(async {
             let mut secured = self.securer.dial(socket).await?;
-            secured.send(&self.hello(node, &secured.binding)).await?;
+            secured.send(&(self.hello(node, &secured.binding), beside)).await?;
             let reply: Result<Hello, String> = secured.receive().await?;
             let hello = reply.map_err(|why| anyhow!("it refused the link: {why:?}"))?;
             let from = self.check(hello, &secured.binding)?;
             ensure!(from == node, "node {from} answered, not node {node}");
-            Ok(secured.stream)
+            Ok(Shaken::new(secured, from, beside))
         })
         .await
     }
 
-    /// Returns the caller's name too.
-    pub async fn accept(&self, socket: TcpStream) -> Result<(Stream, String)> {
+    pub async fn accept(&self, socket: TcpStream) -> Result<Shaken> {
         in_time(async {
             let mut secured: Secured = self.securer.accept(socket).await?;
-            let checked = self.check(secured.receive().await?, &secured.binding);
+            let (hello, beside) = secured.receive().await?;
+            let checked = self.check(hello, &secured.binding);
             let reply = checked.as_ref().map(|from| self.hello(from, &secured.binding));
             secured.send(&reply.map_err(ToString::to_string)).await?;
-            Ok((secured.stream, checked?))
+            Ok(Shaken::new(secured, checked?, beside))
         })
         .await
     }

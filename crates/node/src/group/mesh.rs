@@ -1,32 +1,43 @@
 //! The group port. Of each pair of nodes, the one whose name sorts first dials.
+//!
+//! It makes two connections, the second for heartbeats. They come up and fail together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_group::{Event, GROUP_SIZE};
 use headwater_head::LinkId;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::task::JoinSet;
 
-use super::{MateIdentity, Nodes};
+use super::handshake::{Session, Shaken};
+use super::{Beats, MateIdentity, Nodes};
 use crate::driver::{Input, Inputs};
-use crate::link::{Contact, Parties, Port, Proven, Remote, Stream, Turn};
+use crate::link::{Beside, Contact, Parties, Port, Proven, Remote, Stream, Turn, connect, in_time};
 
 /// Links to peers count up from 1.
 const FIRST_LINK: LinkId = 1 << 63;
 
-struct Mates(MateIdentity);
+struct Mates {
+    identity: MateIdentity,
+    beats: Beats,
+    /// The links that have been accepted, and wait for their second connection.
+    halves: Mutex<BTreeMap<Session, oneshot::Sender<Stream>>>,
+}
 
 /// Runs until the tasks are dropped.
 pub fn link_to_mates(
     identity: MateIdentity,
     listener: TcpListener,
+    beats: Beats,
     mut nodes: watch::Receiver<Nodes>,
     inputs: Inputs,
 ) -> JoinSet<()> {
     let port = Port::new(listener, FIRST_LINK);
-    let mut tasks = port.start(Mates(identity), &nodes, inputs.clone());
+    let mut tasks =
+        port.start(Mates { identity, beats, halves: Mutex::default() }, &nodes, inputs.clone());
     tasks.spawn(async move {
         let _listening = port;
         while nodes.changed().await.is_ok() {
@@ -53,21 +64,46 @@ impl Parties for Mates {
     }
 
     fn contact(&self, nodes: &Nodes, slot: usize) -> Option<Contact<String>> {
-        let me = self.0.name();
+        let me = self.identity.name();
         let (name, address) = nodes.iter().filter(|(name, _)| *name != me).nth(slot)?;
         let turn = if me < name.as_str() { Turn::First } else { Turn::Never };
         Some(Contact { name: name.clone(), address: address.clone(), turn })
     }
 
     async fn accept(&self, socket: TcpStream) -> Result<Option<Proven<String>>> {
-        self.0.accept(socket).await.map(|(stream, node)| Some(proven(stream, node)))
+        let shaken = self.identity.accept(socket).await?;
+        let mut halves = self.halves.lock().await;
+        if let Some(session) = shaken.beside {
+            let first = halves.remove(&session).context("its first connection is gone")?;
+            let _ = first.send(shaken.stream);
+            return Ok(None);
+        }
+        let (sender, second) = oneshot::channel();
+        halves.retain(|_, waiting| !waiting.is_closed());
+        halves.insert(shaken.session, sender);
+        drop(halves);
+        let second = in_time(async { Ok(second.await?) }).await?;
+        Ok(Some(self.proven(shaken, second)))
     }
 
     async fn dial(&self, socket: TcpStream, node: &String) -> Result<Proven<String>> {
-        Ok(proven(self.0.dial(socket, node).await.context("no handshake")?, node.clone()))
+        let address = socket.peer_addr()?.to_string();
+        let first = self.identity.dial(socket, node, None).await.context("no handshake")?;
+        let second = self.identity.dial(connect(&address).await?, node, Some(first.session)).await;
+        Ok(self.proven(first, second.context("no handshake for heartbeats")?.stream))
     }
 }
 
-fn proven(stream: Stream, node: String) -> Proven<String> {
-    Proven { name: node.clone(), remote: Remote::Mate { node }, stream, second: None }
+impl Mates {
+    fn proven(&self, Shaken { stream, node, .. }: Shaken, second: Stream) -> Proven<String> {
+        let beats = self.beats.clone();
+        let beside: Beside = Box::new(|link, inputs| Box::pin(beats.run(second, link, inputs)));
+        Proven {
+            name: node.clone(),
+            remote: Remote::Mate { node },
+            stream,
+            second: None,
+            beside: Some(beside),
+        }
+    }
 }

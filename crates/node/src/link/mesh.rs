@@ -99,5 +99,11 @@ impl Parties for OtherMembers {
 }
 
 fn proven(Session { stream, peer, incarnation, .. }: Session, second: Second) -> Proven<usize> {
-    Proven { name: peer, remote: Remote::Peer { peer, incarnation }, stream, second: Some(second) }
+    Proven {
+        name: peer,
+        remote: Remote::Peer { peer, incarnation },
+        stream,
+        second: Some(second),
+        beside: None,
+    }
 }

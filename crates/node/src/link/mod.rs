@@ -21,6 +21,6 @@ pub use frame::frame;
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use peers::Peers;
-pub use port::{Contact, Parties, Port, Proven, Turn};
+pub use port::{Beside, Contact, Parties, Port, Proven, Turn};
 pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};
 pub use wire::{SENT_BYTES, describe};

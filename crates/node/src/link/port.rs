@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::{BoxFuture, OptionFuture};
 use headwater_head::LinkId;
 use headwater_http::Doorway;
 use headwater_http::retry::{Backoff, jittered};
@@ -21,7 +22,7 @@ use tracing::warn;
 use super::ends::{self, Remote, Second};
 use super::secure::{Stream, connect};
 use super::wire::describe;
-use crate::driver::Inputs;
+use crate::driver::{Input, Inputs};
 
 /// For strangers, and as many again for the addresses of known parties.
 const MAX_HANDSHAKES: usize = 256;
@@ -85,7 +86,11 @@ pub struct Proven<Name> {
     pub stream: Stream,
     /// For a peer's bulk data.
     pub second: Option<Second>,
+    pub beside: Option<Beside>,
 }
+
+/// Work that lasts as long as a link does. If it fails, so does the link.
+pub type Beside = Box<dyn FnOnce(LinkId, Inputs) -> BoxFuture<'static, Result<()>> + Send>;
 
 type Arrival = (TcpStream, SocketAddr);
 
@@ -186,13 +191,20 @@ impl<P: Parties> Links<P> {
         self: &Arc<Self>,
         link: LinkId,
         from: SocketAddr,
-        Proven { name, remote, stream, second }: Proven<P::Name>,
+        Proven { name, remote, stream, second, beside }: Proven<P::Name>,
     ) -> impl Future<Output = ()> + use<P> {
         self.doorway.expect(&name.to_string(), from.ip());
         self.counts.send_modify(|counts| *counts.entry(name.clone()).or_default() += 1);
         let links = self.clone();
         Box::pin(async move {
-            ends::keep(link, remote, stream, second, &links.inputs).await;
+            let beside = OptionFuture::from(beside.map(|run| run(link, links.inputs.clone())));
+            tokio::select! {
+                biased;
+                () = ends::keep(link, remote, stream, second, &links.inputs) => {}
+                Some(Err(error)) = beside => {
+                    let _ = links.inputs.send(Input::LinkDown { link, why: describe(&error) }).await;
+                }
+            }
             links.counts.send_modify(|counts| *counts.entry(name).or_default() -= 1);
         })
     }

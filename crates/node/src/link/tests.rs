@@ -2,17 +2,19 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
-use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION};
+use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION, encode};
+use headwater_group::{Beat, Event, Lead};
 use headwater_head::Incarnation;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 use super::ends_tests::{hear, next_link};
 use super::handshake::Session;
-use super::{Addresses, Identity, MAGIC, Mesh};
+use super::{Addresses, Identity, MAGIC, Mesh, Stream};
 use crate::driver::Input;
-use crate::group::{MateIdentity, link_to_mates};
+use crate::group::{Beats, MateIdentity, link_to_mates};
 
 fn key(seed: usize) -> SecretKey {
     SecretKey::from_seed([seed as u8; 32])
@@ -140,16 +142,55 @@ async fn strangers_cannot_keep_a_peer_from_a_port_that_has_just_opened() {
     assert!(matches!(queue.recv().await, Some(Input::LinkUp { .. })));
 }
 
-#[tokio::test]
-async fn strangers_cannot_keep_a_mate_from_the_group_port() {
-    let node = |name: &str| MateIdentity::new(Default::default(), name.into(), key(0)).unwrap();
+fn mate(name: &str) -> MateIdentity {
+    MateIdentity::new(Default::default(), name.into(), key(0)).unwrap()
+}
+
+/// The group port of node b, which leads for ever in term 7.
+async fn group_port() -> (SocketAddr, mpsc::Receiver<Input>, JoinSet<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap();
     let nodes = ["a", "b"].map(|name| (name.to_owned(), port.to_string())).into();
-    let (inputs, mut queue) = mpsc::channel(4);
-    let _tasks = link_to_mates(node("b"), listener, watch::channel(nodes).1, inputs);
+    let (inputs, queue) = mpsc::channel(4);
+    let beats = Beats::start(watch::channel(Some(Lead { term: 7, until_us: u64::MAX })).1).unwrap();
+    (port, queue, link_to_mates(mate("b"), listener, beats, watch::channel(nodes).1, inputs))
+}
 
+/// Node a's link to node b, and the one for heartbeats.
+async fn dial_mate(caller: TcpStream) -> [Stream; 2] {
+    let second = TcpStream::connect(caller.peer_addr().unwrap());
+    let first = mate("a").dial(caller, "b", None).await.unwrap();
+    let second = mate("a").dial(second.await.unwrap(), "b", Some(first.session)).await.unwrap();
+    [first.stream, second.stream]
+}
+
+#[tokio::test]
+async fn strangers_cannot_keep_a_mate_from_the_group_port() {
+    let (port, mut queue, _tasks) = group_port().await;
     let (caller, _crowd) = call_before_a_crowd(port).await;
-    let _stream = node("a").dial(caller, "b").await.unwrap();
+    let _streams = dial_mate(caller).await;
     assert!(matches!(queue.recv().await, Some(Input::LinkUp { .. })));
+}
+
+#[tokio::test]
+async fn heartbeats_have_their_own_connection_which_fails_together_with_the_link() {
+    let (port, mut queue, _tasks) = group_port().await;
+    for failing in 0..2 {
+        let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
+        let _link = queue.recv().await;
+        let beat = encode(&Beat::Leads { term: 7 });
+        let mut read = vec![0; 1 + beat.len()];
+        streams[1].read_exact(&mut read).await.unwrap();
+        assert_eq!(read[1..], beat);
+        streams[1].write_all(&read).await.unwrap();
+        for heard in [Some(Beat::Leads { term: 7 }), None] {
+            let input = queue.recv().await;
+            assert!(
+                matches!(input, Some(Input::Group(Event::Pulse { beat, .. })) if beat == heard)
+            );
+        }
+        streams.remove(failing);
+        assert!(matches!(queue.recv().await, Some(Input::LinkDown { .. })));
+        let _closed = streams[0].read_to_end(&mut read).await;
+    }
 }

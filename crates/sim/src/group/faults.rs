@@ -2,8 +2,8 @@
 
 use std::mem::take;
 
-use headwater_group::Event;
-use headwater_head::{NodeRole, Request, Status};
+use headwater_group::{BEAT_US, Event};
+use headwater_head::{JobKind, NodeRole, Request, Status};
 
 use super::name_of;
 use crate::node::{Node, Task};
@@ -16,11 +16,18 @@ pub enum GroupFault {
     Stop { node: usize },
     /// The machine freezes. When this is healed, another has taken its seat, and it wakes.
     Replace { node: usize },
+    /// All of the process stands still, except for its heartbeats.
+    Stuck { node: usize },
+    /// No round that it hands to its executor's thread runs.
+    StuckExecution { node: usize },
 }
 
 impl GroupFault {
     pub(crate) fn node(self) -> usize {
-        let (Self::Stop { node } | Self::Replace { node }) = self;
+        let (Self::Stop { node }
+        | Self::Replace { node }
+        | Self::Stuck { node }
+        | Self::StuckExecution { node }) = self;
         node
     }
 }
@@ -29,9 +36,10 @@ impl World {
     pub(crate) fn inject_in_group(&mut self, fault: GroupFault) {
         match fault {
             GroupFault::Stop { node } => self.schedule(node, 0, Task::Group(Event::Stopping)),
-            GroupFault::Replace { node } => {
+            GroupFault::Replace { node } | GroupFault::Stuck { node } => {
                 self.nodes[node].paused = self.nodes[node].is_up();
             }
+            GroupFault::StuckExecution { .. } => {}
         }
     }
 
@@ -39,7 +47,24 @@ impl World {
         match fault {
             GroupFault::Stop { node } => self.restart(node),
             GroupFault::Replace { node } => self.replace(node),
+            GroupFault::Stuck { node } => self.resume(node),
+            GroupFault::StuckExecution { .. } => Ok(()),
         }
+    }
+
+    /// Deals with a task that a stuck thread changes. Returns any other.
+    pub(crate) fn stick(&mut self, node: usize, task: Task) -> Option<Task> {
+        let has = |fault| self.faults.contains(&Fault::Group(fault));
+        match &task {
+            Task::Beat if has(GroupFault::Stuck { node }) => self.beat(node),
+            Task::Run(job)
+                if job.kind() == JobKind::Execute && has(GroupFault::StuckExecution { node }) =>
+            {
+                self.schedule(node, BEAT_US, task);
+            }
+            _ => return Some(task),
+        }
+        None
     }
 
     fn replace(&mut self, old: usize) -> Verdict {
@@ -164,7 +189,7 @@ impl World {
         let strangers = (0..self.nodes.len()).filter(|it| !nodes.contains(it));
         let both_ways =
             |far| [Fault::Cut { from: node, to: far }, Fault::Cut { from: far, to: node }];
-        let faults: Vec<Fault> = match self.dice.index(12) {
+        let faults: Vec<Fault> = match self.dice.index(14) {
             // A deposed leader that keeps talking, perhaps to a peer that has forgotten the next.
             0 | 1 => {
                 let peer = self.any_seat(head);
@@ -198,6 +223,8 @@ impl World {
                 let count = self.dice.one_of(&[2, 3]);
                 return self.rebuild_group(node, &damages[..count]);
             }
+            11 => vec![Fault::Group(GroupFault::Stuck { node: any })],
+            12 => vec![Fault::Group(GroupFault::StuckExecution { node: any })],
             _ => {
                 self.ask(any, Request::HandOver);
                 Vec::new()

@@ -1,5 +1,6 @@
 //! Members that are groups of three machines, each of which runs the real replica.
 
+mod beats;
 mod faults;
 mod rules;
 
@@ -9,6 +10,7 @@ use headwater_format::{Signature, encode};
 use headwater_group::{Config, Effect, Event, Notice};
 use headwater_head::{self as head, Incarnation};
 
+pub(crate) use self::beats::Beats;
 pub use self::faults::GroupFault;
 use crate::Verdict;
 use crate::node::{Node, Task};
@@ -90,6 +92,9 @@ impl World {
             }
             Effect::Speak(incarnation) => self.set_voice(node, Some(incarnation)),
             Effect::FallSilent => self.set_voice(node, None),
+            Effect::Beat(lead) => {
+                self.nodes[node].process.iter_mut().for_each(|process| process.beats.lead = lead);
+            }
             Effect::Probe { peer, .. } => self.probe(node, peer),
             Effect::Notice(notice) => {
                 trace!(self, "node {node}: says: {notice}");

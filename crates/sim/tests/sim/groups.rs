@@ -42,7 +42,7 @@ pub fn cut_off(world: &mut World, node: usize, others: &[usize]) -> Verdict {
 }
 
 /// How long a payment at `node` takes to be saved.
-fn wait_us(world: &mut World, node: usize) -> Verdict<u64> {
+pub fn wait_us(world: &mut World, node: usize) -> Verdict<u64> {
     let (since_us, payment) = (world.now_us(), world.payment());
     let answer = world.answer_to(node, &payment)?;
     assert!(matches!(answer, Answer::Saved { .. }), "node {node} gave {answer:?}");

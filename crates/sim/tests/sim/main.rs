@@ -9,6 +9,7 @@ mod funding;
 mod groups;
 mod history;
 mod junk;
+mod leaders;
 mod mass_close;
 mod mutants;
 mod owed_header;
