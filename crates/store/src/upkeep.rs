@@ -148,6 +148,10 @@ impl Archive {
         self.catalog().log_bytes()
     }
 
+    pub(crate) fn is_traffic_heavy(&self) -> bool {
+        self.catalog().stock.write_bytes >= LARGE_WRITE_BYTES
+    }
+
     /// A file for background work. Its syncs are in proportion to the log's own, which may wait
     /// behind them.
     pub(crate) fn create_stepped(&self, disk: &dyn Disk, name: &str) -> io::Result<SteppedFile> {

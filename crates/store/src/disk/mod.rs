@@ -42,6 +42,9 @@ pub trait DiskFile: Send + Sync {
     fn resize(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 
+    /// Says that it will not be read soon, so the system may reuse the memory that holds it.
+    fn uncache(&self) {}
+
     fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.read_at(offset, &mut bytes)?;

@@ -269,6 +269,9 @@ impl Archive {
     ) -> io::Result<()> {
         let indexed = self.add_run(draft, part.rounds(), postings);
         self.history().add_part(part);
+        if self.is_traffic_heavy() {
+            self.history().uncache_old_part();
+        }
         indexed
     }
 }

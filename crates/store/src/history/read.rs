@@ -14,6 +14,9 @@ const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
 /// Whoever reads on from a place reads the same block again.
 const CACHED_BLOCKS: NonZero<usize> = NonZero::new(16).unwrap();
 
+/// Under heavy traffic, the newest parts that the system is left to cache.
+const PARTS_IN_MEMORY: usize = 8;
+
 type Result<T> = std::result::Result<T, HistoryError>;
 
 pub struct Opened {
@@ -154,6 +157,14 @@ impl History {
         self.holdings.lock().add_local(part);
         // It may have taken the place of a damaged file of the same name.
         self.close_part(part);
+    }
+
+    /// Then a new part goes into an old one's memory, which costs far less than fresh memory.
+    pub(super) fn uncache_old_part(&self) {
+        let old = self.holdings.lock().parts_from(0).nth_back(PARTS_IN_MEMORY);
+        if let Some(file) = old.and_then(|part| self.disk.open(&part.to_string()).ok()) {
+            file.uncache();
+        }
     }
 
     pub(super) fn remove_part(&self, part: PartName) {
