@@ -7,13 +7,14 @@ use headwater_api::{ApiError, ErrorCode, Status};
 use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
-use headwater_store::Archive;
+use headwater_store::{Archive, old_reads_of_this_thread};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
 use crate::budget::Budgets;
 use crate::metrics::Metrics;
+use crate::pace::{self, Pace};
 use crate::problem::{Problem, Result};
 use crate::{Backend, Call, Limits};
 
@@ -35,6 +36,7 @@ pub struct App {
     pub streams: Pool,
     pub budgets: Budgets,
     pub admission: Admission,
+    pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
 
@@ -51,6 +53,7 @@ impl App {
             metrics: Metrics::new(),
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),
+            pace: Arc::new(Pace::new(Instant::now().into())),
             stopping: watch::Sender::new(false),
         }
     }
@@ -105,7 +108,13 @@ impl App {
             let turn = self.budgets.of_caller().question(&request).await;
             self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
             // The member does the work also if the caller leaves, so the turn lasts until then.
-            tokio::spawn(async move { (replied.await.ok(), turn).0 }).await.ok()?
+            let (pace, archive) = (self.pace.clone(), self.backend.archive.clone());
+            let waiting = async move {
+                let (reply, _turn) = (replied.await.ok()?, turn);
+                pace.pay(pace::cost_of(&reply, &archive), &archive).await;
+                Some(reply)
+            };
+            tokio::spawn(waiting).await.ok()?
         };
         match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy))? {
             None => Err(Problem::stopping()),
@@ -173,12 +182,20 @@ impl App {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn = self.budgets.of_caller().thread().await;
+        let (own_turn, common_turn) = self.budgets.of_caller().thread().await;
+        let (pace, archive) = (self.pace.clone(), self.backend.archive.clone());
         let working = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            work()
+            let (_turn, began, before) = (common_turn, Instant::now(), old_reads_of_this_thread());
+            let done = work();
+            (done, (old_reads_of_this_thread() > before).then(|| began.elapsed()))
         });
-        working.await.map_err(|_| Problem::stopping())?
+        // A task of its own, so that the token rests also if its client leaves.
+        let resting = tokio::spawn(async move {
+            let ((done, cost), _turn) = (working.await.map_err(|_| Problem::stopping())?, own_turn);
+            pace.pay(cost.unwrap_or_default(), &archive).await;
+            done
+        });
+        resting.await.map_err(|_| Problem::stopping())?
     }
 }
 

@@ -105,8 +105,8 @@ impl Budget {
         CALLER.scope(self, work).await
     }
 
-    /// A turn on a reader's thread.
-    pub async fn thread(&self) -> impl Send + use<> {
+    /// A turn on a reader's thread: one of this token's, and one of those that all share.
+    pub async fn thread(&self) -> (OwnedSemaphorePermit, OwnedSemaphorePermit) {
         (take(&self.own_threads, 1).await, take(&self.common.threads, 1).await)
     }
 

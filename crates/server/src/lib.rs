@@ -9,6 +9,7 @@ mod credit;
 mod history;
 mod limited;
 mod metrics;
+mod pace;
 mod routes;
 mod stream;
 mod submit;

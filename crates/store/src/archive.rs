@@ -8,7 +8,7 @@ use std::{io, ops::Range};
 use headwater_format::{Certificate, Header, Round};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::cache::Recent;
+use crate::cache::{Recent, count_old_read};
 use crate::checkpoint::Checkpoints;
 use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
@@ -52,6 +52,7 @@ pub(crate) struct Catalog {
     pub last_read: Option<(SegmentId, Arc<Round>)>,
     /// History has copied the rounds below this one.
     pub uncopied: u64,
+    appended_bytes: u64,
     rounds: Recent<Round>,
     certificates: Recent<Certificate>,
 }
@@ -88,9 +89,18 @@ impl Archive {
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
         let certificates = Recent::new(budget(CACHED_CERTIFICATE_BYTES));
-        let (segments, last_read, uncopied) = Default::default();
-        let catalog =
-            Catalog { logged, stock, segments, first, last_read, uncopied, rounds, certificates };
+        let (segments, last_read, uncopied, appended_bytes) = Default::default();
+        let catalog = Catalog {
+            logged,
+            stock,
+            segments,
+            first,
+            last_read,
+            uncopied,
+            appended_bytes,
+            rounds,
+            certificates,
+        };
         let shared = Shared {
             disk,
             config,
@@ -108,6 +118,17 @@ impl Archive {
     /// The logged rounds. `1..1` in a new store.
     pub fn rounds(&self) -> Range<u64> {
         self.catalog().logged.rounds.clone()
+    }
+
+    /// Since the store was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.catalog().appended_bytes
+    }
+
+    /// Only if it is in memory.
+    pub(crate) fn recent_certified_round(&self, number: u64) -> Option<Arc<Round>> {
+        let Catalog { logged, rounds, .. } = &*self.catalog();
+        rounds.get(number).filter(|_| logged.certified_rounds().contains(&number))
     }
 
     pub(crate) fn certified_rounds(&self) -> Range<u64> {
@@ -166,6 +187,7 @@ impl Archive {
                         && (self.span(id).is_none()
                             || (start + 1..=number).contains(&self.rounds().start)) => {}
                 Ok(Some(Record::Round(round))) => {
+                    count_old_read();
                     let _freed_after_unlocking =
                         self.catalog().last_read.replace((id, round.clone()));
                     return Ok(Some(Record::Round(round)));
@@ -225,6 +247,7 @@ impl Archive {
             segment.note(frame);
             catalog.logged.apply(id, &frame);
             let (bytes, uncopied) = ((frame.end - frame.offset) as usize, catalog.uncopied);
+            catalog.appended_bytes += bytes as u64;
             match (frame.kind, record) {
                 (_, Some(Record::Round(round))) => {
                     catalog.rounds.push(frame.number, bytes, round, uncopied)

@@ -1,11 +1,24 @@
 //! The newest rounds and certificates, so that live readers stay off the disk.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 /// Bounds what an idle member keeps, whose rounds are small.
 const MOST_ITEMS: usize = 128;
 /// What history has yet to copy may take this many times the budget. Beyond that it reads the log.
 const UNCOPIED_FACTOR: usize = 3;
+
+thread_local! {
+    static OLD_READS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many rounds of the log and blocks of history this thread has not found in memory.
+pub fn old_reads_of_this_thread() -> u64 {
+    OLD_READS.get()
+}
+
+pub fn count_old_read() {
+    OLD_READS.set(OLD_READS.get() + 1);
+}
 
 /// Items with rising numbers, within a budget of bytes.
 pub struct Recent<T> {

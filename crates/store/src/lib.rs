@@ -26,6 +26,7 @@ mod upkeep;
 mod verdict;
 
 pub use archive::Archive;
+pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{

@@ -8,6 +8,7 @@ use lru::LruCache;
 use super::block::{Block, Outline, Place, ROUND_LIMIT, SLICE_TRANSFERS, Slice};
 use super::part::{PartName, STORED_SUFFIX, Table};
 use super::{History, HistoryError};
+use crate::cache::count_old_read;
 use crate::{Archive, DiskFile, damaged, is_damage};
 
 const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
@@ -119,9 +120,12 @@ impl Archive {
         })
     }
 
-    /// A local part first, as the log is read a whole round at a time.
+    /// Memory first, and then a local part, as the log is read a whole round at a time.
     fn source(&self, number: u64, slice: usize) -> Result<Source> {
         let from_part = |may_download| self.history().block_with(number, slice, may_download);
+        if let Some(round) = self.recent_certified_round(number) {
+            return Ok(Source::Log(round));
+        }
         if let Some(block) = from_part(false)? {
             return Ok(Source::Part(block));
         }
@@ -199,6 +203,7 @@ impl History {
             };
             match packed {
                 Some(packed) => {
+                    count_old_read();
                     let block = Arc::new(Block::unpack(&packed)?);
                     self.cache.lock().blocks.put((part, index), block.clone());
                     return Ok(Some(block));

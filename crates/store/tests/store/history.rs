@@ -4,7 +4,7 @@ use headwater_format::*;
 use headwater_mutants::with_mutant;
 use headwater_store::{
     Archive, Backlog, Cursor, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party,
-    decode_part, encode_part,
+    decode_part, encode_part, old_reads_of_this_thread,
 };
 
 use crate::head::*;
@@ -155,6 +155,15 @@ fn a_writer_that_is_far_behind_makes_the_same_parts_from_the_log_as_from_memory(
     let late = Past::with_pauses(Head::busy(), 200, |_| {});
     late.head.keep_up();
     assert_eq!(files(&late.head, ".part"), files(&Past::new(Head::busy(), 200).head, ".part"));
+}
+
+#[test]
+fn a_writer_that_keeps_up_reads_nothing_back() {
+    let before = old_reads_of_this_thread();
+    let past = Past::new(Head::busy(), 200);
+    assert_eq!(old_reads_of_this_thread(), before);
+    past.head.archive.applied_round(1).unwrap();
+    assert!(old_reads_of_this_thread() > before);
 }
 
 #[test]
