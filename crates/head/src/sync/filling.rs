@@ -27,7 +27,8 @@ use crate::outbox::Outbox;
 
 /// Readers find damage without telling the member, so it looks this often while it is awake.
 const LOOK_GAP_US: u64 = 1_000_000;
-/// Leaves the links and the disk to the head between two offers.
+/// Leaves the links, the disk and the cores to the head between two offers: at least this long, and
+/// twice as long as it took to take the last in.
 const OFFER_GAP_US: u64 = 4_000;
 const REPLY_TIMEOUT_US: u64 = 60_000_000;
 /// A slower source is passed over while there are others.
@@ -79,6 +80,7 @@ pub(crate) struct Filling {
     source: usize,
     /// Since all sources were last given another chance.
     has_progressed: bool,
+    job_began_us: u64,
     next_ask_us: u64,
     rest_us: u64,
 }
@@ -97,6 +99,7 @@ impl Filling {
             sources: Default::default(),
             mates: Vec::new(),
             has_progressed: false,
+            job_began_us: 0,
             next_ask_us: 0,
             rest_us: REST_US.start,
         }
@@ -252,7 +255,7 @@ impl Filling {
     }
 
     fn run(&mut self, step: FillStep, out: &mut Outbox) {
-        self.stage = Stage::Working;
+        (self.stage, self.job_began_us) = (Stage::Working, out.now_us());
         out.run(Task::Fill(step));
     }
 
@@ -307,7 +310,8 @@ impl Filling {
             }
             Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rest_us) = (true, REST_US.start);
-                self.next_ask_us = out.now_us() + OFFER_GAP_US;
+                let gap_us = 2 * (out.now_us() - self.job_began_us);
+                self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, REST_US.start);
             }
             Ok(Some(Taking::Done(Filled::Later))) => {
                 self.next_ask_us = out.now_us() + REST_US.start

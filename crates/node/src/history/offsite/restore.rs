@@ -76,10 +76,15 @@ impl Offsite {
         let bytes = Arc::new(self.bucket.get_whole(part).await?.context("it is gone")?);
         for _ in 0..HEADER_TRIES {
             let (manifest, bytes) = (self.manifest.clone(), bytes.clone());
+            let began = Instant::now();
             match self.on_disk(move |archive| archive.adopt_part(&manifest, part, &bytes)).await? {
                 Filled::False(why) => return Ok(Some(why)),
                 Filled::Later => sleep(HEADER_WAIT).await,
-                Filled::Some | Filled::Nothing => return Ok(None),
+                Filled::Some | Filled::Nothing => {
+                    // Leaves the core and the disk to the head half of the time.
+                    sleep(began.elapsed()).await;
+                    return Ok(None);
+                }
             }
         }
         bail!("this member has no header to check it against")
