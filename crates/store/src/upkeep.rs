@@ -103,6 +103,10 @@ impl Catalog {
         (wanted_bytes, paced_bytes.max(STEP_BYTES as u64).min(wanted_bytes))
     }
 
+    fn take_free_segment(&mut self) -> Option<SegmentId> {
+        self.free_segments().pop().inspect(|id| _ = self.stock.used.remove(id))
+    }
+
     /// Segments that nothing refers to.
     fn free_segments(&self) -> Vec<SegmentId> {
         let spans = &self.logged.spans;
@@ -187,12 +191,15 @@ impl Archive {
         stock.used.insert(id);
         (stock.active, stock.active_bytes) = (Some(id), bytes);
         stock.write_bytes = filled_bytes / writes.max(1);
-        drop(catalog);
         if let Some(spare) = spare {
             return Ok(spare);
         }
-        let file = self.shared.disk.create(&id.log_name())?;
-        self.shared.disk.sync_directory()?;
+        let (disk, recycled) = (&*self.shared.disk, catalog.take_free_segment());
+        drop(catalog);
+        let renamed =
+            recycled.is_some_and(|old| disk.rename(&old.log_name(), &id.log_name()).is_ok());
+        let file = if renamed { disk.open(&id.log_name())? } else { disk.create(&id.log_name())? };
+        disk.sync_directory()?;
         Ok((id, file, bytes))
     }
 
@@ -249,8 +256,7 @@ impl Archive {
         let disk = &*self.shared.disk;
         let mut catalog = self.catalog();
         let planned_bytes = self.next_segment_bytes(&catalog.stock);
-        let recycled = catalog.free_segments().pop();
-        recycled.inspect(|id| _ = catalog.stock.used.remove(id));
+        let recycled = catalog.take_free_segment();
         drop(catalog);
         let name = recycled.map_or(SPARE.into(), SegmentId::log_name);
         let file = if recycled.is_some() { disk.open(&name)? } else { disk.create(&name)? };

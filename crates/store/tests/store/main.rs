@@ -10,4 +10,5 @@ mod history;
 mod model;
 mod object_store;
 mod payments;
+mod recycling;
 mod stored_format;
