@@ -21,6 +21,16 @@ fn log_bytes(world: &World, node: usize) -> u64 {
     world.nodes[node].archive().expect("the node is up").log_bytes()
 }
 
+fn rot_every(disk: &FakeDisk, signature: &[u8; 64]) {
+    for name in disk.list().unwrap() {
+        let file = disk.open(&name).unwrap();
+        let bytes = file.read_vec(0, file.size().unwrap() as usize).unwrap();
+        for (offset, _) in (0..).zip(bytes.windows(64)).filter(|(_, it)| it == signature) {
+            assert!(disk.rot_at(&name, offset));
+        }
+    }
+}
+
 fn checkpoint(world: &World) -> u64 {
     world.heads[0].model.last_saved().header.checkpoint.number
 }
@@ -212,9 +222,14 @@ fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
 #[test]
 fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
     let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
-    for _ in 0..100 {
+    for lap in 0..100 {
         world.trade(2)?;
         world.run_blocks(1)?;
+        // Rot at random seldom strikes a round that the restart needs.
+        if lap % 10 == 0 {
+            let needed = world.nodes[0].archive().unwrap().round(checkpoint(&world) + 1).unwrap();
+            needed.inspect(|it| rot_every(&world.nodes[0].disk, &it.inputs.parts[0].signature.0));
+        }
         world.inject_for(Fault::LoseData { node: 0, damage: Damage::Rot }, 1)?;
         world.run_blocks(3)?;
         // This does nothing while node 0 has damage that it has not met.
@@ -376,14 +391,7 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
     assert_eq!(archive.certified(), Some(round));
 
     let signature = archive.certificate(round).unwrap().unwrap().signatures[0].0;
-    let disk = &world.nodes[0].disk;
-    for name in disk.list().unwrap() {
-        let file = disk.open(&name).unwrap();
-        let bytes = file.read_vec(0, file.size().unwrap() as usize).unwrap();
-        for (offset, _) in (0..).zip(bytes.windows(64)).filter(|(_, it)| *it == signature) {
-            assert!(disk.rot_at(&name, offset));
-        }
-    }
+    rot_every(&world.nodes[0].disk, &signature);
     world.back_up(0);
     world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
     world.run_us(100_000)?;
