@@ -1,6 +1,6 @@
 //! This node's clients' transfers and requests, until they are answered. They go to whichever node
 //! leads, and again to the next if that one does not answer. No transfer or close waits in silence
-//! past its deadline.
+//! past its deadline, unless a leader has it and keeps answering others.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ use crate::outbox::Outbox;
 const MAX_OPEN_BYTES: usize = 64 << 20;
 const FIRST_RETRY_US: u64 = 20_000;
 const LONGEST_RETRY_US: u64 = 2_000_000;
+/// A leader that has answered this recently is working through this node's transfers.
+const WORKING_US: u64 = 1_500_000;
 /// A node that was retired in its absence may never hear of that, or of any leader.
 const LONGEST_ALONE_US: u64 = 30_000_000;
 
@@ -49,6 +51,8 @@ pub(crate) struct Calls {
     tuning: Tuning,
     route: Option<Route>,
     leaderless_since_us: Option<u64>,
+    /// When this route last brought answers.
+    answered_us: Option<u64>,
     open: BTreeMap<Ticket, Open>,
     open_bytes: usize,
     unsent: Vec<Ticket>,
@@ -71,6 +75,7 @@ impl Calls {
             tuning,
             route: None,
             leaderless_since_us: None,
+            answered_us: None,
             open: BTreeMap::new(),
             open_bytes: 0,
             unsent: Vec::new(),
@@ -131,16 +136,26 @@ impl Calls {
 
     /// An operator's close that no leader has committed in time.
     pub fn take_overdue_close(&mut self, out: &mut Outbox) -> Option<Ticket> {
-        self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket), out)
+        self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket).then_some(0), out)
     }
 
     fn answer_overdue_transfers(&mut self, out: &mut Outbox) {
         let is_silent = |open: &Open| matches!(open, Open::Transfer { is_pending: false, .. });
+        // Under overload an `unknown` would only bring a second copy.
+        let working_until_us = self.answered_us.map_or(0, |at_us| at_us + WORKING_US);
+        let held_until_us = |ticket| match self.open.get(&ticket).filter(|it| is_silent(it))? {
+            Open::Transfer { sends: 1, .. } if !mutant("give-up-on-a-working-leader") => {
+                Some(working_until_us)
+            }
+            _ => Some(0),
+        };
+        let overdue: Vec<_> =
+            std::iter::from_fn(|| self.transfer_deadlines.pop(held_until_us, out)).collect();
         let mut answers = Vec::new();
-        while let Some(ticket) =
-            self.transfer_deadlines.pop(|it| self.open.get(&it).is_some_and(is_silent), out)
-            && let Some(Open::Transfer { bytes, sends, .. }) = self.open.remove(&ticket)
-        {
+        for ticket in overdue {
+            let Some(Open::Transfer { bytes, sends, .. }) = self.open.remove(&ticket) else {
+                continue;
+            };
             self.open_bytes -= bytes.len();
             let is_unsent = sends == 0 || mutant("refuse-at-the-deadline");
             let answer =
@@ -162,6 +177,7 @@ impl Calls {
         if std::mem::replace(&mut self.route, route) != route {
             self.unsent = self.open.keys().copied().collect();
             (self.retries, self.retry_gap_us) = (Vec::new(), FIRST_RETRY_US);
+            self.answered_us = None;
         }
         if !self.retries.is_empty() && out.is_due(self.retry_at_us) {
             self.unsent.append(&mut self.retries);
@@ -222,6 +238,7 @@ impl Calls {
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
         let waits_in_vain = self.waits_in_vain(out);
+        self.answered_us = Some(out.now_us());
         answers.retain_mut(|(ticket, told)| {
             let (ticket, answer) = (*ticket, *told);
             let Some(Open::Transfer { bytes, sends, is_pending, .. }) = self.open.get_mut(&ticket)
@@ -301,5 +318,33 @@ fn without_leader(bytes: &[u8]) -> Answer {
 fn tell(answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
     if !answers.is_empty() {
         out.pass_on(Effect::Answers(answers));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_mutants::with_mutant;
+
+    use super::*;
+
+    /// When ticket 0 is given up on, if its leader answers one other each 100 ms for 5 s.
+    fn given_up_ms() -> u64 {
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Outbox::default());
+        calls.submit((0..=50).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
+        let has_ended = |&now_ms: &u64| {
+            out.set_time(now_ms * 1000);
+            if (1..=50).contains(&(now_ms / 100)) {
+                calls.on_answers(vec![(now_ms / 100, Answer::Pending)], out);
+            }
+            calls.send(Some(Route::Mate { link: 1, term: 1 }), out);
+            !calls.open.contains_key(&0)
+        };
+        (0..).step_by(100).find(has_ended).unwrap()
+    }
+
+    #[test]
+    fn a_transfer_waits_for_as_long_as_its_leader_keeps_answering() {
+        assert_eq!(given_up_ms(), 6_500);
+        assert_eq!(with_mutant("give-up-on-a-working-leader", given_up_ms), Some(2_500));
     }
 }

@@ -15,9 +15,17 @@ impl Deadlines {
         self.0.push_back((due_us, ticket));
     }
 
-    /// The next call that is overdue. One that no longer `waits` is dropped, and wakes nobody.
-    pub fn pop(&mut self, waits: impl Fn(Ticket) -> bool, out: &mut Outbox) -> Option<Ticket> {
-        while self.0.pop_front_if(|(_, ticket)| !waits(*ticket)).is_some() {}
-        self.0.pop_front_if(|(due_us, _)| out.is_due(*due_us)).map(|(_, ticket)| ticket)
+    /// The next call that is overdue, and no longer `held_until_us`. One for which that is None
+    /// has ended: it is dropped, and wakes nobody.
+    pub fn pop(
+        &mut self,
+        held_until_us: impl Fn(Ticket) -> Option<u64>,
+        out: &mut Outbox,
+    ) -> Option<Ticket> {
+        while self.0.pop_front_if(|(_, ticket)| held_until_us(*ticket).is_none()).is_some() {}
+        let is_overdue = |&mut (due_us, ticket): &mut _| {
+            out.is_due(held_until_us(ticket).unwrap_or(0).max(due_us))
+        };
+        self.0.pop_front_if(is_overdue).map(|(_, ticket)| ticket)
     }
 }

@@ -120,7 +120,7 @@ impl Log {
         if !consensus.is_leader() {
             self.unproposed = None;
         }
-        let Some(mut batch) = self.unproposed.take_if(|_| !consensus.is_handing_over()) else {
+        let Some(mut batch) = self.unproposed.take_if(|_| consensus.may_propose()) else {
             return;
         };
         batch.proposes_close = self.mark.proposes_close;

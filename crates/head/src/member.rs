@@ -43,6 +43,9 @@ pub struct Member {
     countdown: Countdown,
     stalls: Stalls,
     proposes_end: bool,
+    /// Its node is handing over, and could not log another round for its group.
+    is_winding_down: bool,
+    log_reading: following::LogReading,
 }
 
 // These two are macros so that they borrow single fields, and leave the others free to change.
@@ -65,6 +68,7 @@ macro_rules! read_sources {
 
 // After the macros, which they use.
 mod events;
+mod following;
 mod grouped;
 #[cfg(test)]
 mod mixed_seals;
@@ -99,6 +103,8 @@ impl Member {
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
             stalls: Stalls::new(identity.members()),
             proposes_end: summary.ending,
+            is_winding_down: false,
+            log_reading: Default::default(),
             life,
             identity,
         };

@@ -24,6 +24,8 @@ pub(super) struct Leading {
     echoed_us: u64,
     /// None if the next ping is due at once.
     pinged_us: Option<u64>,
+    /// Who is to take over, and once it has been told, by when.
+    heir: Option<Seat>,
     hand_over_until_us: Option<u64>,
     /// Confirmations of the term are numbered, and one is under way at a time.
     wanted: u64,
@@ -55,13 +57,17 @@ impl Consensus {
     }
 
     pub fn is_handing_over(&self) -> bool {
-        self.leading.as_ref().is_some_and(|leading| leading.hand_over_until_us.is_some())
+        self.leading.as_ref().is_some_and(|leading| leading.heir.is_some())
+    }
+
+    pub fn may_propose(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| leading.hand_over_until_us.is_none())
     }
 
     /// Returns the entry's index.
     ///
     /// # Panics
-    /// Unless it leads, and is not handing over.
+    /// Unless it [may](Self::may_propose).
     pub fn propose(&mut self, data: Vec<u8>) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
         self.raft.propose(Vec::new(), data).expect("it is not handing over");
@@ -108,9 +114,16 @@ impl Consensus {
         self.leading.as_ref().map_or(0, |leading| leading.confirmed)
     }
 
-    pub fn hand_over(&mut self, to: Seat, now_us: u64) {
-        if let Some(leading) = &mut self.leading {
-            leading.hand_over_until_us = Some(now_us + HAND_OVER_US);
+    /// It may still propose, until [`Self::tell_heir`].
+    pub fn hand_over(&mut self, to: Seat) {
+        self.leading.iter_mut().for_each(|leading| _ = leading.heir.get_or_insert(to));
+    }
+
+    pub fn tell_heir(&mut self, now_us: u64) {
+        if let Some(Leading { heir: Some(to), hand_over_until_us: until_us @ None, .. }) =
+            &mut self.leading
+        {
+            *until_us = Some(now_us + HAND_OVER_US);
             self.raft.transfer_leader(to.id());
         }
     }
@@ -144,6 +157,7 @@ impl Consensus {
                 heard_us: now_us,
                 echoed_us: now_us,
                 pinged_us: None,
+                heir: None,
                 hand_over_until_us: None,
                 wanted: 0,
                 asked: 0,
@@ -203,6 +217,7 @@ impl Consensus {
         }
         if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
             self.raft.raft.abort_leader_transfer();
+            (leading.heir, self.wake_at_us) = (None, now_us);
         }
         if is_established && leading.confirmed == leading.asked && leading.wanted > leading.asked {
             leading.asked += 1;
@@ -215,7 +230,8 @@ impl Consensus {
             self.raft.ping();
         }
         let times = [leading.pinged_us.map(|at_us| at_us + gap_us), leading.hand_over_until_us];
-        self.wake_at_us = times.into_iter().flatten().fold(gives_up_at_us, u64::min);
+        self.wake_at_us =
+            times.into_iter().flatten().fold(self.wake_at_us.min(gives_up_at_us), u64::min);
         let is_overrun =
             |seat: &Seat| leading.streams[seat.0].as_ref().is_some_and(Stream::is_overrun);
         progress.overrun.extend(Seat::BOTH.into_iter().filter(is_overrun));

@@ -144,17 +144,20 @@ impl Replica {
         self.member.set_source(self.now, self.source());
         self.log_known_certificate();
         let content = self.log.content();
-        if let Some(reached) = self.member.certified().filter(|_| !self.member.is_over()) {
+        if let Some(reached) =
+            self.member.certified().filter(|_| !self.member.is_over() && !self.member.is_busy())
+        {
             let last = content.certified().min(content.next_certified(reached + ROUNDS_PER_POLL));
             match content.rounds(reached + 1..=last) {
                 Some(rounds) if rounds.is_empty() => {}
                 Some(rounds) => {
-                    self.member.take_logged(self.now, rounds);
-                    if last < content.certified() {
+                    self.member.start_logged(self.now, rounds);
+                    if last < content.certified() && !self.member.is_busy() {
                         return self.out.wake_by(0);
                     }
                 }
-                // Its own disk has them, and no other node may.
+                None if self.member.start_from_disk() => {}
+                // The disk cannot give them one by one, and no other node may have them.
                 None if self.mates.leader().is_none()
                     && self.out.durable() == self.out.appended() =>
                 {
@@ -166,6 +169,7 @@ impl Replica {
         if std::mem::take(&mut self.copying.has_new_facts) {
             self.member.take_facts(self.now, content.facts());
         }
+        self.member.take_best(self.now, content.facts());
     }
 
     /// With no leader to log it, a certificate from the ledger is all that lets the last rounds run.

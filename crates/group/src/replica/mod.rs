@@ -121,6 +121,7 @@ impl Replica {
         self.promote_if_ready();
         self.send_calls();
         self.open_gate();
+        self.member.set_winding_down(self.is_handing_over());
         for effect in self.member.poll(now) {
             self.on_member_effect(effect);
         }
@@ -271,6 +272,10 @@ impl Replica {
         };
         consensus.set_stance(stance);
         self.log.propose(consensus, &mut self.out);
+        // Its heir must get every round that this member has run, or it would have to load again.
+        if !(self.stage.is_leading() && self.member.is_busy()) {
+            consensus.tell_heir(self.now.mono_us);
+        }
         let progress = consensus.poll(self.now.mono_us);
         self.out.wake_by(consensus.wake_at_us());
         let standing = self.standing();

@@ -106,7 +106,9 @@ impl Replica {
             self.log.share(Record::Closing, &mut self.out);
         }
         let content = self.log.content();
-        let Some(reached) = self.member.certified() else { return };
+        let Some(reached) = self.member.certified().filter(|_| !self.member.is_busy()) else {
+            return;
+        };
         let rounds = content.rounds(reached + 1..=u64::MAX);
         let Some(rounds) =
             rounds.filter(|_| reached >= content.certified() || self.member.is_over())
@@ -155,7 +157,11 @@ impl Replica {
     pub(super) fn hand_over(&mut self, seat: Seat, why: &str) {
         let to = self.mates.name(seat).unwrap_or_default().to_owned();
         self.out.notify(Notice::HandsOver { to, why: why.to_owned() });
-        self.consensus.iter_mut().for_each(|it| it.hand_over(seat, self.now.mono_us));
+        self.consensus.iter_mut().for_each(|it| it.hand_over(seat));
+    }
+
+    pub(super) fn is_handing_over(&self) -> bool {
+        self.consensus.as_ref().is_some_and(Consensus::is_handing_over)
     }
 
     pub(super) fn trouble(&self) -> Option<NodeTrouble> {

@@ -1,7 +1,7 @@
 //! The head's state, and the stage that runs rounds on it. Nothing else changes it.
 //!
 //! Invariant: every round that the view shows has been handed to the log, in order. The state
-//! itself is at most one round further.
+//! itself is further by at most one round, or by certified rounds that a follower's log has.
 
 mod checkpoints;
 mod turns;
@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, HeadEvent, Header, Page, Part};
+use headwater_format::{CheckpointRef, Header, Page};
 use headwater_state::{Checked, State};
 use headwater_store::Record;
 use parking_lot::RwLock;
@@ -21,19 +21,29 @@ use self::checkpoints::CheckpointWriter;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
-use crate::jobs::Task;
 use crate::jobs::load::Executed;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
+use crate::jobs::{Task, replay};
+use crate::message::FetchedRound;
 use crate::outbox::{LogPosition, Outbox};
 
 /// A group's leader whose work has stood still for this long is replaced.
 pub const STUCK_US: u64 = 2_000_000;
 
+/// How the state may be ahead of the view.
+enum Lead {
+    None,
+    Job {
+        since_us: u64,
+    },
+    /// A leader was deposed while this round ran. It counts once the next leader has logged it.
+    Unlogged(Box<(Executed, View)>),
+}
+
 struct Loaded {
     state: SharedState,
     view: View,
-    /// Since when a job has had the round after the view's.
-    running_since_us: Option<u64>,
+    lead: Lead,
 }
 
 enum Slot {
@@ -97,7 +107,7 @@ impl Executor {
 
     pub fn install(&mut self, state: State, on_disk: Vec<CheckpointRef>) {
         let (view, state) = (View::of(&state), Arc::new(RwLock::new(state)));
-        self.slot = Slot::Ready(Box::new(Loaded { state, view, running_since_us: None }));
+        self.slot = Slot::Ready(Box::new(Loaded { state, view, lead: Lead::None }));
         self.loads += 1;
         self.checkpoints.on_loaded(on_disk);
     }
@@ -105,18 +115,27 @@ impl Executor {
     /// Starts the next round. A small one runs at once, as the trip to another thread would take
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
-        let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
-        assert!(
-            loaded.running_since_us.replace(out.now_us()).is_none(),
-            "rounds run one at a time"
-        );
+        let state = self.begin_job(out);
         if round.transfers() < self.identity.tuning.inline_transfers
-            && let Some(mut state) = loaded.state.try_write()
+            && let Some(mut state) = state.try_write()
         {
             return Some(round.run(&mut state, certified));
         }
-        out.run(Task::Execute { load: self.loads, state: loaded.state.clone(), round, certified });
+        out.run(Task::Execute { load: self.loads, state, round, certified });
         None
+    }
+
+    /// Starts on the next rounds. Each one's result goes to [`Self::on_ran`].
+    pub fn start_replay(&mut self, rounds: Vec<FetchedRound>, out: &mut Outbox) {
+        let state = self.begin_job(out);
+        out.run(Task::Replay { load: self.loads, state, rounds });
+    }
+
+    fn begin_job(&mut self, out: &Outbox) -> SharedState {
+        assert!(self.is_idle(), "rounds run one at a time, on a loaded state");
+        let loaded = self.loaded_mut();
+        loaded.lead = Lead::Job { since_us: out.now_us() };
+        loaded.state.clone()
     }
 
     /// Whether the state that a job was handed in that `load` still stands.
@@ -126,30 +145,44 @@ impl Executor {
 
     /// Logs the round that was running.
     pub fn on_ran(&mut self, executed: &Executed, view: View, out: &mut Outbox) -> LogPosition {
-        let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
+        let loaded = self.loaded_mut();
         assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
-        (loaded.view, loaded.running_since_us) = (view, None);
+        (loaded.view, loaded.lead) = (view, Lead::None);
         out.append(Record::Round(executed.round.clone()))
     }
 
-    /// Runs and logs a certified round, which should give `expected`. If it does not, nothing is
-    /// logged, and the state must be loaded again. Only a member that cannot vote replays.
+    /// Keeps the round that was running, which this member may no longer log.
+    pub fn set_aside(&mut self, Ran { executed, view, .. }: Ran) {
+        self.loaded_mut().lead = Lead::Unlogged(Box::new((executed, view)));
+    }
+
+    /// Of the round that was set aside.
+    pub fn unlogged(&self) -> Option<&Header> {
+        let Lead::Unlogged(ran) = &self.loaded()?.lead else { return None };
+        Some(&ran.1.header)
+    }
+
+    /// Runs and logs the next round. If that does not give its header, nothing is logged, and the
+    /// state must be loaded again. Only a member that cannot vote replays.
     pub fn replay(
         &mut self,
-        parts: Vec<Part>,
-        events: Vec<HeadEvent>,
-        checked: &[&Checked],
-        expected: &Header,
+        round: FetchedRound,
+        checked: &[Checked],
         out: &mut Outbox,
     ) -> Option<(Executed, LogPosition)> {
-        assert!(self.is_idle(), "rounds run one at a time");
-        let mut state = self.state()?.write();
-        let round = Some(state.execute_again(parts, events, checked, expected));
-        let round = round.filter(|round| round.header == *expected)?;
-        let (executed, view) = (Executed::new(Arc::new(round), &state), View::of(&state));
-        drop(state);
+        let loaded = self.loaded_mut();
+        let (executed, view) = match std::mem::replace(&mut loaded.lead, Lead::None) {
+            Lead::None => replay::run_one(&loaded.state, round, checked)?,
+            Lead::Unlogged(ran) => *ran,
+            Lead::Job { .. } => panic!("rounds run one at a time"),
+        };
         let logged_at = self.on_ran(&executed, view, out);
         Some((executed, logged_at))
+    }
+
+    fn loaded_mut(&mut self) -> &mut Loaded {
+        let Slot::Ready(loaded) = &mut self.slot else { panic!("rounds run on a loaded state") };
+        loaded
     }
 
     fn loaded(&self) -> Option<&Loaded> {
@@ -169,14 +202,19 @@ impl Executor {
         self.loaded().map(|loaded| &loaded.view.header)
     }
 
-    /// Whether the state may be a round past [`Self::header`].
+    /// Whether the state may be past [`Self::header`].
     pub fn is_running(&self) -> bool {
+        self.loaded().is_some_and(|loaded| !matches!(loaded.lead, Lead::None))
+    }
+
+    pub fn has_job(&self) -> bool {
         self.stuck_at_us().is_some()
     }
 
     /// When the job that is running will have taken too long.
     pub fn stuck_at_us(&self) -> Option<u64> {
-        Some(self.loaded()?.running_since_us? + STUCK_US)
+        let Lead::Job { since_us } = self.loaded()?.lead else { return None };
+        Some(since_us + STUCK_US)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -136,8 +136,8 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
     }
 }
 
-/// The whole head waits for a load, so a second thread reads while the first uses what was read.
-fn read_ahead<T: Send, R>(
+/// A second thread reads while the first uses what was read.
+pub(super) fn read_ahead<T: Send, R>(
     reads: impl Iterator<Item = T> + Send,
     use_all: impl FnOnce(mpsc::IntoIter<T>) -> R,
 ) -> R {

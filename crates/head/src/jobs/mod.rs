@@ -9,6 +9,7 @@ pub(crate) mod compare;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;
+pub(crate) mod replay;
 pub(crate) mod state;
 pub(crate) mod upkeep;
 pub(crate) mod verdicts;
@@ -26,6 +27,7 @@ use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
 use self::fill::{FillProgress, FillStep};
 use self::load::Loaded;
+use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
@@ -74,6 +76,15 @@ pub(crate) enum Task {
         state: SharedState,
         round: FullRound,
         certified: u64,
+    },
+    Replay {
+        load: u64,
+        state: SharedState,
+        rounds: Vec<FetchedRound>,
+    },
+    /// Certified rounds of this node's own log.
+    ReadLog {
+        from: u64,
     },
     Intake(Box<Turn>),
     Read {
@@ -136,6 +147,14 @@ pub(crate) enum Finished {
     Executed {
         load: u64,
         ran: Box<Ran>,
+    },
+    Replayed {
+        load: u64,
+        replayed: Replayed,
+    },
+    LogRead {
+        from: u64,
+        found: io::Result<Found>,
     },
     Intake(Box<TurnTaken>),
     /// What the state said after that round.
@@ -201,9 +220,10 @@ impl Job {
             | Task::Free(_)
             | Task::Read { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
-            Task::Execute { .. } => JobKind::Execute,
+            Task::Execute { .. } | Task::Replay { .. } => JobKind::Execute,
             Task::Intake(_) => JobKind::Intake,
             Task::Load { .. }
+            | Task::ReadLog { .. }
             | Task::CompareHeader { .. }
             | Task::WriteCheckpoint(_)
             | Task::ResumeDownload { .. }
@@ -225,6 +245,12 @@ impl Job {
             Task::Free(_checked) => Finished::Freed,
             Task::Execute { load, state, round, certified } => {
                 Finished::Executed { load, ran: Box::new(round.run(&mut state.write(), certified)) }
+            }
+            Task::Replay { load, state, rounds } => {
+                Finished::Replayed { load, replayed: replay::run(&state, rounds) }
+            }
+            Task::ReadLog { from } => {
+                Finished::LogRead { from, found: fetch::find(archive, Fetch::Rounds { from }) }
             }
             Task::Intake(turn) => Finished::Intake(Box::new(turn.take())),
             Task::Read { state, requests } => {

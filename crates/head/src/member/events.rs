@@ -153,8 +153,14 @@ impl Member {
                 self.intake.post(Mail::Checked { batch, checked });
             }
             Finished::Intake(taken) => self.intake.on_turn_taken(*taken, &mut self.lanes, out),
-            Finished::Executed { load, ran } if self.executor.is_current(load) => self.on_ran(*ran),
-            Finished::Executed { .. } => {}
+            Finished::Executed { load, .. } | Finished::Replayed { load, .. }
+                if !self.executor.is_current(load) => {}
+            Finished::Executed { ran, .. } if self.life.is_follower() => {
+                self.executor.set_aside(*ran)
+            }
+            Finished::Executed { ran, .. } => self.on_ran(*ran),
+            Finished::Replayed { replayed, .. } => self.on_replayed(replayed),
+            Finished::LogRead { from, found } => self.on_log_read(from, found),
             Finished::Read { round, values } => {
                 self.reads.on_evaluated(round, values, self.life.is_settled());
             }

@@ -6,8 +6,7 @@
 use std::sync::Arc;
 
 use headwater_api::{Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, Chunk, Round};
-use headwater_state::recall_checks;
+use headwater_format::{Certificate, Chunk};
 use headwater_store::Summary;
 
 use super::Member;
@@ -16,11 +15,10 @@ use crate::incarnation::Incarnation;
 use crate::intake::IntakeStage;
 use crate::lanes::Lanes;
 use crate::links::Links;
-use crate::message::{Fetch, FetchedRound, Found};
+use crate::message::{Fetch, Found};
 use crate::notice::CloseReason;
 use crate::phase::Role;
 use crate::reads::Reads;
-use crate::sync::Verified;
 
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
@@ -35,6 +33,11 @@ impl Member {
     /// to its peers. Calls that it has not answered are dropped.
     pub fn lead(&mut self, now: Now, term: u64, facts: &Summary) -> Incarnation {
         self.out.set_now(now);
+        assert!(!self.is_busy(), "a leader has run its whole log");
+        if self.executor.unlogged().is_some() {
+            // Its peers may have had another version of that round from a leader in between.
+            self.load_again(now);
+        }
         self.votes.save_as_logged(&mut self.out);
         self.change_role(now, Role::Leader { term, outranked_by: None });
         self.proposes_end = facts.ending;
@@ -49,10 +52,6 @@ impl Member {
     /// it `is_binding`, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_binding: bool) {
         self.change_role(now, Role::Follower);
-        if self.executor.is_running() {
-            // Only a leader may log that round, and the state cannot take it back.
-            self.load_again(now);
-        }
         let is_closed = self.ledger.view().is_some_and(|view| view.shows_close());
         if self.life.is_closing() && !is_closed && !is_binding {
             self.life.take_back_close(self.executor.is_loaded());
@@ -84,30 +83,35 @@ impl Member {
         self.intake.promised().set_skipped(skipped);
     }
 
-    /// Runs rounds that are already in this node's log. Their signatures were checked by a leader.
-    pub fn take_logged(&mut self, now: Now, rounds: Vec<(Arc<Round>, Option<Arc<Certificate>>)>) {
-        self.out.set_now(now);
-        let with_transfers = |(round, certificate): (Arc<Round>, _)| {
-            let (header, inputs) = (round.header.clone(), round.inputs.clone());
-            (FetchedRound { header, inputs, certificate }, recall_checks(&round.inputs))
-        };
-        let rounds = rounds.into_iter().map(with_transfers).collect();
-        self.replay(Verified { rounds, turn: u64::MAX });
+    /// While it is, it neither seals nor starts a round.
+    pub fn set_winding_down(&mut self, is_winding_down: bool) {
+        self.is_winding_down = is_winding_down;
     }
 
     /// Takes in what else its node's log says.
     pub fn take_facts(&mut self, now: Now, facts: &Summary) {
-        let certificates = self.votes.certificates();
-        let first = facts.first.iter().filter(|_| certificates.first().is_none());
-        let best = facts.best.iter().filter(|best| best.number() > certificates.best_number());
-        for certificate in first.chain(best).cloned().collect::<Vec<_>>() {
-            self.learn(now, certificate);
+        if let Some(first) =
+            facts.first.clone().filter(|_| self.votes.certificates().first().is_none())
+        {
+            self.learn(now, first);
         }
+        self.take_best(now, facts);
         self.votes.copy_from_leader(facts);
         self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
         if facts.closing {
             self.close(CloseReason::Group);
+        }
+    }
+
+    /// Checking a certificate that a job is about to reach would be wasted, unless a close needs it.
+    pub fn take_best(&mut self, now: Now, facts: &Summary) {
+        let is_near = self.executor.stuck_at_us().is_some_and(|at_us| now.mono_us < at_us);
+        let best =
+            facts.best.as_ref().filter(|_| !is_near || facts.closing || self.life.is_closing());
+        if let Some(best) = best.filter(|it| it.number() > self.votes.certificates().best_number())
+        {
+            self.learn(now, best.clone());
         }
     }
 

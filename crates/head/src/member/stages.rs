@@ -31,10 +31,8 @@ impl Member {
         match replay(rounds, executor, votes, life, links, out) {
             Ok(()) => {}
             Err(Conflict::Outranked { number }) => self.give_way(Outranked { number }),
-            Err(Conflict::Diverged { round }) => {
-                self.halt(Halt::Diverged { round });
-                self.reload(self.votes.certificates().certified());
-            }
+            Err(Conflict::Replaced) => self.reload(last),
+            Err(Conflict::Diverged { round }) => self.on_diverged(round),
         }
         let has_progressed = self.votes.certificates().certified() > certified;
         self.catch_up.on_replayed(turn, has_progressed, &mut self.out);
@@ -100,11 +98,15 @@ impl Member {
         }
     }
 
+    fn may_start_rounds(&self) -> bool {
+        self.life.may_vote() && (!self.is_winding_down || mutant("run-while-handing-over"))
+    }
+
     pub(super) fn seal(&mut self) {
         let (executed, certificates) = (self.executor.executed(), self.votes.certificates());
         self.lanes.drop_past_rounds(executed, certificates.best_number());
         let has_ended = self.executor.header().is_some_and(|header| header.last);
-        if !self.life.may_vote() || has_ended || certificates.best().is_none() {
+        if !self.may_start_rounds() || has_ended || certificates.best().is_none() {
             return;
         }
         let checkpoint = self.executor.checkpoint_to_propose();
@@ -127,7 +129,7 @@ impl Member {
 
     pub(super) fn execute(&mut self) {
         self.lanes.check_chunks(self.executor.executed(), &mut self.out);
-        let may_run = self.life.may_vote() && self.executor.is_idle();
+        let may_run = self.may_start_rounds() && self.executor.is_idle();
         let Some(previous) = self.executor.header().filter(|_| may_run) else { return };
         match self.lanes.next_round(previous, &self.ledger) {
             Ok(Some(round)) => {
@@ -195,11 +197,10 @@ impl Member {
             return;
         };
         let snapshot = last.number();
-        if self.life.is_settled() || self.life.has_lost_final_state() || self.executor.is_running()
-        {
+        if self.life.is_settled() || self.life.has_lost_final_state() || self.executor.has_job() {
             return;
         }
-        if own.number > snapshot {
+        if self.executor.unlogged().unwrap_or(own).number > snapshot {
             return self.reload(snapshot);
         }
         // Outcomes are read from the log, so it must have caught up, if it ever will.
@@ -212,10 +213,13 @@ impl Member {
     }
 
     pub(super) fn fetch_missing(&mut self) {
+        // A follower first runs what its own log has.
+        let may_fetch = !(self.life.is_follower() && self.is_busy());
         let certificates = self.votes.certificates();
         let best = self.catch_up.nearer_target(self.executor.executed());
         if let Some(target) =
             self.ledger.final_certificate().or(best.as_ref()).or(certificates.best())
+            && may_fetch
         {
             let Self { catch_up, executor, links, out, .. } = self;
             catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);

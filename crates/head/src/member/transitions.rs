@@ -35,6 +35,11 @@ impl Member {
         self.reload(self.votes.certificates().certified());
     }
 
+    pub(super) fn on_diverged(&mut self, round: u64) {
+        self.halt(Halt::Diverged { round });
+        self.reload(self.votes.certificates().certified());
+    }
+
     /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
     /// afresh, so it waits for a moment when every round that this member signed is certified.
     pub(super) fn repair_log(&mut self) {

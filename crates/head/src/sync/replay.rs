@@ -1,9 +1,10 @@
-//! Runs and logs the certified rounds that were fetched from a peer.
+//! Runs and logs the certified rounds that were fetched from a peer, or are in a follower's log.
+
+use headwater_mutants::mutant;
 
 use crate::executor::Executor;
 use crate::jobs::fetch::VerifiedRound;
 use crate::links::Links;
-use crate::message::FetchedRound;
 use crate::outbox::Outbox;
 use crate::phase::Lifecycle;
 use crate::votes::Votes;
@@ -12,6 +13,8 @@ use crate::votes::Votes;
 pub(crate) enum Conflict {
     /// This member has another version of a certified round.
     Outranked { number: u64 },
+    /// Its group has logged another version of the round that it had set aside.
+    Replaced,
     /// The same inputs gave another result.
     Diverged { round: u64 },
 }
@@ -25,14 +28,15 @@ pub(crate) fn replay(
     links: &Links,
     out: &mut Outbox,
 ) -> Result<(), Conflict> {
-    for (FetchedRound { header, inputs, certificate }, checked) in rounds {
-        let newest = executor.header().filter(|_| executor.is_idle());
+    for (round, checked) in rounds {
+        let (header, certificate) = (&round.header, round.certificate.clone());
+        let newest = executor.header().filter(|_| !executor.has_job());
         let (Some(newest), number) = (newest, header.number) else { break };
         if number <= votes.certificates().certified() {
             continue;
         }
         let (own, is_next) = (votes.signing().own_header(number), number == newest.number + 1);
-        if own.is_some_and(|own| *own != header) || (is_next && header.previous != newest.hash()) {
+        if own.is_some_and(|own| own != header) || (is_next && header.previous != newest.hash()) {
             if votes.signing().oldest().is_some() {
                 return Err(Conflict::Outranked { number });
             }
@@ -44,8 +48,12 @@ pub(crate) fn replay(
             if !is_next {
                 break;
             }
-            let checked: Vec<_> = checked.iter().collect();
-            let replayed = executor.replay(inputs.parts, inputs.events, &checked, &header, out);
+            if executor.unlogged().is_some_and(|own| own != header)
+                && !mutant("keep-a-replaced-round")
+            {
+                return Err(Conflict::Replaced);
+            }
+            let replayed = executor.replay(round, &checked, out);
             let (executed, logged_at) = replayed.ok_or(Conflict::Diverged { round: number })?;
             votes.on_executed(executed, logged_at, out);
         }

@@ -1,0 +1,43 @@
+//! Runs certified rounds that a follower's log already has. A leader checked their signatures.
+
+use std::sync::Arc;
+
+use headwater_format::Certificate;
+use headwater_state::{Checked, recall_checks};
+
+use super::load::{Executed, read_ahead};
+use super::state::{SharedState, View};
+use crate::message::FetchedRound;
+
+pub(crate) struct Replayed {
+    pub rounds: Vec<(Executed, View, Option<Arc<Certificate>>)>,
+    /// The round after those gave another header, so the state is of no more use.
+    pub has_diverged: bool,
+}
+
+/// None if the round does not give its header.
+pub(crate) fn run_one(
+    state: &SharedState,
+    FetchedRound { header, inputs, .. }: FetchedRound,
+    checked: &[Checked],
+) -> Option<(Executed, View)> {
+    let checked: Vec<_> = checked.iter().collect();
+    let mut state = state.write();
+    let round = state.execute_again(inputs.parts, inputs.events, &checked, &header);
+    (round.header == header).then(|| (Executed::new(Arc::new(round), &state), View::of(&state)))
+}
+
+pub(super) fn run(state: &SharedState, rounds: Vec<FetchedRound>) -> Replayed {
+    let count = rounds.len();
+    let decoded = rounds.into_iter().map(|round| (recall_checks(&round.inputs), round));
+    let run = |(checked, round): (Vec<_>, FetchedRound)| {
+        let certificate = round.certificate.clone();
+        run_one(state, round, &checked).map(|(executed, view)| (executed, view, certificate))
+    };
+    // A follower that has fallen behind decodes on a second thread.
+    let rounds: Vec<_> = match count {
+        1 => decoded.map_while(run).collect(),
+        _ => read_ahead(decoded, |decoded| decoded.map_while(run).collect()),
+    };
+    Replayed { has_diverged: rounds.len() < count, rounds }
+}
