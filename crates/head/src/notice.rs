@@ -8,6 +8,8 @@ use crate::message::Offence;
 pub enum Notice {
     #[error("recovered at round {round}")]
     Recovered { round: u64 },
+    #[error("builds its state anew from the disk")]
+    Reloading,
     #[error("fetching checkpoint {number} from peers")]
     FetchingCheckpoint { number: u64 },
     #[error("filling in history from snapshot {first} to {last}")]
@@ -69,6 +71,7 @@ impl Notice {
         !matches!(
             self,
             Self::Recovered { .. }
+                | Self::Reloading
                 | Self::FillingIn { .. }
                 | Self::HistoryFilledIn
                 | Self::HistoryStarts { .. }

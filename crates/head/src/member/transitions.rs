@@ -23,6 +23,7 @@ impl Member {
         if self.life.is_caught_up() || self.votes.signing().oldest().is_some() {
             self.start_afresh();
         }
+        self.out.notify(Notice::Reloading);
         self.life.begin_loading();
         self.executor.unload(through);
         self.votes.on_unloaded();

@@ -1,10 +1,11 @@
 //! When a group replaces its leader, and what that costs. Times are virtual.
 
-use headwater_head::Tuning;
-use headwater_sim::{Fault, GroupFault, Setup, Verdict};
+use headwater_head::{Request, Tuning};
+use headwater_sim::{Fault, GroupFault, Setup, Verdict, World};
 
-use crate::groups::{GROUP, grouped, roles, setup, wait_us};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
 use crate::mutants::assert_script_catches;
+use crate::script::Script;
 
 const MS: u64 = 1_000;
 
@@ -59,5 +60,78 @@ fn a_leader_that_hears_no_follower_steps_down_though_they_hear_it() -> Verdict {
     let (mut world, leader, followers) = grouped(setup())?;
     followers.into_iter().try_for_each(|from| world.inject(Fault::Cut { from, to: leader }))?;
     assert!(wait_us(&mut world, followers[0])? < 1_000 * MS);
+    world.heal_and_finish()
+}
+
+fn reloads(world: &World) -> u64 {
+    world.paths.count("a running node loaded its state again")
+}
+
+#[test]
+fn a_leader_hands_over_at_any_step_of_a_round_and_keeps_its_state() {
+    assert_script_catches("run-while-handing-over", || {
+        for setup in [setup(), with_jobs()] {
+            let (mut world, ..) = grouped(setup)?;
+            for after_us in (0..3 * MS).step_by(50) {
+                let (leader, payment) = (roles(&world).0, world.payment());
+                let ticket = world.send_transfer(0, &payment);
+                world.run_us(after_us)?;
+                world.ask(leader, Request::HandOver);
+                world.await_outcome(ticket)?;
+                world.run_us(100 * MS)?;
+                assert_ne!(roles(&world).0, leader);
+            }
+            assert_eq!(reloads(&world), 0);
+            world.heal_and_finish()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_that_is_deposed_while_a_round_runs_keeps_its_state() -> Verdict {
+    let (mut world, leader, [entrance, _]) = grouped(with_jobs())?;
+    world.inject(Fault::Group(GroupFault::StuckExecution { node: leader }))?;
+    wait_us(&mut world, entrance)?;
+    world.heal_all()?;
+    world.require_level_groups(0)?;
+    assert_eq!(reloads(&world), 0);
+    world.heal_and_finish()
+}
+
+#[test]
+fn a_round_that_a_deposed_leader_ran_gives_way_to_the_one_that_was_logged() {
+    assert_script_catches("keep-a-replaced-round", || {
+        let (mut world, old, [one, other]) = grouped(with_jobs())?;
+        world.inject(Fault::Group(GroupFault::StuckExecution { node: old }))?;
+        (0..2).try_for_each(|node| world.inject(Fault::SlowDisk { node }))?;
+        let payment = world.payment();
+        world.send_transfer(old, &payment);
+        world.run_us(20 * MS)?;
+        // Both peers forget its seal, so the next leader makes another.
+        cut_off(&mut world, old, &[0, 1, one, other])?;
+        [0, 1].into_iter().for_each(|peer| world.crash(peer, true));
+        [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+        wait_us(&mut world, one)?;
+        world.heal_all()?;
+        world.require_level_groups(0)?;
+        assert_eq!(reloads(&world), 1);
+        world.heal_and_finish()
+    });
+}
+
+#[test]
+fn a_follower_whose_state_lags_still_counts_and_then_reads_its_own_disk() -> Verdict {
+    let (mut world, leader, [slow, other]) = grouped(with_jobs())?;
+    let stuck = Fault::Group(GroupFault::StuckExecution { node: slow });
+    world.inject(stuck)?;
+    world.inject(Fault::Pause { node: other })?;
+    // More rounds than a node keeps in memory.
+    (0..600).try_for_each(|_| wait_us(&mut world, leader).map(drop))?;
+    world.run_blocks(1)?;
+    cut_off(&mut world, slow, &[leader])?;
+    world.heal(stuck)?;
+    world.run_blocks(2)?;
+    assert_eq!((world.status_of(slow)?.saved, reloads(&world)), (world.saved(), 0));
     world.heal_and_finish()
 }
