@@ -18,7 +18,7 @@ use headwater_format::{Answer, Chunk, Invalid, Refusal};
 use self::outcomes::Outcomes;
 pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
-use self::resends::Resends;
+use self::resends::{Likeness, Resends};
 use self::screen::{Candidate, Screen, Screened};
 pub(crate) use self::stage::{IntakeStage, Mail, Progress, Turn, TurnTaken};
 use self::verdicts::Verdicts;
@@ -164,7 +164,7 @@ impl Intake {
         let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
         let mut passed = Vec::with_capacity(candidates.len());
         for (at, candidate) in candidates.into_iter().enumerate() {
-            if self.resends.join(candidate.ticket, &candidate.checked.id, out) {
+            if self.join(&candidate, evidence, out) {
                 continue;
             }
             let (entered, place) = (in_lane + passed.len() as u64, excerpt.as_ref().zip(Some(at)));
@@ -172,7 +172,8 @@ impl Intake {
             {
                 Screened::Passed { candidate, is_judged } => {
                     if is_judged {
-                        self.resends.add_first_copy(candidate.ticket, candidate.checked.id);
+                        let likeness = Likeness::Id(candidate.checked.id);
+                        self.resends.add_first_copy(candidate.ticket, likeness);
                     }
                     passed.push(candidate);
                 }
@@ -189,6 +190,21 @@ impl Intake {
             }
         }
         self.pack(passed, out.now_us());
+    }
+
+    /// Returns false unless the lane has a copy already, whose outcome will be this one's.
+    fn join(&mut self, candidate: &Candidate, evidence: Evidence, out: &mut Outbox) -> bool {
+        let Self { outcomes, verdicts, resends, .. } = self;
+        let Candidate { ticket, bytes, checked, .. } = candidate;
+        if resends.join(*ticket, &checked.id, bytes, out) {
+            return true;
+        }
+        let Some(answers) = outcomes.adopt(*ticket, bytes, evidence, verdicts, out) else {
+            return false;
+        };
+        resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
+        resends.answer(answers, out);
+        true
     }
 
     fn pack(&mut self, passed: Vec<Candidate>, now_us: u64) {

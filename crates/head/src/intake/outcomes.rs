@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Skipped, SkippedTransfer};
@@ -58,6 +59,31 @@ impl Open {
         self.waiting.iter().map(|(_, id)| *id)
     }
 
+    /// The answer `pending` for those of its transfers that cannot have had an effect yet. History
+    /// is asked about the others.
+    fn tell_pending(
+        &self,
+        transfers: &[(usize, &[u8])],
+        evidence: Evidence,
+        verdicts: &mut Verdicts,
+        out: &mut Outbox,
+    ) -> Vec<(Ticket, Answer)> {
+        let (mut answers, mut offsets, mut questions) = (Vec::new(), Vec::new(), Vec::new());
+        let are_unapplied = evidence.have_unspent_inputs(transfers.iter().map(|it| it.1));
+        for (&(offset, bytes), is_unapplied) in transfers.iter().zip(are_unapplied) {
+            if is_unapplied {
+                answers.extend(self.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
+            } else {
+                offsets.push(offset);
+                questions.push(Question::ran(bytes, None));
+            }
+        }
+        if !questions.is_empty() {
+            verdicts.ask(Asker::Pending { chunk: self.number, offsets }, questions, evidence, out);
+        }
+        answers
+    }
+
     /// Those that its round has skipped.
     fn skipped(&self) -> impl Iterator<Item = SkippedTransfer> {
         let transfers = (0..).zip(self.waiting.iter().zip(self.chunk.transfers()));
@@ -79,6 +105,8 @@ pub(super) struct Outcomes {
     /// Chunks that the lane has yet to be given.
     for_lane: Vec<(Chunk, Option<Arc<CheckedChunk>>)>,
     promised: Promised,
+    /// For the bytes of each restored transfer, its chunk's number and its offset there.
+    restored: HashMap<Vec<u8>, (u64, usize)>,
     /// Of the transfers in the log's `pending` records that have had their outcome.
     stale_weight: usize,
 }
@@ -129,8 +157,28 @@ impl Outcomes {
     pub fn restore(&mut self, chunk: Chunk, now_us: u64) {
         let id_of = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
         let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
+        let number = self.ended + self.transfers as u64;
+        let places = chunk.transfers().zip(0..).map(|(bytes, at)| (bytes.to_vec(), (number, at)));
+        self.restored.extend(places);
         self.open(chunk, None, waiting, now_us);
         self.mark_told(self.open.len() - 1);
+    }
+
+    /// Makes `ticket` the client of a restored transfer with these very bytes, if there is one. Its
+    /// id would not do: it may never have been judged, and so may fail for its witnesses.
+    pub fn adopt(
+        &mut self,
+        ticket: Ticket,
+        bytes: &[u8],
+        evidence: Evidence,
+        verdicts: &mut Verdicts,
+        out: &mut Outbox,
+    ) -> Option<Vec<(Ticket, Answer)>> {
+        let &(number, offset) = self.restored.get(bytes).filter(|_| !mutant("resend-as-new"))?;
+        let at = self.open.binary_search_by_key(&number, |open| open.number).ok()?;
+        let open = self.open.get_mut(at).filter(|open| open.waiting[offset].0.is_none())?;
+        open.waiting[offset].0 = Some(ticket);
+        Some(open.tell_pending(&[(offset, bytes)], evidence, verdicts, out))
     }
 
     /// A copy that already ran does no harm: this one is skipped, and history gives the answer.
@@ -170,6 +218,9 @@ impl Outcomes {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
+            if !self.restored.is_empty() {
+                open.chunk.transfers().for_each(|bytes| _ = self.restored.remove(bytes));
+            }
             if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
                 self.log_skipped(&open, out);
             }
@@ -239,20 +290,8 @@ impl Outcomes {
             && let Pending::Writing { logged_at } = open.pending
             && (out.is_durable(logged_at) || mutant("pending-before-sync"))
         {
-            let (mut offsets, mut questions) = (Vec::new(), Vec::new());
-            let are_unapplied = evidence.have_unspent_inputs(open.chunk.transfers());
-            for (offset, bytes) in open.chunk.transfers().enumerate() {
-                if are_unapplied[offset] {
-                    answers.extend(open.waiting[offset].0.map(|ticket| (ticket, Answer::Pending)));
-                } else {
-                    offsets.push(offset);
-                    questions.push(Question::ran(bytes, None));
-                }
-            }
-            if !questions.is_empty() {
-                let asker = Asker::Pending { chunk: open.number, offsets };
-                verdicts.ask(asker, questions, evidence, out);
-            }
+            let transfers: Vec<_> = open.chunk.transfers().enumerate().collect();
+            answers.extend(open.tell_pending(&transfers, evidence, verdicts, out));
             self.mark_told(next);
             next += 1;
         }

@@ -1,20 +1,29 @@
 //! Joins a resend to its first copy, while that waits for its answer, and gives both the same.
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use headwater_format::{Answer, TransferId};
 
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
+/// What a resend must have in common with a first copy.
+pub(super) enum Likeness {
+    /// Only for a copy that has passed every rule: another's answer may be about its witnesses.
+    Id(TransferId),
+    Bytes(Bytes),
+}
+
 struct FirstCopy {
-    id: TransferId,
+    likeness: Likeness,
     is_pending: bool,
     resends: Vec<Ticket>,
 }
 
 #[derive(Default)]
 pub(super) struct Resends {
-    tickets: HashMap<TransferId, Ticket>,
+    by_id: HashMap<TransferId, Ticket>,
+    by_bytes: HashMap<Bytes, Ticket>,
     first_copies: HashMap<Ticket, FirstCopy>,
     joined: usize,
 }
@@ -24,15 +33,25 @@ impl Resends {
         self.joined
     }
 
-    /// Only for a copy that has passed every rule: another's answer may be about its witnesses.
-    pub fn add_first_copy(&mut self, ticket: Ticket, id: TransferId) {
-        self.tickets.insert(id, ticket);
-        self.first_copies.insert(ticket, FirstCopy { id, is_pending: false, resends: Vec::new() });
+    pub fn add_first_copy(&mut self, ticket: Ticket, likeness: Likeness) {
+        match &likeness {
+            Likeness::Id(id) => self.by_id.insert(*id, ticket),
+            Likeness::Bytes(bytes) => self.by_bytes.insert(bytes.clone(), ticket),
+        };
+        let first = FirstCopy { likeness, is_pending: false, resends: Vec::new() };
+        self.first_copies.insert(ticket, first);
     }
 
     /// Returns false if there is no first copy to join.
-    pub fn join(&mut self, ticket: Ticket, id: &TransferId, out: &mut Outbox) -> bool {
-        let Some(first) = self.tickets.get(id).and_then(|it| self.first_copies.get_mut(it)) else {
+    pub fn join(
+        &mut self,
+        ticket: Ticket,
+        id: &TransferId,
+        bytes: &[u8],
+        out: &mut Outbox,
+    ) -> bool {
+        let first = self.by_id.get(id).or_else(|| self.by_bytes.get(bytes));
+        let Some(first) = first.and_then(|it| self.first_copies.get_mut(it)) else {
             return false;
         };
         first.resends.push(ticket);
@@ -49,7 +68,10 @@ impl Resends {
             let (ticket, answer) = answers[at];
             if answer != Answer::Pending {
                 let Some(first) = self.first_copies.remove(&ticket) else { continue };
-                self.tickets.remove(&first.id);
+                match &first.likeness {
+                    Likeness::Id(id) => self.by_id.remove(id),
+                    Likeness::Bytes(bytes) => self.by_bytes.remove(bytes),
+                };
                 self.joined -= first.resends.len();
                 answers.extend(first.resends.into_iter().map(|resend| (resend, answer)));
             } else if let Some(first) = self.first_copies.get_mut(&ticket) {
@@ -72,12 +94,12 @@ mod tests {
         let (mut resends, mut out) = (Resends::default(), Outbox::new(Now::default()));
         let (id, pending, saved) =
             (TransferId([1; 32]), Answer::Pending, Answer::Saved { snapshot: 3 });
-        resends.add_first_copy(0, id);
-        assert!(resends.join(1, &id, &mut out));
+        resends.add_first_copy(0, Likeness::Id(id));
+        assert!(resends.join(1, &id, &[], &mut out));
         resends.answer(vec![(0, pending)], &mut out);
-        assert!(resends.join(2, &id, &mut out));
+        assert!(resends.join(2, &id, &[], &mut out));
         resends.answer(vec![(0, saved)], &mut out);
-        assert!(!resends.join(3, &id, &mut out) && resends.transfers() == 0);
+        assert!(!resends.join(3, &id, &[], &mut out) && resends.transfers() == 0);
 
         let told = out.take_effects().into_iter().flat_map(|effect| match effect {
             Effect::Answers(answers) => answers,

@@ -11,6 +11,7 @@ mod history;
 mod junk;
 mod leaders;
 mod mass_close;
+mod mates;
 mod mutants;
 mod owed_header;
 mod relays;
