@@ -22,8 +22,34 @@ Tokio's timer is cheaper, because it sends a millisecond's transfers in one fram
 it puts 1.4 ms on a 10 ms limit, so the precise timer stays.
 
 Planning 3 million transfers took 7.8 s on one thread, and hashing and signing them 6.5 s. Together that is over twice
-their 6 s of traffic, so both are done beforehand. The driver keeps each transfer's id and signature, and encodes the
-rest when it sends.
+their 6 s of traffic, so both are done beforehand.
+
+## Clients beside their members
+
+From one host, 500,000 transfers/s are 190 MB/s through one link, and the members' hosts have cores to spare for sending. But a transfer
+must wait for inputs that another host's clients sent, and the audit needs every answer in one place.
+
+| Option | Verdict |
+|---|---|
+| Plan traffic so that no input crosses hosts | Changes the workload: most payees are at other members. |
+| Each host reads every snapshot's ids from its member | 16 MB/s of history reads at each member, inside the measurement. |
+| Each host writes a history, to be merged later | 750 MB to collect. |
+| Hosts trade a bitmap of saved steps through the first, and hand it their answers at the end | Chosen. Steps are in order of time, so few words change in 25 ms. The findings of 17 hosts came to 156 KiB in a 6 s run. |
+
+Only the last was built. Every host plans all the traffic and hashes all ids, and a fingerprint shows that they agree.
+
+## What the driver costs
+
+Three members on one idle 32-core machine without AVX-512, unless stated. One run each.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 1.65 cores at 170,000/s | Up to 5,000 frames a second on each connection, each with a timer and a wake-up | The gap between frames grows with the rate, to 1 ms |
+| 5 cores at 1,000,000/s offered, and 47,000/s saved | One lock on the table of held transfers | A list without locks, threaded through the steps |
+| A third of its profile in looking up inputs | Encoding at send time chases three pointers for each input, through gigabytes | All bytes are made beforehand, for 320 bytes more a transfer |
+
+Not measured by themselves: Zipf draws from tables, ids hashed in parallel, one thread for each 75,000/s in place of one for each core, and
+fetching snapshots after a run that has no faults.
 
 ## Wrong guesses
 

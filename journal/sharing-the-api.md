@@ -47,6 +47,7 @@ the token as a forger came only after the burst was in. Three changes were made 
 - A dear transfer always has its signatures checked first, on its token's own threads.
 
 What is left is the free credit. One run of the three still showed 158 ms in the first 5 s of small forgeries, and unknown inputs add about a third.
+It came back every 4 s, so a token could pulse. Now failures lower what is refilled, and a token gets that burst once.
 
 An honest token is not held back. With a member that answers at once, one stream takes 0.29 µs a transfer in frames of 1,000
 (`stream_throughput`, test profile, the loaded machine).
