@@ -15,8 +15,8 @@ const SLOW_DISK_US: u64 = 400_000;
 const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
 /// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
 const PASSING_TROUBLE_US: u64 = 500_000;
-/// Followers try a peer once the leader has had no link to it for this long, and then as often.
-pub(crate) const UNLINKED_US: u64 = 2_000_000;
+/// A peer that was only held up answers its follower and its leader at about the same time.
+const LATE_PONG_US: u64 = 100_000;
 
 #[derive(Default)]
 pub(crate) struct Handover {
@@ -25,10 +25,9 @@ pub(crate) struct Handover {
     trailing: Option<(u64, u64)>,
     lost_us: u64,
     slow_until_us: u64,
-    /// The peers that had no link at the last look, and those that had none at the one before too.
-    unlinked: u16,
-    long_unlinked: u16,
-    look_at_us: u64,
+    /// By bit: the peers that it may have no path to, and since when a follower has reached all.
+    silent: u16,
+    reached_since_us: Option<u64>,
     /// The certified round at the last look, and when this node last handed over for a peer. Once
     /// in a stall is enough: a peer that answers only followers could else put off a close for ever.
     certified: u64,
@@ -46,19 +45,13 @@ impl Handover {
         now_us < self.slow_until_us
     }
 
-    pub fn long_unlinked(&self) -> u16 {
-        self.long_unlinked
+    pub fn silent_peers(&self) -> u16 {
+        self.silent
     }
 
-    pub fn watch_links(&mut self, unlinked: u16, certified: u64, out: &mut Outbox) {
-        let unlinked = if self.handed_over_at == Some(certified) { 0 } else { unlinked };
+    pub fn watch_paths(&mut self, silent: u16, certified: u64) {
+        self.silent = if self.handed_over_at == Some(certified) { 0 } else { silent };
         self.certified = certified;
-        self.unlinked &= unlinked;
-        self.long_unlinked &= unlinked;
-        if unlinked != 0 && out.is_due(self.look_at_us) {
-            (self.long_unlinked, self.unlinked) = (self.unlinked, unlinked);
-            self.look_at_us = out.now_us() + UNLINKED_US;
-        }
     }
 
     /// A disk is slow only beside a follower's: when all are slow, no node can do better.
@@ -91,10 +84,13 @@ impl Handover {
         }
         let Some(trouble) = trouble else {
             self.troubled_since_us = None;
-            let all = self.long_unlinked;
+            let all = self.silent;
             let reaches_all =
                 |seat| all != 0 && mates.health(seat).is_some_and(|it| it.peers == all);
-            let seat = best(consensus, mates, |seat, it| it.is_none() && reaches_all(seat))?;
+            let heir = best(consensus, mates, |seat, it| it.is_none() && reaches_all(seat));
+            self.reached_since_us = heir.map(|_| self.reached_since_us.unwrap_or(out.now_us()));
+            let due_us = self.reached_since_us? + LATE_PONG_US;
+            let seat = heir.filter(|_| out.is_due(due_us))?;
             self.handed_over_at = Some(self.certified);
             return Some((seat, "it has no path to a peer".to_owned()));
         };

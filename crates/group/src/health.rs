@@ -9,7 +9,7 @@ pub(crate) struct Health {
     pub term: u64,
     /// Why it would make a poor leader.
     pub trouble: Option<NodeTrouble>,
-    /// By bit. A leader's: the peers that it has long had no link to. A follower's: those of them
+    /// By bit. A leader's: the peers that it may have no path to. A follower's: those of them
     /// that it has reached.
     pub peers: u16,
     pub certified: u64,

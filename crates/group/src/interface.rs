@@ -45,10 +45,12 @@ pub enum Event {
     },
     /// The operator's list of nodes has changed.
     Listed(BTreeSet<String>),
-    /// A handshake with this peer, which [`Effect::Probe`] asked for, has succeeded.
+    /// This peer has answered the handshake that [`Effect::Probe`] asked for, and hung up.
     Reached {
         peer: usize,
     },
+    /// Someone has called at the peer port, which this node does not serve.
+    Knocked,
     /// The node is about to stop, and should lead no more.
     Stopping,
 }
@@ -71,7 +73,7 @@ pub enum Effect {
     /// What each [`Pulse`](crate::Pulse) is to be given from now on.
     Beat(Option<Lead>),
     Notice(Notice),
-    /// Shake hands with this peer as this incarnation, and hang up.
+    /// Shake hands with this peer as this incarnation, which it will refuse.
     Probe {
         peer: usize,
         incarnation: Incarnation,
@@ -95,6 +97,8 @@ pub(crate) enum Body {
     Postponed {
         blocks: u64,
     },
+    /// A peer may be waiting for the leader in vain.
+    Knocked,
     Raft(RaftMessage),
     /// A follower asks for an image, and the entries after it.
     Join {

@@ -71,6 +71,10 @@ pub enum Effect {
         link: LinkId,
         why: String,
     },
+    /// Connect to each of this peer's addresses, and hang up. Its group then checks its leader.
+    Knock {
+        peer: usize,
+    },
     Append(Record),
     Run(Job),
     /// A ticket gets at most one `Pending`, and then exactly one other answer.

@@ -33,6 +33,7 @@ struct Link {
     id: LinkId,
     /// Until the greeting has gone out, nothing may be streamed on it.
     is_greeted: bool,
+    heard_us: u64,
     pinged_us: u64,
     pings: u32,
     silent_pings: u32,
@@ -40,7 +41,14 @@ struct Link {
 
 impl Link {
     fn new(id: LinkId, now_us: u64) -> Self {
-        Self { id, is_greeted: false, pinged_us: now_us, pings: 0, silent_pings: 0 }
+        Self {
+            id,
+            is_greeted: false,
+            heard_us: now_us,
+            pinged_us: now_us,
+            pings: 0,
+            silent_pings: 0,
+        }
     }
 }
 
@@ -119,11 +127,19 @@ impl Links {
     }
 
     /// Notes a sign of life. Returns the peer, unless the link was given up.
-    pub fn on_heard(&mut self, link: LinkId) -> Option<usize> {
+    pub fn on_heard(&mut self, link: LinkId, now_us: u64) -> Option<usize> {
         let peer = self.peer_on(link)?;
         let link = self.peers[peer].link.as_mut()?;
-        link.silent_pings = 0;
+        (link.silent_pings, link.heard_us) = (0, now_us);
         Some(peer)
+    }
+
+    pub fn heard_us(&self, peer: usize) -> Option<u64> {
+        self.peers[peer].link.as_ref().map(|link| link.heard_us)
+    }
+
+    pub fn is_group(&self, peer: usize) -> bool {
+        self.peers[peer].newest.is_some_and(|(_, incarnation)| incarnation.term.is_some())
     }
 
     pub fn on_synced(&mut self, peer: usize) {

@@ -128,13 +128,13 @@ impl Member {
                 self.links.on_down(link).into_iter().for_each(|peer| self.lanes.on_link_lost(peer));
             }
             Event::Message { link, message } => {
-                if let Some(peer) = self.links.on_heard(link)
+                if let Some(peer) = self.links.on_heard(link, now.mono_us)
                     && let Err(offence) = self.on_message(peer, link, message)
                 {
                     self.blame(peer, offence);
                 }
             }
-            Event::Receiving { link } => _ = self.links.on_heard(link),
+            Event::Receiving { link } => _ = self.links.on_heard(link, now.mono_us),
             Event::Submit { transfers, is_within_share } => {
                 let refusing = self.report().refusing();
                 self.intake.post(Mail::Submitted { transfers, is_within_share, refusing });

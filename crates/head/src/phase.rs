@@ -59,6 +59,10 @@ impl Lifecycle {
         self.role = role;
     }
 
+    pub fn is_lone(&self) -> bool {
+        self.role == Role::Lone
+    }
+
     pub fn is_follower(&self) -> bool {
         self.role == Role::Follower
     }

@@ -39,7 +39,7 @@ pub(crate) struct Report<'a> {
 impl Report<'_> {
     /// The oldest work that a round would end: a transfer with no outcome, a round that is sealed
     /// and not yet saved, or a final event not taken in.
-    fn round_work_us(&self) -> Option<u64> {
+    pub fn round_work_us(&self) -> Option<u64> {
         let rounds = [self.lanes.open_since_us(), self.votes.holds().oldest_unsaved_us()];
         let work =
             rounds.into_iter().chain([self.intake.oldest_us(), self.ledger.oldest_event_us()]);
@@ -91,7 +91,7 @@ impl Report<'_> {
     }
 
     /// What the oldest unsaved round lacks from `peer`.
-    fn round_debt(&self, peer: usize) -> Option<Owed> {
+    pub fn round_debt(&self, peer: usize) -> Option<Owed> {
         let (votes, parts) = (self.votes, self.lanes.parts());
         let next = self.executor.executed() + 1;
         let (what, is_owed) = if !self.life.is_caught_up() {

@@ -281,6 +281,7 @@ impl Driver {
                 self.links.get(&link).into_iter().for_each(|it| it.pause_bulk(is_paused));
             }
             Effect::Disconnect { link, why } => self.disconnect(link, &why),
+            Effect::Knock { peer } => self.outlets.peers.knock(peer),
             Effect::Append(record) => self.records.push(record),
             Effect::Run(job) => match job.kind() {
                 JobKind::Quick => self.quick_jobs.push(job),

@@ -123,6 +123,7 @@ async fn start(
         }
         Some((group, listener)) => {
             let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
+            peers.report_knocks(inputs.clone());
             let beats = Beats::start(lead.subscribe())?;
             let links = link_to_mates(identity, listener, beats, nodes, inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());

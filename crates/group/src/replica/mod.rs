@@ -3,6 +3,7 @@
 mod beating;
 mod clients;
 mod copying;
+mod probes;
 mod report;
 mod roles;
 
@@ -38,6 +39,7 @@ pub struct Replica {
     calls: Calls,
     callers: Callers,
     copying: copying::Copying,
+    probes: probes::Probes,
     reports: report::Reports,
     /// The leader's newest, and whose it is.
     leader_status: Option<(Seat, Box<Status>)>,
@@ -77,6 +79,7 @@ impl Replica {
             beating: Default::default(),
             callers: Callers::default(),
             copying: Default::default(),
+            probes: Default::default(),
             reports: Default::default(),
             leader_status: None,
             is_stopping: false,
@@ -102,7 +105,8 @@ impl Replica {
             },
             Event::Pulse { link, beat } => self.on_pulse(link, beat),
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
-            Event::Reached { peer } => self.reports.on_reached(peer),
+            Event::Reached { peer } => self.probes.on_reached(peer),
+            Event::Knocked => self.pass_on_knock(),
             Event::Stopping => self.is_stopping = true,
         }
         self.note_lost_links();
@@ -130,6 +134,7 @@ impl Replica {
         self.write_and_send();
         self.renew_lead();
         self.join_if_due();
+        self.probe_peers();
         self.report();
         self.note_lost_links();
         self.out.take()
@@ -194,6 +199,8 @@ impl Replica {
             }
             Body::Health(health) => self.mates.on_health(seat, health),
             Body::Status(status) => self.leader_status = Some((seat, status)),
+            Body::Knocked if self.stage.is_leading() => self.member.doubt_paths(self.now),
+            Body::Knocked => {}
             Body::Postponed { blocks } => self.member.postpone(blocks),
             Body::Raft(message) => {
                 let Some(consensus) = &mut self.consensus else { return };

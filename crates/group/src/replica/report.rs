@@ -5,9 +5,7 @@ use headwater_head::{
 };
 
 use super::Replica;
-use crate::Effect;
 use crate::consensus::Seat;
-use crate::handover::UNLINKED_US;
 use crate::health::Health;
 use crate::interface::Body;
 
@@ -18,16 +16,7 @@ pub(super) struct Reports {
     /// The leader's last status: its condition, the links that it went on, and when the next is due.
     told: Option<(Condition, [Option<head::LinkId>; 2])>,
     tell_at_us: u64,
-    /// By bit, the peers that this follower has shaken hands with since the leader lost them.
-    reached: u16,
-    probe_at_us: u64,
     at_tower: Option<u64>,
-}
-
-impl Reports {
-    pub fn on_reached(&mut self, peer: usize) {
-        self.reached |= 1 << peer;
-    }
 }
 
 impl Replica {
@@ -47,13 +36,12 @@ impl Replica {
             role: self.role(),
             term: self.standing().term,
             trouble: self.trouble(),
-            peers: if is_leading { self.handover.long_unlinked() } else { self.reports.reached },
+            peers: if is_leading { self.handover.silent_peers() } else { self.probes.reached() },
             certified: self.member.certified().unwrap_or(0),
         }
     }
 
     pub(super) fn report(&mut self) {
-        self.probe_peers();
         self.tell_status();
         let (standing, health) = (self.standing(), self.health());
         self.mates.report(standing, health, !self.has_log_failed, &mut self.out);
@@ -74,20 +62,6 @@ impl Replica {
             (self.reports.told, self.reports.tell_at_us) = (news, self.now.mono_us + STATUS_US);
             for seat in Seat::BOTH {
                 self.mates.send(seat, Body::Status(Box::new(self.member.status())), &mut self.out);
-            }
-        }
-    }
-
-    /// Finds out whether this node has a path to the peers that its leader has lost.
-    fn probe_peers(&mut self) {
-        let leader = self.mates.leader().and_then(|(_, seat)| self.mates.health(seat));
-        let lost = leader.map_or(0, |health| health.peers);
-        self.reports.reached &= lost;
-        if lost != 0 && self.out.is_due(self.reports.probe_at_us) {
-            (self.reports.reached, self.reports.probe_at_us) = (0, self.now.mono_us + UNLINKED_US);
-            let incarnation = self.member.probing_incarnation();
-            for peer in (0..u16::BITS as usize).filter(|peer| lost & (1 << peer) != 0) {
-                self.out.push(Effect::Probe { peer, incarnation });
             }
         }
     }

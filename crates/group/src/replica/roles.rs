@@ -140,7 +140,7 @@ impl Replica {
                 return consensus.step_down(term, now_us);
             }
             let certified = self.log.content().certified();
-            self.handover.watch_links(self.member.unlinked_peers(), certified, &mut self.out);
+            self.handover.watch_paths(self.member.silent_peers(), certified);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {

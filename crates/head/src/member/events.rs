@@ -67,6 +67,7 @@ impl Member {
                 let round_trip_us = out.now_us().checked_sub(sent_us);
                 lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
                 self.reads.on_pong(peer, sent_us);
+                self.stalls.silence.on_pong(peer, sent_us, out.now_us());
             }
             Message::Superseded(by)
                 if !by.is_signed_by(self.identity.head, self.identity.key.public()) =>

@@ -19,6 +19,7 @@ use crate::message::{Fetch, Found};
 use crate::notice::CloseReason;
 use crate::phase::Role;
 use crate::reads::Reads;
+use crate::stall::Silence;
 
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
@@ -71,6 +72,7 @@ impl Member {
         }
         self.identity.peers().for_each(|peer| self.votes.on_new_link(peer));
         self.links = Links::new(self.identity.clone());
+        self.stalls.silence = Silence::new(self.identity.members());
         self.filling.set_mates(Vec::new());
         self.lanes = Lanes::new(self.identity.clone());
         self.renew_intake(Vec::new(), now);
@@ -213,9 +215,17 @@ impl Member {
         self.report().status()
     }
 
-    /// By bit.
-    pub fn unlinked_peers(&self) -> u16 {
-        self.links.unreachable().fold(0, |all, peer| all | 1 << peer)
+    /// By bit: the peers to which this leader's path may be cut.
+    pub fn silent_peers(&self) -> u16 {
+        self.stalls.silence.silent()
+    }
+
+    /// Some peer may be waiting for this leader in vain.
+    pub fn doubt_paths(&mut self, now: Now) {
+        self.out.set_now(now);
+        self.identity
+            .peers()
+            .for_each(|it| self.stalls.silence.ask(it, &self.links, &mut self.out));
     }
 
     /// A term of this member's, at or above its own, for which a peer has refused it.

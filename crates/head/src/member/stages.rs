@@ -19,6 +19,7 @@ use crate::outbox::Outbox;
 use crate::reads::Sources;
 use crate::report::STALL_US;
 use crate::request::{Failure, Reply};
+use crate::stall::QUIET_US;
 use crate::sync::{Conflict, Verified, greeting, replay};
 use crate::votes::Outranked;
 
@@ -280,6 +281,19 @@ impl Member {
         self.stalls.standings.tell(standing, &self.links, &mut self.out);
         if let Some(since_us) = oldest_us {
             _ = self.out.reached_or_wake(since_us + STALL_US);
+        }
+        self.watch_silence();
+    }
+
+    fn watch_silence(&mut self) {
+        let is_watched = |peer: &usize| !self.life.is_lone() || self.links.is_group(*peer);
+        let mut watched = self.identity.peers().filter(is_watched).peekable();
+        let since_us = watched.peek().and_then(|_| self.report().round_work_us());
+        let has_waited = !self.life.is_closing()
+            && since_us.is_some_and(|it| self.out.reached_or_wake(it + QUIET_US));
+        for peer in watched {
+            let waited = has_waited && self.report().round_debt(peer).is_some();
+            self.stalls.silence.watch(peer, waited, &self.links, &mut self.out);
         }
     }
 

@@ -41,6 +41,10 @@ impl Mesh {
         self.addresses.borrow().get(&peer).cloned().unwrap_or_default()
     }
 
+    pub fn port(&self) -> &Port {
+        &self.port
+    }
+
     /// See [`Port::start`].
     pub fn start(&self, identity: Identity, inputs: Inputs) -> JoinSet<()> {
         self.port.start(

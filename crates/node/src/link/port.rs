@@ -14,13 +14,13 @@ use headwater_head::LinkId;
 use headwater_http::Doorway;
 use headwater_http::retry::{Backoff, jittered};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use tracing::warn;
 
 use super::ends::{self, Remote, Second};
-use super::secure::{Stream, connect};
+use super::secure::{Mute, Stream, connect};
 use super::wire::describe;
 use crate::driver::{Input, Inputs};
 
@@ -94,11 +94,12 @@ pub type Beside = Box<dyn FnOnce(LinkId, Inputs) -> BoxFuture<'static, Result<()
 
 type Arrival = (TcpStream, SocketAddr);
 
-/// While it is stopped, it hangs up on callers at once.
+/// While it is stopped, it hangs up on callers at once, and notes that they knocked.
 pub struct Port {
     next_link: Arc<AtomicU64>,
     doorway: Doorway,
     arrivals: watch::Sender<Option<mpsc::Sender<Arrival>>>,
+    knocks: Arc<Notify>,
     listening: AbortHandle,
 }
 
@@ -116,9 +117,15 @@ struct Links<P: Parties> {
 impl Port {
     pub fn new(listener: TcpListener, first_link: LinkId) -> Self {
         let arrivals = watch::Sender::new(None);
-        let listening = tokio::spawn(listen(listener, arrivals.subscribe())).abort_handle();
+        let knocks = Arc::new(Notify::new());
+        let listening =
+            tokio::spawn(listen(listener, arrivals.subscribe(), knocks.clone())).abort_handle();
         let (next_link, doorway) = (Arc::new(first_link.into()), Doorway::new(MAX_HANDSHAKES));
-        Self { next_link, doorway, arrivals, listening }
+        Self { next_link, doorway, arrivals, knocks, listening }
+    }
+
+    pub fn knocks(&self) -> Arc<Notify> {
+        self.knocks.clone()
     }
 
     /// Links to all parties, until the tasks are aborted or dropped. That ends their links and
@@ -154,13 +161,18 @@ impl Drop for Port {
     }
 }
 
-async fn listen(listener: TcpListener, taker: watch::Receiver<Option<mpsc::Sender<Arrival>>>) {
+async fn listen(
+    listener: TcpListener,
+    taker: watch::Receiver<Option<mpsc::Sender<Arrival>>>,
+    knocks: Arc<Notify>,
+) {
     loop {
         match listener.accept().await {
             Ok(arrival) => {
                 let taker = taker.borrow().clone();
-                if let Some(taker) = taker {
-                    let _ = taker.send(arrival).await;
+                match taker.filter(|taker| !taker.is_closed()) {
+                    Some(taker) => _ = taker.send(arrival).await,
+                    None => knocks.notify_one(),
                 }
             }
             Err(error) => {
@@ -219,6 +231,7 @@ impl<P: Parties> Links<P> {
                 match visit.run(Box::pin(links.parties.accept(socket))).await {
                     Some(Ok(Some(proven))) => links.run_link(link, from, proven).await,
                     Some(Ok(None)) => {}
+                    Some(Err(error)) if error.is::<Mute>() => {}
                     Some(Err(error)) => links.log_refusal(from, &describe(&error)),
                     None => links.log_refusal(from, "too many handshakes are under way"),
                 }

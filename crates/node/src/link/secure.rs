@@ -27,6 +27,16 @@ pub type Stream = TlsStream<BufReader<TcpStream>>;
 /// A secret that only the two ends of a TLS session share (RFC 9266).
 pub type Binding = [u8; 32];
 
+/// The other end hung up before it had named the protocol, as one that only knocks does.
+#[derive(Debug)]
+pub struct Mute;
+
+impl std::fmt::Display for Mute {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it hung up")
+    }
+}
+
 #[derive(Clone)]
 pub struct Securer {
     connector: TlsConnector,
@@ -87,10 +97,10 @@ pub async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T>
 
 async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
-    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await?;
+    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await.context(Mute)?;
     let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
     let mut magic = [0; MAGIC.len()];
-    socket.read_exact(&mut magic).await?;
+    socket.read_exact(&mut magic).await.context(Mute)?;
     ensure!(magic == *MAGIC, "it does not speak Headwater's peer protocol");
     let version = socket.read_u16_le().await?;
     ensure!(

@@ -115,6 +115,14 @@ impl World {
         self.schedule(node, 0, Task::Dial);
     }
 
+    pub(crate) fn knock(&mut self, node: usize, peer: usize) {
+        for far in self.machines(self.heads[self.nodes[node].head].seats[peer]) {
+            if self.has_path(node, far) && self.nodes[far].incarnation().is_none() {
+                self.schedule(far, 3 * self.setup.delay_us, Task::Group(Event::Knocked));
+            }
+        }
+    }
+
     fn probe(&mut self, node: usize, peer: usize) {
         let machines = self.machines(self.heads[self.nodes[node].head].seats[peer]);
         let answers =

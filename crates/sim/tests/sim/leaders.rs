@@ -135,3 +135,36 @@ fn a_follower_whose_state_lags_still_counts_and_then_reads_its_own_disk() -> Ver
     assert_eq!((world.status_of(slow)?.saved, reloads(&world)), (world.saved(), 0));
     world.heal_and_finish()
 }
+
+#[test]
+fn a_leader_that_is_silently_cut_from_its_peers_is_replaced_within_a_second() {
+    assert_script_catches("never-knock", || {
+        for (outward, inward) in [(true, true), (true, false), (false, true)] {
+            for is_at_peer in [false, true] {
+                let (mut world, leader, [follower, _]) = grouped(setup())?;
+                world.run_blocks(4)?;
+                for peer in [0, 1] {
+                    let cuts = [(outward, leader, peer), (inward, peer, leader)];
+                    for (_, from, to) in cuts.into_iter().filter(|(is_cut, ..)| *is_cut) {
+                        world.inject(Fault::Cut { from, to })?;
+                    }
+                }
+                let waited_us = wait_us(&mut world, if is_at_peer { 0 } else { follower })?;
+                assert!(waited_us < 1_000 * MS, "{outward} {inward} {is_at_peer}: {waited_us}");
+                world.heal_and_finish()?;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_peer_that_is_only_held_up_causes_no_hand_over() -> Verdict {
+    let (mut world, leader, [entrance, _]) = grouped(setup())?;
+    for pause_ms in (300..3_000).step_by(170) {
+        world.inject_for(Fault::Pause { node: 0 }, pause_ms * MS)?;
+        wait_us(&mut world, entrance)?;
+        assert_eq!(world.leader_of(GROUP), Some(leader));
+    }
+    world.heal_and_finish()
+}
