@@ -45,4 +45,4 @@ Real processes found two more:
 | Fault | Mend |
 |---|---|
 | A follower whose link to the leader was replaced waited for entries on a stream that had ended, and the group still reported slack. The simulator had required only that the head saves. | It joins again. The simulator now requires every node to be level at the end. |
-| Two disks were empty, and rot had left the third with only a checkpoint. That node won. The others could not verify its checkpoint, so it could not commit, and so could not ask its peers. | Such a node ranks as empty, and does not stand. |
+| Two disks were empty, and rot had left the third with only a checkpoint. That node won. The others could not verify its checkpoint, so it could not commit, and so could not ask its peers. | They take it [on that node's word](group-rules.md#a-leader-with-only-a-checkpoint). |

@@ -1,6 +1,6 @@
-# Two rules that Raft does not have
+# Rules that Raft does not have
 
-Raft assumes that a disk keeps what was synced, and that only the log matters. A group can assume neither. Both rules below
+Raft assumes that a disk keeps what was synced, and that only the log matters. A group can assume neither. The rules for starting and greeting
 are checked exhaustively with `stateright`, in `crates/group/tests/models`, and each model fails when any part is removed.
 
 ## A node that starts
@@ -37,3 +37,18 @@ So a leader greets a peer only after a majority has confirmed its term, later th
 the highest term, and hand back the seal that they hold. The model has three leaders who never learn that they are deposed, and
 two peers that may restart: 503,388 states. Confirming once for all links is not enough, as a restarted peer has forgotten the higher
 term and would take the old leader's new link.
+
+## A leader with only a checkpoint
+
+Two disks are empty, and damage has left the third with a checkpoint and no log. A node asks its peers for data only once it leads,
+and it leads only once a follower has its log. The checker left a group without a leader in 2 of 6 such runs.
+
+| Option | Result |
+|---|---|
+| Such a node ranks as empty, and never stands | What we had. The two others fetched its checkpoint, which the ledger's certificate named, and then none of the three stood. |
+| Let it stand, and change nothing else | Fails when no certificate at hand names the checkpoint: the others cannot verify it. |
+| Followers fetch from peers | Not built. It needs a second kind of link to peers, with limits of its own, for this one case. |
+| **Any node fetches from its group the checkpoint that the winner names** | The group gets a leader in all 18 scripted cases. |
+
+Nodes of a group do not lie, and write a checkpoint only for a certified round. The winner would sign on top of that state anyway.
+Pieces are still checked against the digest, so damage does not spread.

@@ -39,6 +39,3 @@ were not built: they would keep in office a leader whose main thread is stuck.
 The storms' runs had broken audit rules, and their text was not kept. So we made one more, after the change: 48 nodes on eight shared
 cores, 20,000/s and three kills. The head fell to about 300 transfers/s and stayed there. All that the audit listed follows from that: rival
 pairs with no winner yet, `pending` with no outcome by the end, and pages that could not be read. No answer that it listed was wrong.
-
-One fault is open. If all three nodes lose data at once, and one keeps only a checkpoint, they can stay `joining` for good.
-The checker met it in 2 of 6 such runs. Emptying all three folders frees the group; emptying only the damaged one does not.

@@ -23,7 +23,7 @@ The wallet's scripted drills went with `accept-gap`. Journals are now damaged, r
 | A stopping follower said `unknown` to a resend of a saved transfer. | SIGTERM under load |
 | With an object store, a wiped node never filled in its history. | Wiping every disk in turn |
 | A group with one damaged log and two empty disks never got a leader. | Damaging all members but one |
-| **Not mended:** the same, when the two others begin to fetch the damaged node's checkpoint. [Groups](../docs/groups.md) gives the way out. | `--groups 2 --members 3 --faults lose_group lose_all_but_one`, in 2 of 6 runs |
+| The same, when the two others begin to fetch the damaged node's checkpoint. See [group rules](group-rules.md#a-leader-with-only-a-checkpoint). | `--groups 2 --members 3 --faults lose_group lose_all_but_one`, in 2 of 6 runs |
 
 Each was a wait that never ended, or a missing answer. No run showed a wrong payment.
 

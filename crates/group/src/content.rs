@@ -8,7 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Hash, Round, encoded_len};
+use headwater_format::{Certificate, CheckpointRef, Hash, Round, encoded_len};
+use headwater_head::Target;
 use headwater_mutants::mutant;
 use headwater_store::{Archive, Record, Summary};
 
@@ -102,9 +103,20 @@ impl Content {
         self.base + self.rounds.len() as u64
     }
 
-    /// It has only a checkpoint, and no later round by whose certificate another node could fetch that.
-    pub fn is_stranded(&self) -> bool {
-        self.starts_after > 0 && self.last_round() == self.starts_after
+    /// Where a node that is far behind must get to, and from which of this node's `checkpoints`.
+    /// After a loss of data no certificate at hand may name any, so it has only this node's word.
+    pub fn target(&self, checkpoints: &[CheckpointRef]) -> Target {
+        let leads_on = |it: &CheckpointRef| it.number >= self.starts_after;
+        let own = checkpoints.iter().copied().filter(leads_on);
+        let checkpoint = match self.newest_certificate.as_ref().map(|it| it.header.checkpoint) {
+            Some(named) if leads_on(&named) => own
+                .filter(|it| it.number <= named.number)
+                .max_by_key(|it| it.number)
+                .or(Some(named)),
+            named if mutant("offer-only-named-checkpoints") => named,
+            _ => own.min_by_key(|it| it.number),
+        };
+        Target { number: self.certified, checkpoint: checkpoint.unwrap_or_default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -272,8 +284,6 @@ impl Content {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::Position;
-    use crate::mark::Mark;
 
     #[test]
     fn an_image_has_the_marks_of_a_node_that_was_a_lone_member() {
@@ -281,17 +291,5 @@ mod tests {
         let (old, mut new) = (Content::new(facts, 0), Content::new(Summary::default(), 0));
         old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
         assert_eq!(new.facts(), old.facts());
-    }
-
-    #[test]
-    fn a_log_with_nothing_after_its_checkpoint_ranks_as_an_empty_one() {
-        let mut content = Content::new(Summary::default(), 0);
-        assert!(!content.is_stranded());
-        content.admit(&mut Record::Rebase(700));
-        let mut mark = Mark { last_round: 700, ..Mark::default() };
-        mark.standing.position = Position { term: 9, index: 40 };
-        content.admit(&mut mark.record());
-        assert!(content.is_stranded());
-        assert_eq!(Mark::of(&content).standing.position, Position::default());
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Answer, Certificate};
-use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Ticket};
+use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Target, Ticket};
 
 use crate::calls::Calling;
 use crate::consensus::{Position, RaftMessage};
@@ -111,8 +111,9 @@ pub(crate) enum Body {
         position: Position,
         batch: Batch,
     },
-    /// The follower gets no entries until it has reached this certificate, and joined again.
+    /// The follower gets no entries until it has reached the target, and joined again.
     Behind {
+        target: Target,
         newest: Option<Arc<Certificate>>,
     },
     /// For the leader of `term`. Any other node drops it, and the sender soon hears why.

@@ -23,12 +23,12 @@ pub(crate) struct Mark {
 
 impl Mark {
     /// What a node that starts may claim. A lone member's log has no mark, and a damaged one may
-    /// lack what its mark says. A stranded one is damaged, or behind both other nodes.
+    /// lack what its mark says.
     pub fn of(content: &Content) -> Self {
         let stored = content.facts().group.as_ref().and_then(|bytes| decode::<Self>(bytes).ok());
         let is_whole =
             |mark: &Self| !content.facts().is_damaged && mark.last_round <= content.last_round();
-        if let Some(mark) = stored.clone().filter(is_whole).filter(|_| !content.is_stranded()) {
+        if let Some(mark) = stored.clone().filter(is_whole) {
             return mark;
         }
         let mut mark = stored.unwrap_or_default();
@@ -40,8 +40,7 @@ impl Mark {
     pub fn disown(&mut self, content: &Content) {
         self.last_round = content.last_round();
         self.standing.term = self.standing.term.max(UNVOUCHED_TERM);
-        // No node could follow a stranded log, so even an empty one makes a better leader.
-        self.standing.position = match content.is_empty() || content.is_stranded() {
+        self.standing.position = match content.is_empty() {
             true => Position::default(),
             false => Position { term: UNVOUCHED_TERM, index: self.last_round + 1 },
         };

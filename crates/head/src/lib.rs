@@ -57,3 +57,4 @@ pub use member::Member;
 pub use message::*;
 pub use notice::*;
 pub use request::*;
+pub use sync::Target;

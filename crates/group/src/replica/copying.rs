@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
-use headwater_head::{self as head, LinkId, NodeRole};
+use headwater_head::{self as head, LinkId, NodeRole, Target};
 use headwater_store::Record;
 
 use super::Replica;
@@ -74,7 +74,8 @@ impl Replica {
     pub(super) fn turn_away(&mut self, seat: Seat) {
         self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
         let newest = self.log.content().newest_certificate().cloned();
-        self.mates.send(seat, Body::Behind { newest }, &mut self.out);
+        let target = self.log.content().target(self.member.checkpoints());
+        self.mates.send(seat, Body::Behind { target, newest }, &mut self.out);
     }
 
     /// This node's log has jumped, so entries no longer lead from one log to the other.
@@ -86,8 +87,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_behind(&mut self, seat: Seat, newest: Option<Arc<Certificate>>) {
-        newest.into_iter().for_each(|newest| self.member.catch_up_with(self.now, newest));
+    pub(super) fn on_behind(
+        &mut self,
+        seat: Seat,
+        target: Target,
+        newest: Option<Arc<Certificate>>,
+    ) {
+        self.member.catch_up_with(target);
+        newest.into_iter().for_each(|newest| self.member.learn(self.now, newest));
         if self.consensus.as_ref().is_some_and(|it| it.leader().is_none_or(|it| it == seat)) {
             self.leave();
         }

@@ -177,7 +177,6 @@ impl Replica {
 
     pub(super) fn stance(&self) -> Stance {
         let will = match self.trouble() {
-            _ if self.log.content().is_stranded() => Will::Never,
             None => Will::Eager,
             _ if self.is_stopping || self.has_log_failed => Will::Never,
             Some(_) => Will::Reluctant,

@@ -39,6 +39,10 @@ impl CheckpointWriter {
         (self.on_disk, self.writing) = (on_disk, None);
     }
 
+    pub fn on_disk(&self) -> &[CheckpointRef] {
+        &self.on_disk
+    }
+
     pub fn find(&self, number: u64) -> Option<CheckpointRef> {
         self.on_disk.iter().copied().find(|checkpoint| checkpoint.number == number)
     }

@@ -259,6 +259,10 @@ impl Executor {
         self.checkpoints.find(self.loaded()?.view.pending_checkpoint?)
     }
 
+    pub fn checkpoints(&self) -> &[CheckpointRef] {
+        self.checkpoints.on_disk()
+    }
+
     pub fn is_writing_checkpoint(&self) -> bool {
         self.checkpoints.is_job_running()
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use headwater_api::{Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, Chunk};
+use headwater_format::{Certificate, CheckpointRef, Chunk};
 use headwater_store::Summary;
 
 use super::Member;
@@ -20,6 +20,7 @@ use crate::notice::CloseReason;
 use crate::phase::Role;
 use crate::reads::Reads;
 use crate::stall::Silence;
+use crate::sync::Target;
 
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
@@ -124,9 +125,13 @@ impl Member {
     }
 
     /// Has a follower fetch up to its leader's newest certified round.
-    pub fn catch_up_with(&mut self, now: Now, certificate: Arc<Certificate>) {
-        self.catch_up.set_nearer_target(Some(certificate.clone()));
-        self.learn(now, certificate);
+    pub fn catch_up_with(&mut self, target: Target) {
+        self.catch_up.set_nearer_target(Some(target));
+    }
+
+    /// Those on this node's disk. Each is of a certified round.
+    pub fn checkpoints(&self) -> &[CheckpointRef] {
+        self.executor.checkpoints()
     }
 
     /// The log has dropped its rounds above `last`, which this member may have run as the leader.

@@ -20,7 +20,7 @@ use crate::reads::Sources;
 use crate::report::STALL_US;
 use crate::request::{Failure, Reply};
 use crate::stall::QUIET_US;
-use crate::sync::{Conflict, Verified, greeting, replay};
+use crate::sync::{Conflict, Target, Verified, greeting, replay};
 use crate::votes::Outranked;
 
 impl Member {
@@ -45,6 +45,7 @@ impl Member {
         // In a close, this member's own state matters more than helping a peer.
         let best = self.votes.certificates().best().filter(|_| !self.life.is_closing());
         let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
+        let checkpoint = checkpoint.max(self.catch_up.groups_checkpoint());
         self.executor.load_if_wanted(checkpoint, self.life.is_follower(), &mut self.out);
         let is_behind = self.votes.certificates().best_number() > self.executor.executed();
         if is_behind && self.executor.is_loaded() {
@@ -217,13 +218,12 @@ impl Member {
         // A follower first runs what its own log has.
         let may_fetch = !(self.life.is_follower() && self.is_busy());
         let certificates = self.votes.certificates();
-        let best = self.catch_up.nearer_target(self.executor.executed());
-        if let Some(target) =
-            self.ledger.final_certificate().or(best.as_ref()).or(certificates.best())
-            && may_fetch
-        {
+        let target = (self.ledger.final_certificate().map(Target::of))
+            .or(self.catch_up.nearer_target(self.executor.executed()))
+            .or(certificates.best().map(Target::of));
+        if let Some(target) = target.filter(|_| may_fetch) {
             let Self { catch_up, executor, links, out, .. } = self;
-            catch_up.fetch_missing(&target.header, certificates.certified(), executor, links, out);
+            catch_up.fetch_missing(target, certificates.certified(), executor, links, out);
         }
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let ends_at_us = self.ledger.history_ends_at_us();

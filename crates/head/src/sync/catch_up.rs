@@ -1,11 +1,13 @@
 //! Fetches certified rounds, or a checkpoint, from one peer after another until one delivers.
 //!
 //! Invariant: nothing fetched is used before it has been tied to a certificate, so a lying source
-//! only costs time. While one reply is replayed, the next is checked, and a third is on its way.
+//! only costs time. The one exception is a checkpoint that this member's own group vouches for.
+//! While one reply is replayed, the next is checked, and a third is on its way.
 
 use std::sync::Arc;
 
-use headwater_format::{Certificate, CheckpointRef, Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Certificate, CheckpointRef, Hash};
 use headwater_store::checkpoint_digest;
 
 use crate::config::{Identity, LinkId};
@@ -23,6 +25,19 @@ const REPLY_TIMEOUT_US: u64 = 3_000_000;
 /// would have every reply thrown away.
 const MAX_DOUBLINGS: u32 = 5;
 const RETRY_US: u64 = 20_000;
+
+/// A certified round, and a checkpoint from which it can be reached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Target {
+    pub number: u64,
+    pub checkpoint: CheckpointRef,
+}
+
+impl Target {
+    pub(crate) fn of(certificate: &Arc<Certificate>) -> Self {
+        Self { number: certificate.number(), checkpoint: certificate.header.checkpoint }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Asked {
@@ -67,7 +82,7 @@ pub(crate) struct CatchUp {
     earlier: Option<CheckpointRef>,
     is_storing: bool,
     /// How far this member's group has got. The best certificate may name a checkpoint beyond that.
-    nearer_target: Option<Arc<Certificate>>,
+    nearer_target: Option<Target>,
 }
 
 impl CatchUp {
@@ -92,13 +107,18 @@ impl CatchUp {
         }
     }
 
-    pub fn set_nearer_target(&mut self, target: Option<Arc<Certificate>>) {
+    pub fn set_nearer_target(&mut self, target: Option<Target>) {
         self.nearer_target = target;
     }
 
     /// Until the state has reached it.
-    pub fn nearer_target(&self, executed: u64) -> Option<Arc<Certificate>> {
-        self.nearer_target.clone().filter(|target| target.number() > executed)
+    pub fn nearer_target(&self, executed: u64) -> Option<Target> {
+        self.nearer_target.filter(|target| target.number > executed)
+    }
+
+    /// The checkpoint from which this member's group would have it start, or 0.
+    pub fn groups_checkpoint(&self) -> u64 {
+        self.nearer_target.map_or(0, |target| target.checkpoint.number)
     }
 
     /// The link on which a reply is expected.
@@ -114,7 +134,7 @@ impl CatchUp {
     /// Takes the next step toward `target`, from a log that is `certified` so far.
     pub fn fetch_missing(
         &mut self,
-        target: &Header,
+        target: Target,
         certified: u64,
         executor: &Executor,
         links: &Links,

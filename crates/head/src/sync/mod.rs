@@ -6,6 +6,7 @@ mod greeting;
 mod replay;
 mod serving;
 
+pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;
 pub(crate) use greeting::greeting;

@@ -2,9 +2,10 @@
 
 use headwater_format::Answer;
 use headwater_head::Request;
-use headwater_sim::Fault;
+use headwater_sim::{Damage, Fault, Verdict};
+use headwater_store::Disk;
 
-use crate::groups::{GROUP, grouped, roles, setup};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -32,4 +33,41 @@ fn elections_in_a_stall_add_no_copy_of_a_pending_transfer() {
         assert_eq!(world.await_outcome(resend)?, answer);
         world.heal_and_finish()
     });
+}
+
+/// Two disks are empty, and the third keeps only its checkpoints.
+fn lose_all_but_checkpoints(rounds: usize, is_named_on_ledger: bool) -> Verdict {
+    let (mut world, ..) = grouped(setup())?;
+    world.trade(rounds)?;
+    if is_named_on_ledger {
+        let withdrawal = world.withdrawal(&[5]);
+        world.answer_to(0, &withdrawal)?;
+    }
+    world.run_blocks(4)?;
+    world.rebuild_group(GROUP, &[Damage::Wipe, Damage::Wipe, Damage::Rot])?;
+    let last = world.machines(GROUP)[2];
+    world.crash(last, true);
+    let disk = world.nodes[last].disk.clone();
+    let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    logs.for_each(|name| disk.remove(&name).unwrap());
+    disk.sync_directory().unwrap();
+    // The first election is then between all three.
+    let others = world.machines(GROUP);
+    cut_off(&mut world, last, &others[..2])?;
+    world.start(last)?;
+    world.run_us(100_000)?;
+    world.heal_all()?;
+    world.wait_for("a leader", |world| world.leader_of(GROUP).is_some())?;
+    world.heal_and_finish()
+}
+
+#[test]
+fn a_group_that_has_only_a_checkpoint_left_gets_a_leader() {
+    let script = || {
+        let cases = (40..130).step_by(10).flat_map(|rounds| [(rounds, true), (rounds, false)]);
+        cases
+            .into_iter()
+            .try_for_each(|(rounds, is_named)| lose_all_but_checkpoints(rounds, is_named))
+    };
+    assert_script_catches("offer-only-named-checkpoints", script);
 }
