@@ -1,11 +1,10 @@
 //! What only a leader does: propose, stream, have its term confirmed, and hand over.
 
 use headwater_head::STUCK_US;
-use headwater_mutants::mutant;
-use raft::{INVALID_ID, ReadState, StateRole};
+use raft::{ReadState, StateRole};
 
 use super::streams::Stream;
-use super::{Consensus, ME, Position, Progress, RaftMessage, Seat};
+use super::{Consensus, Position, Progress, RaftMessage, Seat};
 use crate::pulse::BEAT_US;
 
 /// A follower that has not taken over by then is given up on.
@@ -41,19 +40,19 @@ impl Consensus {
 
     /// The newest entry on a majority, once this leader's first is.
     pub fn committed(&self) -> Option<u64> {
-        let (leading, log) = (self.leading.as_ref()?, &self.raft.raft.raft_log);
+        let (leading, log) = (self.leading.as_ref()?, &self.raft.raft_log);
         (log.committed >= leading.first).then_some(log.committed)
     }
 
     /// The newest entry on this node's own disk.
     pub fn persisted(&self) -> u64 {
-        self.raft.raft.raft_log.persisted
+        self.raft.raft_log.persisted
     }
 
     /// The newest entry that the follower has synced, if it is being sent them.
     pub fn acknowledged(&self, seat: Seat) -> Option<u64> {
         self.leading.as_ref()?.streams[seat.0].as_ref()?;
-        Some(self.raft.raft.prs().get(seat.id())?.matched).filter(|&matched| matched > 0)
+        Some(self.raft.prs().get(seat.id())?.matched).filter(|&matched| matched > 0)
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -70,34 +69,25 @@ impl Consensus {
     /// Unless it [may](Self::may_propose).
     pub fn propose(&mut self, data: Vec<u8>) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
-        self.raft.propose(Vec::new(), data).expect("it is not handing over");
+        self.raft.propose(data);
         self.position().index
     }
 
     /// Sends that follower each entry from now on. The caller sends it an image of the log so far.
     pub fn open_stream(&mut self, seat: Seat) -> Position {
         let position = self.position();
-        self.raft.raft.msgs.retain(|message| message.to != seat.id());
-        if let (Some(leading), Some(follower)) =
-            (&mut self.leading, self.raft.raft.mut_prs().get_mut(seat.id()))
-        {
+        if let Some(leading) = &mut self.leading {
             leading.streams[seat.0] = Some(Stream::default());
-            follower.become_replicate();
-            follower.optimistic_update(position.index);
+            self.raft.send_after(seat, position.index);
         }
         position
     }
 
     /// Sends that follower no more entries, and forgets what it had acknowledged.
     pub fn forget_follower(&mut self, seat: Seat) {
-        if let (Some(leading), Some(follower)) =
-            (&mut self.leading, self.raft.raft.mut_prs().get_mut(seat.id()))
-        {
+        if let Some(leading) = &mut self.leading {
             leading.streams[seat.0] = None;
-            follower.become_snapshot(u64::MAX);
-            if !mutant("remember-acknowledgements") {
-                follower.matched = 0;
-            }
+            self.raft.forget_follower(seat);
         }
     }
 
@@ -124,15 +114,13 @@ impl Consensus {
             &mut self.leading
         {
             *until_us = Some(now_us + HAND_OVER_US);
-            self.raft.transfer_leader(to.id());
+            self.raft.transfer_leader(*to);
         }
     }
 
     /// Stops leading. The next leader's term will be above `term`.
     pub fn step_down(&mut self, term: u64, now_us: u64) {
-        let raft = &mut self.raft.raft;
-        raft.become_follower(term.max(raft.term), INVALID_ID);
-        raft.vote = ME;
+        self.raft.step_down(term);
         self.note_role(now_us);
     }
 
@@ -143,7 +131,7 @@ impl Consensus {
     }
 
     pub(super) fn note_role(&mut self, now_us: u64) {
-        let term = (self.raft.raft.state == StateRole::Leader).then(|| self.term());
+        let term = (self.raft.state == StateRole::Leader).then(|| self.term());
         if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
             self.timers.on_leader_heard(now_us);
             self.timers.on_leader_gone(now_us + BEAT_US);
@@ -216,7 +204,7 @@ impl Consensus {
             return self.resign(now_us);
         }
         if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
-            self.raft.raft.abort_leader_transfer();
+            self.raft.abort_transfer();
             (leading.heir, self.wake_at_us) = (None, now_us);
         }
         if is_established && leading.confirmed == leading.asked && leading.wanted > leading.asked {

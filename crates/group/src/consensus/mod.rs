@@ -3,6 +3,7 @@
 //! The library is never ticked, since its time-outs are random: [`timers`] says when to act.
 
 mod leading;
+mod library;
 mod streams;
 mod terms;
 #[cfg(test)]
@@ -13,12 +14,11 @@ mod wire;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use headwater_mutants::mutant;
-use raft::{INVALID_ID, RawNode, StateRole};
+use raft::StateRole;
 
 use self::leading::Leading;
+use self::library::{Decided, Library};
 pub use self::terms::Position;
-use self::terms::Terms;
 use self::timers::Timers;
 use self::wire::Kind;
 pub use self::wire::RaftMessage;
@@ -77,7 +77,7 @@ pub struct Progress {
 }
 
 pub struct Consensus {
-    raft: RawNode<Terms>,
+    raft: Library,
     /// None once its log has been a leader's, and so has all that this node can have forgotten.
     floor: Option<Floor>,
     stance: Stance,
@@ -98,7 +98,7 @@ impl Consensus {
     /// It casts no vote in `term` itself.
     pub fn new(term: u64, position: Position, floor: Floor, now_us: u64) -> Self {
         Self {
-            raft: new_raft(term, ME, position),
+            raft: Library::new(term, ME, position),
             floor: Some(floor),
             stance: Stance::default(),
             timers: Timers::new(0, now_us),
@@ -113,17 +113,17 @@ impl Consensus {
     }
 
     pub fn term(&self) -> u64 {
-        self.raft.raft.term
+        self.raft.term
     }
 
     pub fn position(&self) -> Position {
-        let log = &self.raft.raft.raft_log;
+        let log = &self.raft.raft_log;
         Position { term: log.last_term(), index: log.last_index() }
     }
 
     /// The other node that leads in this term, as far as this one has heard.
     pub fn leader(&self) -> Option<Seat> {
-        Seat::of(self.raft.raft.leader_id)
+        Seat::of(self.raft.leader_id)
     }
 
     /// Whether it gets each of its leader's entries.
@@ -176,7 +176,7 @@ impl Consensus {
     /// The link to that node is gone. It may come back with an older disk.
     pub fn on_link_lost(&mut self, seat: Seat, now_us: u64) {
         if self.leader() == Some(seat) {
-            self.raft.raft.leader_id = INVALID_ID;
+            self.raft.forget_leader();
             self.timers.on_leader_gone(now_us);
         }
         // A stream ends with its link, at both ends.
@@ -204,15 +204,14 @@ impl Consensus {
         if asks_for_vote(&message) {
             let is_loyal = self.is_leader_beating() || self.timers.is_loyal(now_us);
             if !is_loyal && self.leader().is_some() {
-                self.raft.raft.leader_id = INVALID_ID;
+                self.raft.forget_leader();
             }
             self.on_doubted();
         }
         if !self.admits(from, &message) {
             return Vec::new();
         }
-        // The library refuses only messages of kinds, or from nodes, that cannot get this far.
-        let _ = self.raft.step(message.to_raft(from));
+        self.raft.step(from, &message);
         self.note_role(now_us);
         if message.term == self.term() {
             if self.leader() == Some(from) && matches!(message.kind, Kind::Append | Kind::Heartbeat)
@@ -237,14 +236,14 @@ impl Consensus {
             Kind::AskPreVote | Kind::AskVote if !self.may_vote_for(message.position) => false,
             Kind::AskPreVote | Kind::AskVote if self.leader() == Some(from) => {
                 // Its own leader has stepped down.
-                self.raft.raft.leader_id = INVALID_ID;
+                self.raft.forget_leader();
                 true
             }
-            Kind::AskPreVote if self.raft.raft.state == StateRole::PreCandidate => {
+            Kind::AskPreVote if self.raft.state == StateRole::PreCandidate => {
                 let gives_way = self.stance.gives_way_to[from.0];
                 let is_better = (message.position, gives_way) > (self.position(), false);
                 if is_better {
-                    self.raft.raft.become_follower(self.term(), INVALID_ID);
+                    self.raft.withdraw();
                 }
                 is_better || message.term <= self.term()
             }
@@ -255,7 +254,7 @@ impl Consensus {
     /// Its log is now the one that its leader had at `position`.
     pub fn take_image(&mut self, from: Seat, position: Position, now_us: u64) {
         assert_eq!(position.term, self.term(), "an image ends in its leader's term");
-        self.raft = new_raft(self.term(), self.raft.raft.vote, position);
+        self.raft = Library::new(self.term(), self.raft.vote, position);
         self.writes.iter_mut().for_each(|(_, ready)| *ready = None);
         (self.joined, self.must_write, self.floor) = (Some((position.term, from)), true, None);
         self.step(from, RaftMessage::bare(Kind::Append, position.term, position), now_us);
@@ -263,7 +262,7 @@ impl Consensus {
 
     pub fn on_written(&mut self, write: u64) {
         while let Some((_, ready)) = self.writes.pop_front_if(|(number, _)| *number <= write) {
-            ready.into_iter().for_each(|ready| self.raft.on_persist_ready(ready));
+            ready.into_iter().for_each(|ready| self.raft.on_persisted(ready));
         }
     }
 
@@ -273,9 +272,7 @@ impl Consensus {
         self.wake_at_us = u64::MAX;
         self.tend_followers(now_us, has_overslept, &mut progress);
         self.stand_if_due(now_us);
-        if self.raft.has_ready() {
-            self.take_ready(now_us, &mut progress);
-        }
+        self.take_ready(now_us, &mut progress);
         if self.leading.is_none() {
             self.wake_at_us = self.stand_at_us();
         }
@@ -286,33 +283,29 @@ impl Consensus {
         if self.leading.is_some() || now_us < self.stand_at_us() {
             return;
         }
-        self.raft.raft.leader_id = INVALID_ID;
+        self.raft.forget_leader();
         self.timers.on_leader_gone(now_us);
         self.timers.on_tried(now_us);
         // An election that waits for this node's own disk has not failed.
-        let is_writing = self.raft.raft.state == StateRole::Candidate && !self.writes.is_empty();
+        let is_writing = self.raft.state == StateRole::Candidate && !self.writes.is_empty();
         if self.stance.will != Will::Never && self.may_vote_for(self.position()) && !is_writing {
-            let _ = self.raft.campaign();
+            self.raft.campaign();
         }
     }
 
     fn take_ready(&mut self, now_us: u64, progress: &mut Progress) {
-        let mut ready = self.raft.ready();
-        self.raft.mut_store().extend(ready.entries());
-        self.on_confirmed(ready.read_states());
-        let mut messages = ready.take_messages();
-        messages.extend(ready.take_persisted_messages());
-        if ready.must_sync() || std::mem::take(&mut self.must_write) {
+        let Some(Decided { number, must_sync, reads, messages }) = self.raft.take_decided() else {
+            return;
+        };
+        self.on_confirmed(&reads);
+        if must_sync || std::mem::take(&mut self.must_write) {
             self.last_write += 1;
-            self.writes.push_back((self.last_write, Some(ready.number())));
+            self.writes.push_back((self.last_write, Some(number)));
             progress.write = Some(self.last_write);
         }
-        let number = ready.number();
-        self.raft.advance_append_async(ready);
         if self.writes.is_empty() {
-            self.raft.on_persist_ready(number);
+            self.raft.on_persisted(number);
         }
-        self.raft.advance_apply();
         for (to, message) in messages.into_iter().filter_map(RaftMessage::from_raft) {
             match message.kind {
                 Kind::Append if !self.note_sent(to, &message) => continue,
@@ -322,10 +315,7 @@ impl Consensus {
                 }
                 _ => {}
             }
-            let waits = match message.kind {
-                Kind::Appended => !mutant("acknowledge-before-sync"),
-                kind => matches!(kind, Kind::AskVote | Kind::Vote),
-            };
+            let waits = Library::waits_for_disk(message.kind);
             progress.messages.push((to, message, waits));
         }
     }
@@ -333,19 +323,4 @@ impl Consensus {
 
 fn asks_for_vote(message: &RaftMessage) -> bool {
     matches!(message.kind, Kind::AskPreVote | Kind::AskVote)
-}
-
-fn new_raft(term: u64, vote: u64, position: Position) -> RawNode<Terms> {
-    let config = raft::Config {
-        pre_vote: true,
-        // Makes a node that has a leader ignore candidates.
-        check_quorum: true,
-        skip_bcast_commit: true,
-        max_size_per_msg: raft::NO_LIMIT,
-        max_inflight_msgs: 2 * streams::MAX_UNACKNOWLEDGED_ENTRIES,
-        ..raft::Config::new(ME)
-    };
-    let silent = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, Terms::new(term, vote, position), &silent)
-        .expect("the settings are valid")
 }

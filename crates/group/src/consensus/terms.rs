@@ -66,9 +66,9 @@ impl Storage for Terms {
         _max_size: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        // Only entries that are to be sent may be put off, and those would need their data.
+        // That marks entries which are to be sent, and their data is gone.
         if context.can_async() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
+            return Err(StorageError::Compacted.into());
         }
         (low..high)
             .map(|index| Ok(Entry { term: self.term(index)?, index, ..Entry::default() }))

@@ -73,8 +73,6 @@ impl RaftMessage {
             term: self.term,
             log_term: self.position.term,
             index: self.position.index,
-            // A follower takes back no entry by itself, so the library need not keep them apart.
-            commit: if self.kind == Kind::Append { u64::MAX } else { 0 },
             reject: self.is_refusal,
             context: self.context.clone(),
             entries: self.entries.iter().zip(self.position.index + 1..).map(entry).collect(),
