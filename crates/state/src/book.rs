@@ -2,6 +2,7 @@
 
 mod frozen;
 pub mod item;
+mod kept;
 mod load;
 mod prefetch;
 mod reads;

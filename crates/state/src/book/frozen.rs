@@ -3,10 +3,9 @@
 //! What was made since has a higher sequence number, and is passed over. What has gone since is
 //! kept aside, unless it has been listed already.
 
-use std::collections::BTreeMap;
-
 use super::Book;
 use super::item::{Contents, Item, PIECE_ITEMS, Place};
+use super::kept::Kept;
 use crate::records::{AccountRecord, OwnerRecord};
 
 const MOST_ITEM_BYTES: usize = 53;
@@ -18,21 +17,20 @@ pub struct Frozen {
     /// Of the last item that was listed.
     cursor: Place,
     /// The items after the cursor that have gone or changed, as they were.
-    kept: BTreeMap<Place, Item>,
+    kept: Kept,
 }
 
 impl Frozen {
     /// Call before the item goes or changes.
     pub fn keep(&mut self, (place, item): (Place, Item)) {
         if place > self.cursor && place.is_as_old_as(self.newest) {
-            self.kept.entry(place).or_insert(item);
+            self.kept.push((place, item));
         }
     }
 }
 
 struct Piece<'a> {
     frozen: &'a mut Frozen,
-    next_kept: Option<Place>,
     bytes: Vec<u8>,
     items: u64,
 }
@@ -40,19 +38,22 @@ struct Piece<'a> {
 /// Each method gives None once the piece is full.
 impl Piece<'_> {
     fn put(&mut self, (place, item): (Place, Item)) -> Option<()> {
-        while self.next_kept.is_some_and(|kept| kept <= place) {
+        while self.frozen.kept.first_place().is_some_and(|kept| kept <= place) {
             self.put_next_kept()?;
         }
-        if place > self.frozen.cursor { self.write(place, item) } else { Some(()) }
+        self.write(place, item)
     }
 
     fn put_next_kept(&mut self) -> Option<()> {
         let (place, item) = self.frozen.kept.pop_first()?;
-        self.next_kept = self.frozen.kept.keys().next().copied();
         self.write(place, item)
     }
 
+    /// Only the first version of an item counts.
     fn write(&mut self, place: Place, item: Item) -> Option<()> {
+        if place <= self.frozen.cursor {
+            return Some(());
+        }
         item.write(place, std::mem::replace(&mut self.frozen.cursor, place), &mut self.bytes);
         self.items += 1;
         (self.items < PIECE_ITEMS).then_some(())
@@ -66,7 +67,7 @@ impl Book {
             account: self.accounts.last_sequence(),
             entry: self.entries.last_sequence(),
         };
-        self.frozen = Some(Frozen { newest, cursor: Place::default(), kept: BTreeMap::new() });
+        self.frozen = Some(Frozen { newest, cursor: Place::default(), kept: Kept::default() });
         let counts = [self.owners.len(), self.accounts.len(), self.entries.len()];
         Contents { items: counts.into_iter().map(u64::from).sum(), newest }
     }
@@ -79,8 +80,8 @@ impl Book {
         let mut frozen = self.frozen.take()?;
         self.prefetch_piece(&frozen);
         let bytes = Vec::with_capacity(PIECE_ITEMS as usize * MOST_ITEM_BYTES);
-        let next_kept = frozen.kept.keys().next().copied();
-        let mut piece = Piece { frozen: &mut frozen, next_kept, bytes, items: 0 };
+        frozen.kept.sort();
+        let mut piece = Piece { frozen: &mut frozen, bytes, items: 0 };
         if self.list_present(&mut piece).is_some() {
             while piece.put_next_kept().is_some() {}
         }
