@@ -1,5 +1,6 @@
 //! The writer: one write and one sync for each group of records.
 
+use std::collections::VecDeque;
 use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
@@ -14,6 +15,9 @@ use crate::{Archive, DiskFile, Record, Summary, misuse};
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
+/// Under heavy traffic, the full segments that the system is left to cache.
+const SEGMENTS_IN_MEMORY: usize = 2;
+
 pub struct Log {
     archive: Archive,
     head: HeadId,
@@ -22,6 +26,8 @@ pub struct Log {
     certified: u64,
     /// None until the first append: no run writes after another's tail, where torn frames may lie.
     writer: Option<Writer>,
+    /// The newest full segments, while traffic is heavy.
+    cached: VecDeque<Arc<dyn DiskFile>>,
     /// After a failed write or sync, nobody knows what the disk holds.
     failure: Option<(io::ErrorKind, String)>,
 }
@@ -50,7 +56,8 @@ impl Log {
             (logged.rounds.end, logged.certified)
         };
         let failure = failure.map(|error| (error.kind(), error.to_string()));
-        Self { archive, head, facts, next_round, certified, writer: None, failure }
+        let (writer, cached) = Default::default();
+        Self { archive, head, facts, next_round, certified, writer, cached, failure }
     }
 
     /// On success the records are durable, and visible in the [`Archive`]. A crash keeps a prefix
@@ -124,6 +131,7 @@ impl Log {
         self.flush()?;
         let (filled, writes) = self.writer.as_ref().map_or((0, 0), |old| (old.synced, old.syncs));
         let (id, file, capacity) = self.archive.take_segment(filled, writes)?;
+        self.uncache_old_segment();
         let (buffer, staged) = (Vec::new(), Vec::new());
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
@@ -135,6 +143,17 @@ impl Log {
         // Many pending transfers must not make every append open a segment and copy them again.
         writer.capacity = capacity.max(2 * writer.end());
         Ok(writer)
+    }
+
+    /// The new segment then goes into an old one's memory, which costs far less than fresh memory.
+    fn uncache_old_segment(&mut self) {
+        if !self.archive.is_traffic_heavy() {
+            return self.cached.clear();
+        }
+        self.cached.extend(self.writer.as_ref().map(|full| full.file.clone()));
+        if self.cached.len() > SEGMENTS_IN_MEMORY {
+            self.cached.pop_front().inspect(|old| old.uncache());
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {
