@@ -4,7 +4,6 @@ mod frozen;
 pub mod item;
 mod kept;
 mod load;
-pub mod plan;
 mod prefetch;
 mod reads;
 mod version_1;
@@ -113,23 +112,7 @@ impl Book {
     }
 
     pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address, charge: Charge) {
-        self.add_at(None, id, amount, address, charge);
-    }
-
-    pub fn add_at(
-        &mut self,
-        hint: Option<&plan::AccountHint>,
-        id: &EntryId,
-        amount: u64,
-        address: &Address,
-        charge: Charge,
-    ) {
-        let hint =
-            hint.filter(|it| it.0 != NO_SLOT && self.accounts.slots[it.0].link.sequence == it.1);
-        let slot = hint
-            .map(|it| it.0)
-            .or_else(|| self.find_account(address))
-            .unwrap_or_else(|| self.add_account(address));
+        let slot = self.find_account(address).unwrap_or_else(|| self.add_account(address));
         let account = &mut self.accounts.slots[slot];
         let record = EntryRecord::new(id.0, amount, slot, charge);
         self.charges[charge.0 as usize] += 1;

@@ -42,7 +42,6 @@ pub struct State {
     max_entries: u64,
     checkpoint_transfers: u64,
     frozen: Option<Frozen>,
-    is_round_closed: bool,
 }
 
 impl State {
@@ -58,7 +57,6 @@ impl State {
             max_entries: manifest.terms.max_entries,
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
             frozen: None,
-            is_round_closed: false,
         }
     }
 

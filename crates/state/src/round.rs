@@ -6,18 +6,12 @@ use headwater_format::{
 };
 use headwater_mutants::mutant;
 
-use rayon::prelude::*;
-
-use crate::book::plan::{AccountHint, Plans};
 use crate::checked::{Checked, Sound, recall_checks};
 use crate::records::Charge;
 use crate::{Room, State};
 
 /// Transfers whose memory is requested together, before any of them runs.
 pub(crate) const PREFETCH_TRANSFERS: usize = 64;
-
-static IS_PARALLEL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("HW_PARALLEL").is_some());
 
 impl State {
     /// Runs the next round, whatever its members put in it.
@@ -77,9 +71,7 @@ impl State {
         self.withdrawal_lanes.forget_old(header);
         let results = self.run_lanes(checked, &inputs);
         self.funding.close_round(&mut self.header);
-        if !std::mem::take(&mut self.is_round_closed) {
-            self.book.close_round(&mut self.header);
-        }
+        self.book.close_round(&mut self.header);
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }
@@ -101,30 +93,14 @@ impl State {
         let lanes = lane_order(inputs.number, inputs.parts.len()).flat_map(|lane| {
             std::iter::repeat_n(lane, inputs.parts[lane].chunks.iter().map(Chunk::count).sum())
         });
-        let (book, height, is_parallel) =
-            (&self.book, self.header.ledger_height, *IS_PARALLEL && checked.len() >= 512);
-        let plans: Vec<Plans> = match is_parallel {
-            true => {
-                checked.par_chunks(PREFETCH_TRANSFERS).map(|it| book.plan(it, height)).collect()
-            }
-            false => Vec::new(),
-        };
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
-            let (group, at) =
-                (position as usize / PREFETCH_TRANSFERS, position as usize % PREFETCH_TRANSFERS);
-            if at == 0 {
-                let coming = &checked
-                    [position as usize..checked.len().min(position as usize + PREFETCH_TRANSFERS)];
-                match plans.get(group) {
-                    Some(plans) => self.book.prefetch_planned(coming, plans),
-                    None => self.book.prefetch(coming.iter().filter_map(|one| one.sound().ok())),
-                }
+            if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
+                let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
+                self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
             }
             spent.clear();
-            match one.sound().and_then(|sound| {
-                let plan = plans.get(group).and_then(|it| self.book.still_planned(it, at, sound));
-                self.apply(lane, sound, plan, &mut spent).map(|()| sound)
-            }) {
+            match one.sound().and_then(|sound| self.apply(lane, sound, &mut spent).map(|()| sound))
+            {
                 Ok(sound) => {
                     witnesses.push(&sound.transfer.witnesses[..]);
                     applied.push(Hash(one.id.0));
@@ -132,24 +108,6 @@ impl State {
                 }
                 Err(reason) => results.skipped.push((position, reason)),
             }
-        }
-        if is_parallel {
-            let (header, debits) = (&mut self.header, &results.debits);
-            let mut hashed = header.clone();
-            let (((), record), ()) = rayon::join(
-                || {
-                    rayon::join(
-                        || hashed.set_applied(applied, Hash::default),
-                        || record_hash(&inputs.events, debits, witnesses.into_iter()),
-                    )
-                },
-                || self.book.close_round(header),
-            );
-            header.set_applied(Vec::new(), || record);
-            (header.transfer_count, header.transfers_root) =
-                (hashed.transfer_count, hashed.transfers_root);
-            self.is_round_closed = true;
-            return results;
         }
         self.header.set_applied(applied, || {
             record_hash(&inputs.events, &results.debits, witnesses.into_iter())
@@ -162,15 +120,11 @@ impl State {
         &mut self,
         lane: usize,
         sound: &Sound,
-        plan: Option<(&[(u32, Entry)], &[AccountHint])>,
         spent: &mut Vec<(u32, Entry)>,
     ) -> Result<(), Invalid> {
-        match plan {
-            Some((inputs, _)) => spent.extend_from_slice(inputs),
-            None => check_spend(&sound.transfer, self.header.ledger_height, |id| {
-                self.book.find(id).inspect(|found| spent.push(*found)).map(|(_, entry)| entry)
-            })?,
-        }
+        check_spend(&sound.transfer, self.header.ledger_height, |id| {
+            self.book.find(id).inspect(|found| spent.push(*found)).map(|(_, entry)| entry)
+        })?;
         let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
         match is_shared {
             true => self.rooms().check(lane, Room::default(), needed)?,
@@ -180,13 +134,7 @@ impl State {
         for (index, (id, output)) in sound.staying().enumerate() {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.
             let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
-            self.book.add_at(
-                plan.map(|it| &it.1[index]),
-                id,
-                output.amount,
-                &output.address,
-                charge,
-            );
+            self.book.add(id, output.amount, &output.address, charge);
         }
         for output in sound.transfer.body.outputs.iter().filter(|output| output.to_main_ledger) {
             if is_shared {
