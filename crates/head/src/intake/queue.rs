@@ -14,6 +14,8 @@ use crate::request::Ticket;
 
 /// Fewer submissions than this wait for the check that is running.
 const SECOND_BATCH: usize = 256;
+/// Clients' signatures can be false, and one that is has its whole batch checked again.
+const LARGEST_BATCH: usize = 512;
 
 pub(crate) type Submission = (Ticket, Bytes);
 
@@ -49,7 +51,7 @@ impl CheckQueue {
     }
 
     pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
-        let full_batch = round_size.share(STREAMS_PER_ROUND).max(SECOND_BATCH);
+        let full_batch = round_size.share(STREAMS_PER_ROUND).clamp(SECOND_BATCH, LARGEST_BATCH);
         // While one check runs, the next batch grows, and larger batches are cheaper.
         while self.unchecked.len() >= full_batch
             || (self.checking.is_empty() && !self.unchecked.is_empty())

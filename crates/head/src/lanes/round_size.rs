@@ -3,7 +3,7 @@
 /// Fewer transfers than this are not worth a batch while more may come.
 const SMALLEST_BATCH: usize = 24;
 /// Larger batches are barely cheaper, and keep a round waiting.
-const LARGEST_BATCH: usize = 1024;
+const LARGEST_BATCH: usize = 4096;
 /// A longer check on the member's own thread would hold up the votes of other rounds.
 const LIGHT_TRANSFERS: usize = 12;
 /// Bytes bound the signatures, of which one transfer may have over a hundred.
