@@ -30,6 +30,12 @@ struct Cli {
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// A backlog passes through many threads. With an arena each, every one keeps its own high-water
+/// mark, and large buffers go back to the system only to be faulted in again.
+#[allow(unsafe_code, reason = "jemalloc looks for this name, and only reads the text")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &u8 = &c"narenas:2,oversize_threshold:0".to_bytes_with_nul()[0];
+
 /// For the last lines on standard error. Past it, a supervisor's restart matters more.
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(2);
 
