@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} is unreachable, or would make a poor leader. Its status says why.
 
+      - alert: HeadwaterWatchtowerOut
+        expr: headwater_group_tower_out == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: This group's watchtower is not answering, or is not ready.
+
       - alert: HeadwaterAboutToClose
         expr: headwater_closes_in_blocks * headwater_ledger_block_seconds < 900 and headwater_stall_seconds > 15
         labels: { severity: page }

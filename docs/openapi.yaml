@@ -888,12 +888,13 @@ components:
         history: { $ref: "#/components/schemas/HistoryStatus" }
     GroupStatus:
       type: object
-      required: [node, role, term, has_slack, nodes, retired]
+      required: [node, role, term, has_slack, is_tower_out, nodes, retired]
       properties:
         node: { type: string }
         role: { $ref: "#/components/schemas/NodeRole" }
         term: { $ref: "#/components/schemas/Count" }
         has_slack: { type: boolean }
+        is_tower_out: { type: boolean }
         nodes: { type: array, items: { $ref: "#/components/schemas/GroupNode" } }
         retired: { type: array, items: { type: string } }
     GroupNode:
@@ -903,7 +904,7 @@ components:
         name: { type: string }
         role: { $ref: "#/components/schemas/NodeRole" }
         lag_rounds: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
-        trouble: { enum: [stopping, halted, slow_disk, catching_up, no_ledger, null] }
+        trouble: { enum: [stopping, halted, slow_disk, catching_up, no_ledger, twin, null] }
     NodeRole: { type: string, enum: [starting, joining, follower, leader, retired, unreachable] }
     Retirement:
       type: object

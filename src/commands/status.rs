@@ -106,7 +106,10 @@ fn group_rows(group: &GroupStatus) -> Vec<Row> {
         ];
         ("", format!("{name}: {}", facts.into_iter().flatten().collect::<Vec<_>>().join(", ")))
     };
-    [("group", slack.to_owned())].into_iter().chain(group.nodes.iter().map(node)).collect()
+    let tower =
+        group.is_tower_out.then(|| ("watchtower", "NOT ANSWERING, or not ready".to_owned()));
+    let nodes = group.nodes.iter().map(node);
+    [("group", slack.to_owned())].into_iter().chain(nodes).chain(tower).collect()
 }
 
 fn owes(debt: &Debt, node: &NodeStatus) -> String {

@@ -107,6 +107,7 @@ for (const [name, samples, alerts] of [
     { headwater_group_slack: 0, 'headwater_group_trouble{node="b"}': 1 },
     ["NoSlack", "NodeTrouble"],
   ],
+  ["a group with a dead watchtower", { headwater_group_tower_out: 1 }, ["WatchtowerOut"]],
   ["a halt", condition("halted"), ["Halted"]],
   ["a close", { ...condition("closing"), ...cut, ...spent }, ["Closing"]],
   ["a settled head", { ...condition("settled"), ...cut, ...spent }, []],

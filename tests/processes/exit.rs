@@ -270,7 +270,11 @@ async fn a_groups_watchtower_is_fed_by_each_leader_and_answers_a_stale_close() -
     // No vote waits for it.
     tower.process.kill();
     let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    let says_out =
+        |is_out| move |it: &Status| it.group.as_ref().is_some_and(|it| it.is_tower_out == is_out);
+    stage.devnet.wait_for_status(HONEST, says_out(true)).await;
     tower.process.start()?;
+    stage.devnet.wait_for_status(HONEST, says_out(false)).await;
     let has_it = || async {
         let kit = ExitKit::read(&tower.folder.path().join("data/exit-kit.json"))?;
         ensure!(kit.certificate.number() >= saved, "its kit is behind");

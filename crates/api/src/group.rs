@@ -12,6 +12,9 @@ pub struct GroupStatus {
     pub term: u64,
     /// Whether the group would go on saving if any one node failed now.
     pub has_slack: bool,
+    /// Whether a node has had no sound reply from the member's watchtower for some seconds.
+    #[serde(default)]
+    pub is_tower_out: bool,
     /// By name, with the one that answers.
     pub nodes: Vec<GroupNode>,
     pub retired: Vec<String>,
@@ -83,6 +86,8 @@ pub enum NodeTrouble {
     CatchingUp,
     #[error("the main ledger is not answering it")]
     NoLedger,
+    #[error("two nodes run under this name")]
+    Twin,
 }
 
 impl NodeTrouble {

@@ -12,13 +12,18 @@ pub(crate) struct Health {
     /// By bit. A leader's: the peers that it may have no path to. A follower's: those of them
     /// that it has reached.
     pub peers: u16,
+    /// The newest certified round that its state has run, and the newest on its disk.
     pub certified: u64,
+    pub synced: u64,
+    pub is_tower_out: bool,
+    /// By bit, in the order of the roster: the names under which it has met two nodes.
+    pub twins: u8,
 }
 
 impl Health {
-    /// Whether it differs in more than a number that moves with every round.
+    /// Whether it differs in more than the numbers that move with every round.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
-        *self != Self { certified: self.certified, ..*earlier }
+        *self != Self { certified: self.certified, synced: self.synced, ..*earlier }
     }
 
     /// The term in which it takes clients' calls. One that has halted is about to hand over.

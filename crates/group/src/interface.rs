@@ -87,6 +87,8 @@ pub struct Message(pub(crate) Body);
 pub(crate) enum Body {
     /// First on each link, and again when the roster changes.
     Hello {
+        /// Tells one process from another.
+        run: u64,
         roster: Roster,
         standing: Standing,
     },

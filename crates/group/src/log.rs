@@ -36,11 +36,16 @@ pub(crate) struct Log {
     backings: VecDeque<Backing>,
     /// Each of the consensus's writes, after the count of records that ends it.
     writes: VecDeque<(u64, u64)>,
+    /// The newest certified round on disk, and likewise those on their way there.
+    synced: u64,
+    syncing: VecDeque<(u64, u64)>,
 }
 
 impl Log {
     pub fn new(content: Content, mark: Mark) -> Self {
         Self {
+            synced: content.certified(),
+            syncing: VecDeque::new(),
             content,
             written: mark.clone(),
             mark,
@@ -59,6 +64,10 @@ impl Log {
 
     pub fn standing(&self) -> Standing {
         self.mark.standing
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.synced
     }
 
     pub fn proposes_close(&self) -> bool {
@@ -139,6 +148,10 @@ impl Log {
             self.mark.last_round = self.content.last_round();
             self.written = self.mark.clone();
             out.append(self.mark.record());
+            self.syncing.push_back((out.appended(), self.content.certified()));
+        }
+        while let Some((_, round)) = self.syncing.pop_front_if(|it| it.0 <= out.durable()) {
+            self.synced = round;
         }
         self.writes.extend(write.map(|(write, _)| (out.appended(), write)));
     }

@@ -16,13 +16,19 @@ use crate::{Config, Notice};
 const HEALTH_US: u64 = 500_000;
 /// Counting reports, not time, keeps a node that was itself paused from dropping good links.
 const UNANSWERED_REPORTS: u32 = 6;
+/// Two nodes under one name take each other's link several times a second.
+const TWIN_MEMORY_US: u64 = 10_000_000;
 const NO_SEAT: &str = "it has no seat in this group";
 
+#[derive(Default)]
 struct Mate {
     name: String,
     link: Option<Link>,
     /// Its newest `Hello` since this node started.
     hello: Option<(Roster, Standing)>,
+    /// The process that said that, and the one before it. Only a twin comes back after another.
+    runs: [Option<u64>; 2],
+    is_twin_until_us: u64,
 }
 
 struct Link {
@@ -35,6 +41,7 @@ struct Link {
 
 pub(crate) struct Mates {
     me: String,
+    run: u64,
     listed: BTreeSet<String>,
     /// What is written down. Seats that only the operator's list gives are added once all agree.
     settled: Roster,
@@ -49,10 +56,11 @@ pub(crate) struct Mates {
 }
 
 impl Mates {
-    pub fn new(config: Config, stored: Roster, out: &mut Outbox) -> Self {
+    pub fn new(config: Config, run: u64, stored: Roster, out: &mut Outbox) -> Self {
         let mut mates = Self {
             settled: stored.for_node(&config.name),
             me: config.name,
+            run,
             listed: config.nodes,
             roster: Roster::default(),
             seats: [None, None],
@@ -119,7 +127,7 @@ impl Mates {
             }
         }
         for place in &mut self.seats {
-            let vacant = || wanted.pop_first().map(|name| Mate { name, link: None, hello: None });
+            let vacant = || wanted.pop_first().map(|name| Mate { name, ..Mate::default() });
             *place = place.take().or_else(vacant);
         }
         self.links_mut().for_each(|link| link.is_greeted = false);
@@ -127,7 +135,7 @@ impl Mates {
 
     pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Outbox) {
         let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
-            out.send(id, Body::Hello { roster: self.roster.clone(), standing });
+            out.send(id, Body::Hello { run: self.run, roster: self.roster.clone(), standing });
             let is_retired = self.roster.retired().contains(name);
             let sent_away = if is_retired { Some(id) } else { self.visitor.replace(id) };
             return sent_away.into_iter().for_each(|id| out.disconnect(id, NO_SEAT));
@@ -160,6 +168,25 @@ impl Mates {
             mate.hello = Some((roster, standing));
         }
         retired.iter().for_each(|name| self.retire(name, out));
+    }
+
+    pub fn on_run(&mut self, seat: Seat, run: u64, out: &mut Outbox) {
+        let mate = self.seats[seat.index()].as_mut();
+        let Some(mate) = mate.filter(|mate| mate.runs[0] != Some(run)) else { return };
+        if mate.runs[1] == Some(run) {
+            if mate.is_twin_until_us <= out.now_us() {
+                out.notify(Notice::Twins(mate.name.clone()));
+            }
+            mate.is_twin_until_us = out.now_us() + TWIN_MEMORY_US;
+        }
+        mate.runs = [Some(run), mate.runs[0]];
+    }
+
+    /// As in [`Health::twins`].
+    pub fn twins(&self, now_us: u64) -> u8 {
+        let twins = self.seats.iter().flatten().filter(|mate| now_us < mate.is_twin_until_us);
+        let place = |mate: &Mate| self.roster.seated().iter().position(|it| *it == mate.name);
+        twins.filter_map(place).fold(0, |all, place| all | 1 << place)
     }
 
     pub fn on_visitor_hello(&mut self, id: LinkId, roster: &Roster, out: &mut Outbox) {
@@ -201,7 +228,7 @@ impl Mates {
             let mate = self.seats[seat.index()].as_mut();
             let Some(link) = mate.and_then(|mate| mate.link.as_mut()) else { continue };
             if !std::mem::replace(&mut link.is_greeted, true) {
-                let hello = Body::Hello { roster: self.roster.clone(), standing };
+                let hello = Body::Hello { run: self.run, roster: self.roster.clone(), standing };
                 if can_sync {
                     out.send_after_sync(link.id, hello)
                 } else {
@@ -284,10 +311,22 @@ mod tests {
     fn starts_too_early() -> bool {
         let out = &mut Outbox::default();
         let config = Config { name: "d".into(), nodes: roster(["a", "b", "d"]).seated().clone() };
-        let (mut mates, [a, b]) = (Mates::new(config, Roster::default(), out), Seat::BOTH);
+        let (mut mates, [a, b]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
         mates.on_hello(a, roster(["a", "b", "d"]), Standing::default(), out);
         mates.on_hello(b, roster(["a", "b", "c"]), Standing::default(), out);
         mates.standings().iter().all(Option::is_some)
+    }
+
+    #[test]
+    fn a_process_that_comes_back_after_another_is_a_twin_and_a_restart_is_not() {
+        let out = &mut Outbox::default();
+        let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
+        let (mut mates, [_, c]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
+        [1, 1, 2, 2, 3].into_iter().for_each(|run| mates.on_run(c, run, out));
+        assert_eq!(mates.twins(0), 0);
+        [2, 3, 2].into_iter().for_each(|run| mates.on_run(c, run, out));
+        assert_eq!([0, TWIN_MEMORY_US].map(|at_us| mates.twins(at_us)), [0b100, 0]);
+        assert_eq!(out.take().len(), 1, "it says so once");
     }
 
     #[test]

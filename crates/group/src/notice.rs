@@ -27,6 +27,8 @@ pub enum Notice {
     ListsRetired(String),
     #[error("node {0} has no seat: first retire the node that it replaces")]
     ListsUnseated(String),
+    #[error("two nodes run under the name {0}: stop one of them")]
+    Twins(String),
 }
 
 impl Notice {

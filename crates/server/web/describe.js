@@ -64,6 +64,7 @@ function peerReport({ member, can_vote, owed, closes_in_blocks }, status) {
 }
 
 const lacksSlack = ({ group, condition }) => group && !group.has_slack && condition !== "settled";
+const lacksTower = ({ group, condition }) => group?.is_tower_out && condition !== "settled";
 
 function verdict(status) {
   const [tone, state, meaning] = condition(status);
@@ -74,6 +75,7 @@ function verdict(status) {
     ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt, status))}.`),
     ...status.peer_reports.map((report) => peerReport(report, status)),
     lacksSlack(status) && "The group has no slack: losing another node can stop the head.",
+    lacksTower(status) && "The watchtower is not answering, or is not ready.",
     status.obstacle && `This member is held up: ${status.obstacle}.`,
     status.history.missing_snapshots > 0 &&
       `History is being filled in: ${counted(status.history.missing_snapshots, "snapshot")} to go.`,
@@ -82,7 +84,7 @@ function verdict(status) {
       status.condition !== "settled" &&
       "This member proposes to end the head.",
   ];
-  const shown = tone === "good" && lacksSlack(status) ? "warn" : tone;
+  const shown = tone === "good" && (lacksSlack(status) || lacksTower(status)) ? "warn" : tone;
   return { tone: shown, headline, explanation: sentences.filter(Boolean).join(" ") };
 }
 

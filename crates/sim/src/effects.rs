@@ -14,7 +14,7 @@ impl World {
         self.latency_us(if self.nodes[node].has_slow_disk {
             SLOW_DISK_US
         } else {
-            self.setup.sync_us
+            self.nodes[node].sync_us.unwrap_or(self.setup.sync_us)
         })
     }
 

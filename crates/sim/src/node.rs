@@ -81,6 +81,8 @@ pub struct Node {
     /// What its ledger endpoint answers in place of the truth.
     pub(crate) false_view: Option<HeadView>,
     pub(crate) has_slow_disk: bool,
+    /// How long its syncs take, if a script says.
+    pub sync_us: Option<u64>,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -122,6 +124,7 @@ impl Node {
             ledger_cut: false,
             false_view: None,
             has_slow_disk: false,
+            sync_us: None,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

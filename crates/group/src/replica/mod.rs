@@ -67,9 +67,10 @@ impl Replica {
         }
         let mark = Mark::of(&content);
         Self {
-            mates: Mates::new(config, mark.roster.clone(), &mut out),
+            mates: Mates::new(config, member.incarnation.nonce, mark.roster.clone(), &mut out),
             log: Log::new(content, mark),
             calls: Calls::new(member.tuning),
+            reports: report::Reports::new(member.has_tower, now.mono_us),
             member: Member::follower(member, summary, now),
             now,
             out,
@@ -80,7 +81,6 @@ impl Replica {
             callers: Callers::default(),
             copying: Default::default(),
             probes: Default::default(),
-            reports: Default::default(),
             leader_status: None,
             is_stopping: false,
             has_log_failed: false,
@@ -172,6 +172,9 @@ impl Replica {
                 self.out.pass_on(head::Effect::Disconnect { link, why });
             }
             event => {
+                if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
+                    self.reports.on_tower_ready(self.now.mono_us);
+                }
                 self.has_log_failed |= matches!(event, head::Event::LogFailed(_));
                 self.give_member(event);
             }
@@ -194,7 +197,8 @@ impl Replica {
 
     fn on_message(&mut self, seat: Seat, link: LinkId, body: Body) {
         match body {
-            Body::Hello { roster, standing } => {
+            Body::Hello { run, roster, standing } => {
+                self.mates.on_run(seat, run, &mut self.out);
                 self.mates.on_hello(seat, roster, standing, &mut self.out);
             }
             Body::Health(health) => self.mates.on_health(seat, health),

@@ -1,5 +1,7 @@
 //! What a node tells the two others, its watchtower and its operator about itself.
 
+use std::collections::VecDeque;
+
 use headwater_head::{
     self as head, Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
 };
@@ -10,6 +12,10 @@ use crate::health::Health;
 use crate::interface::Body;
 
 const STATUS_US: u64 = 500_000;
+/// A node trails if it lacks what another had this long ago. Its report may be 500 ms old.
+const TRAILING_US: u64 = 1_500_000;
+/// The shell asks a watchtower each second.
+const TOWER_SILENCE_US: u64 = 5_000_000;
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -17,6 +23,39 @@ pub(super) struct Reports {
     told: Option<(Condition, [Option<head::LinkId>; 2])>,
     tell_at_us: u64,
     at_tower: Option<u64>,
+    /// When the watchtower last said that it is ready. None if there is none.
+    tower_ready_us: Option<u64>,
+    /// When it looked, and the best certified round of any node then.
+    looks: VecDeque<(u64, u64)>,
+    /// The round that every node should have by now.
+    due: u64,
+}
+
+impl Reports {
+    pub fn new(has_tower: bool, now_us: u64) -> Self {
+        Self { tower_ready_us: has_tower.then_some(now_us), ..Self::default() }
+    }
+
+    pub fn on_tower_ready(&mut self, now_us: u64) {
+        self.tower_ready_us = self.tower_ready_us.and(Some(now_us));
+    }
+
+    fn look(&mut self, best: u64, now_us: u64) {
+        if self.looks.back().is_none_or(|(at_us, _)| at_us + STATUS_US / 2 <= now_us) {
+            self.looks.push_back((now_us, best));
+        }
+        while let Some((_, best)) = self.looks.pop_front_if(|it| it.0 + TRAILING_US <= now_us) {
+            self.due = best;
+        }
+    }
+
+    /// Why the head would wait, if it came to depend on a node that finds nothing wrong with itself.
+    fn trailing(&self, health: &Health) -> Option<NodeTrouble> {
+        let takes_part = matches!(health.role, NodeRole::Leader | NodeRole::Follower);
+        let troubles =
+            [(health.certified, NodeTrouble::CatchingUp), (health.synced, NodeTrouble::SlowDisk)];
+        troubles.into_iter().find_map(|(has, it)| (takes_part && has < self.due).then_some(it))
+    }
 }
 
 impl Replica {
@@ -38,12 +77,19 @@ impl Replica {
             trouble: self.trouble(),
             peers: if is_leading { self.handover.silent_peers() } else { self.probes.reached() },
             certified: self.member.certified().unwrap_or(0),
+            synced: self.log.synced(),
+            is_tower_out: (self.reports.tower_ready_us)
+                .is_some_and(|at_us| at_us + TOWER_SILENCE_US <= self.now.mono_us),
+            twins: self.mates.twins(self.now.mono_us),
         }
     }
 
     pub(super) fn report(&mut self) {
         self.tell_status();
         let (standing, health) = (self.standing(), self.health());
+        let others = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        self.reports
+            .look(others.map(|it| it.certified).fold(health.certified, u64::max), self.now.mono_us);
         self.mates.report(standing, health, !self.has_log_failed, &mut self.out);
         let best = self.log.content().facts().best.as_ref().filter(|_| self.stage.is_leading());
         if let Some(best) = best.filter(|best| Some(best.number()) > self.reports.at_tower) {
@@ -123,18 +169,23 @@ impl Replica {
         };
         let seated = self.mates.roster().seated().iter().filter(|_| !self.mates.is_retired());
         let healths: Vec<_> = seated.map(|name| (name, health_of(name))).collect();
-        let best = healths.iter().filter_map(|(_, health)| Some(health.as_ref()?.certified)).max();
-        let node = |(name, health): &(&String, Option<Health>)| GroupNode {
-            name: (*name).clone(),
-            role: health.map_or(NodeRole::Unreachable, |health| health.role),
-            lag_rounds: health.zip(best).map(|(health, best)| match health.role {
-                // Reports are too old to measure one that gets each entry as it is made.
-                NodeRole::Leader | NodeRole::Follower if health.trouble.is_none() => 0,
-                _ => best - health.certified,
-            }),
-            trouble: health.and_then(|health| health.trouble),
+        let heard = || healths.iter().filter_map(|(_, health)| *health);
+        let best = heard().map(|health| health.certified).max().unwrap_or(0);
+        let twins = heard().fold(0, |all, health| all | health.twins);
+        let node = |(place, (name, health)): (usize, &(&String, Option<Health>))| {
+            let trouble = health.and_then(|it| it.trouble.or(self.reports.trailing(&it)));
+            GroupNode {
+                name: (*name).clone(),
+                role: health.map_or(NodeRole::Unreachable, |health| health.role),
+                lag_rounds: health.map(|health| match health.role {
+                    // Reports are too old to measure one that keeps up.
+                    NodeRole::Leader | NodeRole::Follower if trouble.is_none() => 0,
+                    _ => best - health.certified.min(health.synced),
+                }),
+                trouble: (twins & 1 << place != 0).then_some(NodeTrouble::Twin).or(trouble),
+            }
         };
-        let nodes: Vec<_> = healths.iter().map(node).collect();
+        let nodes: Vec<_> = healths.iter().enumerate().map(node).collect();
         let is_sound = |node: &&GroupNode| {
             matches!(node.role, NodeRole::Leader | NodeRole::Follower) && node.trouble.is_none()
         };
@@ -143,6 +194,7 @@ impl Replica {
             role: own.role,
             term: own.term,
             has_slack: nodes.iter().filter(is_sound).count() == crate::GROUP_SIZE,
+            is_tower_out: heard().any(|health| health.is_tower_out),
             nodes,
             retired: self.mates.roster().retired().iter().cloned().collect(),
         }

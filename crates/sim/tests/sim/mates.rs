@@ -1,7 +1,7 @@
 //! What the nodes of a group do for each other, and say of each other.
 
 use headwater_format::Answer;
-use headwater_head::Request;
+use headwater_head::{NodeTrouble, Request};
 use headwater_sim::{Damage, Fault, Verdict};
 use headwater_store::Disk;
 
@@ -70,4 +70,24 @@ fn a_group_that_has_only_a_checkpoint_left_gets_a_leader() {
             .try_for_each(|(rounds, is_named)| lose_all_but_checkpoints(rounds, is_named))
     };
     assert_script_catches("offer-only-named-checkpoints", script);
+}
+
+#[test]
+fn a_group_whose_follower_cannot_keep_up_has_no_slack() -> Verdict {
+    let (mut world, leader, [slow, other]) = grouped(setup())?;
+    world.nodes[slow].sync_us = Some(20_000_000);
+    for _ in 0..4 {
+        world.trade(3)?;
+        world.run_us(1_000_000)?;
+    }
+    for node in [leader, slow, other] {
+        let group = world.status_of(node)?.group.expect("it is in a group");
+        let troubled: Vec<_> = group.nodes.iter().filter(|it| it.trouble.is_some()).collect();
+        assert!(!group.has_slack && troubled.len() == 1, "{group:?}");
+        assert!(
+            troubled[0].trouble == Some(NodeTrouble::SlowDisk) && troubled[0].lag_rounds > Some(0)
+        );
+    }
+    world.nodes[slow].sync_us = None;
+    world.require_level_groups(0)
 }
