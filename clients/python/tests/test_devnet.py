@@ -80,6 +80,7 @@ def test_pay_follow_and_verify(members, clients, wallet, payee):
     assert clients[1].manifest().head_id == manifest.head_id == members[0]["head"]
     receipt = Receipt.model_validate_json(clients[1].receipt(transfer.id).model_dump_json())
     assert receipt.verify(manifest, transfer.id) == saved.snapshot
+    assert [output.amount for output in receipt.transfer.outputs] == [250]
 
 
 def test_a_named_address_is_paid_only_in_its_head(members, clients, wallet, payee):
@@ -92,7 +93,8 @@ def test_a_named_address_is_paid_only_in_its_head(members, clients, wallet, paye
     transfer = own.prepare(Output(amount=3, address=named))
     assert isinstance(clients[0].deliver(transfer), Saved)
     assert clients[1].balance(named).amount == 3
-    assert clients[1].receipt(transfer.id).transfer.outputs[0] == Output(amount=3, address=payee)
+    (paid,) = clients[1].receipt(transfer.id).transfer.outputs
+    assert (paid.amount, paid.address, paid.to_main_ledger) == (3, payee, False)
 
 
 def test_a_cancellation_beats_its_payment(clients, wallet, payee):

@@ -20,7 +20,7 @@ const HEIGHTS_LAST_MS = 1000;
 export type Payout = Pick<Output, "amount" | "address"> & Partial<Output>;
 
 /**
- * Spends from `address`, by default the key's owner-only one, and sends change back to it.
+ * Spends from `address`, by default the key's owner-only one.
  * It reserves nothing: of two open payments that chose the same entry, one is rejected.
  */
 export class Wallet {
@@ -45,20 +45,23 @@ export class Wallet {
 
   /**
    * Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
-   * This may first merge some of the address's entries, with transfers to itself.
+   * A receipt shows every output, so this first saves an entry of the exact sum, with transfers
+   * to the wallet's own address.
    */
   async prepare(...payouts: Payout[]): Promise<Transfer> {
     const outputs = await this.#inThisHead(payouts.map(outputOf));
     checkOutputs(outputs);
     for (;;) {
       const coins = await this.#gather(totalOf(outputs));
+      const rest = totalOf(coins) - totalOf(outputs);
       if (coins.length > MAX_INPUTS) {
         await this.#merge(coins.slice(0, MAX_INPUTS));
-      } else if (outputs.at(-1)?.reference.length && totalOf(coins) === totalOf(outputs)) {
-        // With no place for random bytes, only an entry made for it keeps this payment apart.
-        return this.#sign([await this.#merge(coins)], outputs);
+      } else if (rest === 0n && outputs.at(-1)?.reference.length === 0) {
+        return this.#sign(idsOf(coins), outputs);
       } else {
-        return this.#spend(coins, outputs);
+        // With no place for random bytes, only an entry made for it keeps this payment apart.
+        const exact = await this.#merge(coins, rest);
+        if (exact !== undefined) return this.#sign([exact], outputs);
       }
     }
   }
@@ -68,14 +71,20 @@ export class Wallet {
     return this.#sign(body.inputs, [this.#back(totalOf(body.outputs))]);
   }
 
-  /** A merge pays only this address, so losing track of one costs nothing. */
-  async #merge(coins: Unspent[]): Promise<string> {
-    const merge = await this.#spend(coins, []);
+  /** Saves all but `change` as one entry. Undefined if another payment took one of the coins. */
+  async #merge(coins: Unspent[], change = 0n): Promise<string | undefined> {
+    // The change goes first, so that the next payment takes that and not this one's entry.
+    const amounts = [change, totalOf(coins) - change].filter((amount) => amount > 0n);
+    const outputs = amounts.map((amount) => this.#back(amount));
+    // It pays only this address, so losing track of it costs nothing.
+    const merge = await this.#sign(idsOf(coins), outputs);
     const merged = await this.#client.deliver(merge);
+    if (merged.outcome === "rejected" && merged.spent_by !== undefined) return undefined;
     if (merged.outcome !== "saved") {
-      throw new HeadwaterError("merging entries failed; nothing was paid", { cause: merged });
+      const message = "merging or splitting entries failed; nothing was paid";
+      throw new HeadwaterError(message, { cause: merged });
     }
-    return merge.outputId(0);
+    return merge.outputId(outputs.length - 1);
   }
 
   async #gather(needs: bigint): Promise<Unspent[]> {
@@ -91,12 +100,6 @@ export class Wallet {
     let missing = needs;
     const last = coins.findIndex((coin) => (missing -= coin.amount) <= 0n);
     return coins.slice(0, last + 1);
-  }
-
-  #spend(coins: Unspent[], outputs: Output[]): Promise<Transfer> {
-    const rest = totalOf(coins) - totalOf(outputs);
-    const inputs = coins.map((coin) => coin.id);
-    return this.#sign(inputs, rest === 0n ? outputs : [...outputs, this.#back(rest)]);
   }
 
   #back(amount: bigint): Output {
@@ -131,6 +134,10 @@ export class Wallet {
     this.#heights = { staleAt, valid_from, valid_until };
     return this.#heights;
   }
+}
+
+function idsOf(coins: Unspent[]): string[] {
+  return coins.map((coin) => coin.id);
 }
 
 function outputOf(payout: Payout): Output {

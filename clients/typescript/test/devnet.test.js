@@ -49,6 +49,8 @@ test("pay, follow and verify", async () => {
   assert.equal(hw.headId(await clients[1].manifest()), members[0].head);
   const receipt = hw.parseReceipt(hw.receiptToJson(await clients[1].receipt(transfer.id)));
   assert.equal(hw.verifyReceipt(receipt, manifest, transfer.id), snapshot);
+  const shown = receipt.transfer.outputs.map((output) => output.amount);
+  assert.deepEqual(shown, [250n]);
 });
 
 test("a named address is paid only in its head", async () => {

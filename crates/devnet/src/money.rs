@@ -65,7 +65,7 @@ impl Devnet {
     pub async fn prepare(&self, from: MemberId, output: Output) -> Result<Transfer> {
         let key = self.plan().member(from).funds_key.clone();
         let wallet = Wallet::new(self.client(from)?, key, self.address(from))?;
-        Ok(wallet.prepare(vec![output], Instant::now() + PAYMENT_PATIENCE).await?)
+        Ok(wallet.prepare_with_change(vec![output], Instant::now() + PAYMENT_PATIENCE).await?)
     }
 
     /// Sends a transfer to a member until it is saved, and returns its snapshot.

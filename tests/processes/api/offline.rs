@@ -27,7 +27,8 @@ async fn filled_account(net: &Net) -> Address {
         headwater_client::wallet::Wallet::new(client, key, net.address(member(0))).unwrap();
     let outputs: Vec<_> = (1..=ENTRIES).map(|amount| Output::new(amount, old)).collect();
     for outputs in outputs.chunks(150) {
-        let transfer = wallet.prepare(outputs.into(), tokio::time::Instant::now()).await.unwrap();
+        let transfer =
+            wallet.prepare_with_change(outputs.into(), tokio::time::Instant::now()).await.unwrap();
         net.save(member(0), &transfer).await.unwrap();
     }
     old

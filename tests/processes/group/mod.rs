@@ -95,7 +95,9 @@ async fn pay_through(net: &Net, faults: impl AsyncFnOnce(&Entrance) -> Vec<usize
         let mut saved = Vec::new();
         while !is_over.get() {
             let prepare = || async {
-                Ok(wallet.prepare(vec![payment.clone()], Instant::now() + PATIENCE).await?)
+                Ok(wallet
+                    .prepare_with_change(vec![payment.clone()], Instant::now() + PATIENCE)
+                    .await?)
             };
             let transfer = wait_for(None, prepare).await.unwrap();
             let send = || async {

@@ -113,8 +113,10 @@ async fn the_wallet_finds_new_money_merges_it_and_notices_another_spender() {
         (&net.plan().member(member(0)).funds_key, Instant::now() + Duration::from_secs(120));
     let funder = Wallet::new(head.clone(), key.clone(), net.address(member(0))).unwrap();
     for _ in 0..10 {
-        let crumbs =
-            funder.prepare(vec![Output::new(1, firm.account); 150], deadline).await.unwrap();
+        let crumbs = funder
+            .prepare_with_change(vec![Output::new(1, firm.account); 150], deadline)
+            .await
+            .unwrap();
         net.save(member(0), &crumbs).await.unwrap();
     }
     assert_eq!(firm.pay("early", 1400).await["status"], "failed", "an ending is for good");
@@ -124,7 +126,8 @@ async fn the_wallet_finds_new_money_merges_it_and_notices_another_spender() {
 
     // The owner's key moves everything to a new entry, behind the wallet's back.
     let owner = Wallet::new(head, key.clone(), firm.account).unwrap();
-    let sweep = owner.prepare(vec![Output::new(110, firm.account)], deadline).await.unwrap();
+    let sweep =
+        owner.prepare_with_change(vec![Output::new(110, firm.account)], deadline).await.unwrap();
     net.save(member(0), &sweep).await.unwrap();
     assert_eq!(firm.pay("all", 110).await["status"], "saved");
     assert_eq!(firm.received().await.into_keys().collect::<Vec<_>>(), ["all", "large"]);

@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from .address import Address
-from .client import Client, Saved
+from .client import Client, Rejected, Saved
 from .errors import HeadwaterError, TooLittle, require
 from .keys import SecretKey
 from .replies import Unspent
@@ -19,7 +19,7 @@ _HEIGHTS_LAST_MS = 1000
 
 
 class Wallet:
-    """Spends from `address`, by default the key's owner-only one, and sends change back to it.
+    """Spends from `address`, by default the key's owner-only one.
 
     It reserves nothing: of two open payments that chose the same entry, one is rejected.
     """
@@ -41,18 +41,23 @@ class Wallet:
     def prepare(self, *outputs: Output) -> Transfer:
         """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
 
-        This may first merge some of the address's entries, with transfers to itself.
+        A receipt shows every output, so this first saves an entry of the exact sum, with transfers
+        to the wallet's own address.
         """
         require(bool(outputs), "OutputCount", "give at least one output")
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
         outputs = self._in_this_head(outputs)
-        while len(coins := self._gather(needs)) > MAX_INPUTS:
-            self._merge(coins[:MAX_INPUTS])
-        if outputs[-1].reference and sum(coin.amount for coin in coins) == needs:
+        while True:
+            coins = self._gather(needs)
+            rest = sum(coin.amount for coin in coins) - needs
+            if len(coins) > MAX_INPUTS:
+                self._merge(coins[:MAX_INPUTS])
+            elif not rest and not outputs[-1].reference:
+                return self._sign([coin.id for coin in coins], outputs)
             # With no place for random bytes, only an entry made for it keeps this payment apart.
-            return self._sign([self._merge(coins)], outputs)
-        return self._spend(coins, outputs)
+            elif exact := self._merge(coins, rest):
+                return self._sign([exact], outputs)
 
     def cancellation(self, transfer: Transfer) -> Transfer:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
@@ -65,13 +70,19 @@ class Wallet:
         head = self._client.manifest().head_id
         return tuple(it.model_copy(update={"address": it.address.in_head(head)}) for it in outputs)
 
-    def _merge(self, coins: Sequence[Unspent]) -> str:
-        # A merge pays only this address, so losing track of one costs nothing.
-        merge = self._spend(coins, ())
+    def _merge(self, coins: Sequence[Unspent], change: int = 0) -> str | None:
+        """Saves all but `change` as one entry. None if another payment took one of the coins."""
+        # The change goes first, so that the next payment takes that and not this one's entry.
+        amounts = (change, sum(coin.amount for coin in coins) - change)
+        outputs = [Output(amount=amount, address=self.address) for amount in amounts if amount]
+        # It pays only this address, so losing track of it costs nothing.
+        merge = self._sign([coin.id for coin in coins], outputs)
         merged = self._client.deliver(merge)
+        if isinstance(merged, Rejected) and merged.spent_by:
+            return None
         if not isinstance(merged, Saved):
-            raise HeadwaterError(f"merging entries failed; nothing was paid: {merged}")
-        return merge.output_id(0)
+            raise HeadwaterError(f"merging or splitting entries failed; nothing was paid: {merged}")
+        return merge.output_id(len(outputs) - 1)
 
     def _gather(self, needs: int) -> list[Unspent]:
         coins, has = [], 0
@@ -86,11 +97,6 @@ class Wallet:
         while has - coins[-1].amount >= needs:
             has -= coins.pop().amount
         return coins
-
-    def _spend(self, coins: Sequence[Unspent], outputs: Sequence[Output]) -> Transfer:
-        rest = sum(coin.amount for coin in coins) - sum(output.amount for output in outputs)
-        change = [Output(amount=rest, address=self.address)] if rest else []
-        return self._sign([coin.id for coin in coins], [*outputs, *change])
 
     def _sign(self, inputs: Sequence[str], outputs: Sequence[Output]) -> Transfer:
         # Two like payments from the same entries would share an id: both would be told `saved`.

@@ -9,8 +9,8 @@ mod deliver;
 use headwater_api::{MAX_LIMIT, PageQuery, Status, Unspent, explain};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{
-    Address, Answer, Body, EntryId, Invalid, Output, SecretKey, Transfer, Venue, check_shape,
-    encode,
+    Address, Answer, Body, EntryId, Invalid, Output, Rejection, SecretKey, Transfer, Venue,
+    check_shape, encode,
 };
 use tokio::time::Instant;
 
@@ -29,7 +29,7 @@ pub enum WalletError {
     WrongKey(Box<Address>),
     #[error("{address} has {has}, and needs {needs}: deposit more, or pay less")]
     TooLittle { address: Box<Address>, has: u128, needs: u128 },
-    #[error("the entries for the payment had to be merged first, and that failed: {}", explain(*.0))]
+    #[error("the entries for the payment had to be merged or split first, and that failed: {}", explain(*.0))]
     Merge(Answer),
     #[error("no head would take that transfer: {0}")]
     Invalid(#[from] Invalid),
@@ -52,27 +52,61 @@ impl Wallet {
         Ok(Self { client, key, address })
     }
 
-    /// Signs a transfer with these outputs, and does not send it. Keep it on disk before calling
-    /// [`Client::deliver`]. If one transfer cannot hold enough entries, or it [`lacks_nonce`],
-    /// this first merges them, until `deadline`.
+    /// Signs a transfer with just these outputs, and does not send it. Keep it on disk before
+    /// calling [`Client::deliver`]. A receipt shows every output, so this first saves an entry of
+    /// the exact sum, until `deadline`.
     pub async fn prepare(
         &self,
         outputs: Vec<Output>,
         deadline: Instant,
     ) -> Result<Transfer, WalletError> {
-        let needs = outputs.iter().map(|output| u128::from(output.amount)).sum();
+        let needs = sum(&outputs);
+        if needs == 0 {
+            return self.prepare_with_change(outputs, deadline).await;
+        }
+        loop {
+            let (coins, status) = self.gather_few(needs, deadline).await?;
+            let rest = u64::try_from(total(&coins) - needs).map_err(|_| Invalid::Unbalanced)?;
+            if rest == 0 && !lacks_nonce(&coins, &outputs) {
+                return self.sign(&coins, outputs, &status);
+            }
+            // The change goes first, so that the next payment takes that and not this one's entry.
+            let change = (rest > 0).then(|| Output::new(rest, self.address)).into_iter().collect();
+            match self.merge(&coins, change, &status, deadline).await {
+                Err(WalletError::Merge(Answer::Rejected(Rejection::Spent { .. }))) => {}
+                exact => return self.sign(&[exact?], outputs, &status),
+            }
+        }
+    }
+
+    /// As [`Self::prepare`], but with the change as a last output, which saves a round. It is for
+    /// payees who may see the change.
+    pub async fn prepare_with_change(
+        &self,
+        outputs: Vec<Output>,
+        deadline: Instant,
+    ) -> Result<Transfer, WalletError> {
+        let (mut coins, status) = self.gather_few(sum(&outputs), deadline).await?;
+        if lacks_nonce(&coins, &outputs) {
+            coins = vec![self.merge(&coins, Vec::new(), &status, deadline).await?];
+        }
+        self.sign(&coins, outputs, &status)
+    }
+
+    /// Merges entries until one transfer can hold enough of them.
+    async fn gather_few(
+        &self,
+        needs: u128,
+        deadline: Instant,
+    ) -> Result<(Vec<Unspent>, Status), WalletError> {
         loop {
             let coins = self.gather(needs).await?;
             let status = self.client.status().await?.member;
-            if coins.len() > MAX_INPUTS {
-                for group in coins.chunks(MAX_INPUTS) {
-                    self.merge(group, &status, deadline).await?;
-                }
-            } else if lacks_nonce(&coins, &outputs) {
-                let own = self.merge(&coins, &status, deadline).await?;
-                return self.sign(&[own], outputs, &status);
-            } else {
-                return self.sign(&coins, outputs, &status);
+            if coins.len() <= MAX_INPUTS {
+                return Ok((coins, status));
+            }
+            for group in coins.chunks(MAX_INPUTS) {
+                self.merge(group, Vec::new(), &status, deadline).await?;
             }
         }
     }
@@ -84,7 +118,8 @@ impl Wallet {
         output: Output,
         deadline: Instant,
     ) -> Result<(Transfer, Transfer), WalletError> {
-        let split = self.prepare(vec![Output::new(output.amount, self.address)], deadline).await?;
+        let exact = vec![Output::new(output.amount, self.address)];
+        let split = self.prepare_with_change(exact, deadline).await?;
         let inputs = vec![EntryId::of_output(split.id(), 0)];
         let payment =
             Body { inputs, outputs: vec![output], ..split.body.clone() }.sign([&self.key]);
@@ -92,15 +127,18 @@ impl Wallet {
         Ok((split, payment))
     }
 
-    /// A merge pays only this address, so losing track of one costs nothing.
+    /// Saves what `others` leave of `coins` as one entry. It pays only this address, so losing track
+    /// of it costs nothing.
     async fn merge(
         &self,
         coins: &[Unspent],
+        others: Vec<Output>,
         status: &Status,
         deadline: Instant,
     ) -> Result<Unspent, WalletError> {
-        let merge = self.sign(coins, Vec::new(), status)?;
-        let (id, amount) = (EntryId::of_output(merge.id(), 0), merge.body.outputs[0].amount);
+        let last = others.len();
+        let merge = self.sign(coins, others, status)?;
+        let (id, amount) = (EntryId::of_output(merge.id(), last), merge.body.outputs[last].amount);
         match self.client.deliver(&encode(&merge), deadline).await? {
             Answer::Saved { .. } => Ok(Unspent { id, amount }),
             other => Err(WalletError::Merge(other)),
@@ -145,11 +183,14 @@ impl Wallet {
     }
 }
 
+fn sum(outputs: &[Output]) -> u128 {
+    outputs.iter().map(|output| u128::from(output.amount)).sum()
+}
+
 /// Whether this payment has no place for random bytes, so that a like one would share its id.
 /// It must then spend an entry made for it alone, by a merge.
 pub fn lacks_nonce(coins: &[Unspent], outputs: &[Output]) -> bool {
-    total(coins) == outputs.iter().map(|output| u128::from(output.amount)).sum()
-        && outputs.last().is_some_and(|last| !last.reference.is_empty())
+    total(coins) == sum(outputs) && outputs.last().is_some_and(|last| !last.reference.is_empty())
 }
 
 /// Spends `coins` on `outputs`, with the rest to `change`, valid from now for [`VALID_BLOCKS`].
@@ -178,8 +219,8 @@ pub fn body_with_change(
     kept_back: u128,
     change: Address,
 ) -> Result<Body, Invalid> {
-    let paid: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
-    let rest = total(coins).checked_sub(paid + kept_back).and_then(|rest| rest.try_into().ok());
+    let rest =
+        total(coins).checked_sub(sum(&outputs) + kept_back).and_then(|rest| rest.try_into().ok());
     match rest.ok_or(Invalid::Unbalanced)? {
         0 => {}
         rest => outputs.push(Output::new(rest, change)),
