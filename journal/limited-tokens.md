@@ -24,10 +24,16 @@ unspent entry gives `input_missing`, so the pair would still have told spent fro
 The member reports the first spent input. So with a spent entry of the token's own, only the inputs before it are checked: checking those after it
 would tell whether they are spent.
 
-## What is left
+## Three side channels
 
-These come from reading the code, and were not tried:
+A second reading found these. Each came from a mask that was a fixed answer, where the answer for a missing entry varies.
 
-- A member lets one expired transfer into a round for each final block, and a look-up then gives the logged reason. That tests one guess at an amount a block.
-- Where history is gone, a spent entry can give `history_gone`, and an unspent one `input_missing`.
-- A feed's cursor has a payment's position in its round, which shows how busy the head was.
+| Leak | Mend |
+|---|---|
+| A look-up gave the reason that a round logged, which tests a guess at an amount | An id does not name its inputs, so every failure looks up as a random id does |
+| Where history is gone, a spent entry gave `history_gone` and an unspent one `input_missing` | The mask is the verdict on the same transfer with a random input |
+| A cursor had a payment's position in its round | It counts the address's own items in that snapshot |
+
+Encrypting the position was dropped, as cursors must be the same at every member. Cursors that readers stored under 0.5.0 must go on working, and
+taking any position would let a token find its own by halving. So the old form is taken only where it names one of the address's items exactly.
+A token can still find that by trying every position, at one request each.

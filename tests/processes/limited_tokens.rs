@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use headwater_client::api::ErrorCode;
+use headwater_client::api::{ErrorCode, PaymentsQuery};
+use headwater_client::{Client, wallet::Wallet};
 use headwater_format::*;
+use tokio::time::Instant;
 
+use crate::api::funds_key;
 use crate::support::*;
 use crate::upkeep::add_token;
 
@@ -52,4 +55,43 @@ async fn others_entries_and_receipts_do_not_exist_for_a_limited_token() {
         assert_eq!(customer.receipt(id).await.unwrap().id, id);
     }
     assert_eq!(customer.receipt(wage).await.unwrap_err().code(), Some(ErrorCode::Forbidden));
+}
+
+#[tokio::test]
+async fn a_limited_tokens_cursors_count_only_its_own_payments() {
+    let net = Net::funded(spec(2)).await;
+    let (own, stranger) =
+        (Address::owner_only(SecretKey::from_seed([9; 32]).public()), net.address(member(1)));
+    let customer = add_token(&net, &format!("scope = 'read'\naccounts = ['{own}']")).await;
+    let firm = net.client(member(0)).unwrap();
+    let wallet = Wallet::new(firm.clone(), funds_key(&net, 0).clone(), net.address(member(0)));
+    let outputs = [(1, stranger), (2, own), (3, stranger), (4, own), (5, own)];
+    let outputs = outputs.map(|(amount, to)| Output::new(amount, to)).to_vec();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let transfer = wallet.unwrap().prepare(outputs.clone(), deadline).await.unwrap();
+    assert_eq!(transfer.body.outputs.len(), outputs.len(), "a receipt would show the change");
+    let snapshot = net.save(member(0), &transfer).await.unwrap();
+    let page = async |client: &Client, from: &str, limit| {
+        let query = PaymentsQuery { from: Some(from.into()), limit, ..Default::default() };
+        client.payments(&own, &query).await
+    };
+    let amounts = async |client, from: &str| -> Vec<u64> {
+        page(client, from, None).await.unwrap().payments.iter().map(|it| it.amount).collect()
+    };
+
+    let mut from = "1".to_owned();
+    for (count, amount) in [(1, 2), (2, 4), (3, 5)] {
+        let found = page(&customer, &from, Some(1)).await.unwrap();
+        let cursor = format!("{snapshot}.n{count}");
+        assert_eq!((found.payments[0].amount, &found.payments[0].cursor), (amount, &cursor));
+        assert_eq!(amounts(&firm, &cursor).await, [2, 4, 5][count..]);
+        from = found.next;
+    }
+    assert!(amounts(&customer, &from).await.is_empty());
+
+    // What it stored under an earlier release still works, but no position beside that.
+    let stored = page(&firm, "1", None).await.unwrap().payments.remove(0).cursor;
+    assert_eq!(amounts(&customer, &stored).await, [4, 5]);
+    let guess = page(&customer, &format!("{snapshot}.999"), None).await;
+    assert_eq!(guess.unwrap_err().code(), Some(ErrorCode::BadRequest));
 }

@@ -87,9 +87,12 @@ impl App {
 
     pub async fn read_history<T: Send + 'static>(
         &self,
-        read: impl Fn(&Archive) -> std::result::Result<T, HistoryError> + Send + Copy + 'static,
+        read: impl Fn(&Archive) -> std::result::Result<T, HistoryError> + Send + Sync + Clone + 'static,
     ) -> Result<T> {
-        let read = || self.with_archive(move |archive| Ok(read(archive)));
+        let read = || {
+            let read = read.clone();
+            self.with_archive(move |archive| Ok(read(archive)))
+        };
         let is_lacking = |read: &_| matches!(read, Err(HistoryError::NotHereYet));
         self.patiently(read, is_lacking).await?.map_err(lack)
     }

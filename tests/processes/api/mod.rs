@@ -31,7 +31,7 @@ impl Shell {
     }
 }
 
-fn funds_key(net: &Net, index: usize) -> &SecretKey {
+pub fn funds_key(net: &Net, index: usize) -> &SecretKey {
     &net.plan().member(member(index)).funds_key
 }
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 use headwater_api::ErrorCode;
 use headwater_format::{
     Address, Answer, Body, EntryId, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
-    decode,
+    decode, encode,
 };
 use headwater_head::{ReadValue, Request};
+use headwater_store::Horizon;
 use tokio::time::timeout;
 
 use crate::access::Grant;
@@ -28,22 +29,33 @@ pub async fn mask_answer(app: &App, grant: &Grant, transfer: &[u8], answer: Answ
     let (Some(accounts), true) = (grant.accounts(), may_rest_on_entries(answer)) else {
         return answer;
     };
-    let inputs = decode::<Transfer>(transfer).map(|it| it.body.inputs).unwrap_or_default();
-    match timeout(PATIENCE, rests_on_others(app, accounts, inputs, answer)).await {
-        Ok(Ok(false)) => answer,
-        Ok(Ok(true)) => Answer::Refused(Refusal::Invalid(Invalid::InputMissing)),
-        _ => Answer::Unknown,
-    }
+    let Ok(transfer) = decode::<Transfer>(transfer) else { return answer };
+    let masking = async {
+        match rests_on_others(app, accounts, transfer.body.inputs.clone(), answer).await? {
+            true => with_input_missing(app, transfer).await,
+            false => Ok(answer),
+        }
+    };
+    timeout(PATIENCE, masking).await.ok().and_then(Result::ok).unwrap_or(Answer::Unknown)
 }
 
-pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Answer {
-    let (Some(accounts), Answer::Rejected(Rejection::Spent { by })) = (grant.accounts(), answer)
-    else {
-        return answer;
-    };
-    match timeout(PATIENCE, own_transfer(app, accounts, by)).await {
-        Ok(Ok(Some(_))) => answer,
-        _ => Answer::Unknown,
+/// That is not always `input_missing`: the transfer may have expired, or history may be gone.
+async fn with_input_missing(app: &App, mut transfer: Transfer) -> Result<Answer> {
+    transfer.body.inputs = vec![EntryId(rand::random())];
+    let (at, skipped) = (Horizon { saved: app.saved(), settled: false }, Invalid::InputMissing);
+    app.read_history(move |archive| {
+        Ok(archive.verdict(transfer.id(), Some(&encode(&transfer)), Some(skipped), at)?)
+    })
+    .await
+}
+
+/// An id does not show whose entries its transfer names. So one that failed looks up as one that
+/// was never seen, and only sending it again gives the reason.
+pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Result<Answer> {
+    match answer {
+        _ if grant.accounts().is_none() => Ok(answer),
+        Answer::Saved { .. } | Answer::Pending => Ok(answer),
+        _ => app.lookup(TransferId(rand::random())).await,
     }
 }
 

@@ -1,13 +1,18 @@
 //! The feed of payments. It is read from the archive, at the reader's own pace.
 
+mod places;
+
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
-use axum::{Json, extract::State, routing::get};
+use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{FROM_NOW, Payment, PaymentKind, Payments, PaymentsQuery};
-use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
+use headwater_store::{self as store, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::places::Place;
+use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
@@ -21,46 +26,57 @@ const RESCAN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAGE_PARTS: usize = 10_000;
 
 pub fn routes() -> Routes {
-    let of_address = async |State(app): Shared, PathAddress(address), Query(query)| {
-        feed(&app, Party::Address(address), query).await
+    let of_address = async |State(app): Shared,
+                            Extension::<Arc<Grant>>(grant),
+                            PathAddress(address),
+                            Query(query)| {
+        feed(&app, Party::Address(address), query, grant.accounts().is_some()).await
     };
     let of_owner = async |State(app): Shared, Path(owner), Query(query)| {
-        feed(&app, Party::Owner(owner), query).await
+        feed(&app, Party::Owner(owner), query, false).await
     };
-    let of_all = async |State(app): Shared, Query(query)| feed(&app, Party::Everyone, query).await;
+    let of_all =
+        async |State(app): Shared, Query(query)| feed(&app, Party::Everyone, query, false).await;
     Routes::new()
         .route("/v1/addresses/{address}/payments", get(of_address))
         .route("/v1/owners/{owner}/payments", get(of_owner))
         .route("/v1/payments", get(of_all))
 }
 
-async fn feed(app: &App, party: Party, query: PaymentsQuery) -> Result<Response> {
+async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -> Result<Response> {
     let limit = extract::limit(query.limit)?;
     let deadline = Instant::now() + extract::wait(query.wait_ms.unwrap_or(0))?;
     let mut from = match query.from.as_deref() {
-        None => Cursor::default(),
-        Some(FROM_NOW) => Cursor::start_of(app.barrier().await? + 1),
+        None => Place::default(),
+        Some(FROM_NOW) => Place::start_of(app.barrier().await? + 1),
         Some(text) => text.parse().map_err(Problem::bad_request)?,
     };
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
-        let found = app.read_history(move |archive| archive.payments(party, from, limit, at));
-        let mut found = found.await?;
+        let counts = is_limited || from.is_counted;
+        let found = app.read_history(move |archive| match counts {
+            true => from.counted_page(archive, party, limit, at),
+            false => archive.payments(party, from.cursor, limit, at).map(Some),
+        });
+        let unknown = || Problem::bad_request("this feed never gave that cursor");
+        let mut found = found.await?.ok_or_else(unknown)?;
+        // A place that this member has yet to save comes back as it was.
+        let is_counted = from.is_counted || (counts && from.cursor.snapshot <= at.saved);
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
             found.caught_up &= barrier.is_some();
-            return app.off_thread(move || Ok(Json(page(found)).into_response())).await;
+            return app.off_thread(move || Ok(Json(page(found, is_counted)).into_response())).await;
         }
-        from = found.next;
+        from = Place { cursor: found.next, is_counted };
         if found.caught_up {
             sleep(RESCAN_PAUSE).await;
-            app.wait_past(from.snapshot.saturating_sub(1), left).await;
+            app.wait_past(from.cursor.snapshot.saturating_sub(1), left).await;
         }
     }
 }
 
-fn page(mut found: store::Payments) -> Payments {
+fn page(mut found: store::Payments, is_counted: bool) -> Payments {
     let mut parts = 0;
     let fitting = found.movements.iter().take_while(|movement| {
         parts += match &movement.kind {
@@ -75,11 +91,15 @@ fn page(mut found: store::Payments) -> Payments {
     if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
         (found.next, found.caught_up) = (left_out.cursor, false);
     }
-    let payments = found.movements.into_iter().map(payment).collect();
-    Payments { payments, next: found.next.to_string(), caught_up: found.caught_up }
+    let payments = found.movements.into_iter().map(|it| payment(it, is_counted)).collect();
+    let next = Place { cursor: found.next, is_counted }.to_string();
+    Payments { payments, next, caught_up: found.caught_up }
 }
 
-fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) -> Payment {
+fn payment(
+    Movement { cursor, time_ms, id, address, amount, kind }: Movement,
+    is_counted: bool,
+) -> Payment {
     let kind = match kind {
         MovementKind::Deposit { number, entry } => PaymentKind::Deposit { number, entry },
         MovementKind::Received { entry, reference, is_change: true, .. } => {
@@ -93,6 +113,7 @@ fn payment(Movement { cursor, time_ms, id, address, amount, kind }: Movement) ->
             PaymentKind::Withdrawal { number, reference, from }
         }
     };
-    let (snapshot, cursor) = (cursor.snapshot, cursor.after().to_string());
+    let (snapshot, cursor) =
+        (cursor.snapshot, Place { cursor: cursor.after(), is_counted }.to_string());
     Payment { cursor, snapshot, time_ms, id, address, amount, kind }
 }

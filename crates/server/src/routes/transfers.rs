@@ -92,8 +92,16 @@ async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result
         }
     });
     let outcome = async { while newest.changed().await.is_ok() {} };
-    tokio::select! { biased; _ = timeout(wait, outcome) => {}, () = app.out_of_time() => {} }
-    Ok(*newest.borrow())
+    let is_cut_short = tokio::select! {
+        biased;
+        ended = timeout(wait, outcome) => ended.is_ok(),
+        () = app.out_of_time() => true,
+    };
+    match *newest.borrow() {
+        // Before the wait is over, `unknown` would say that history has no record of it.
+        Answer::Unknown if is_cut_short && app.is_stopping() => Err(Problem::stopping()),
+        answer => Ok(answer),
+    }
 }
 
 async fn lookup(
@@ -101,7 +109,7 @@ async fn lookup(
     Extension(grant): Extension<Arc<Grant>>,
     Path(id): Path<TransferId>,
 ) -> Result<Json<TransferAnswer>> {
-    let answer = limited::mask_lookup(&app, &grant, app.lookup(id).await?).await;
+    let answer = limited::mask_lookup(&app, &grant, app.lookup(id).await?).await?;
     Ok(Json(TransferAnswer::new(Some(id), answer)))
 }
 
@@ -127,7 +135,7 @@ async fn receipt(
             limited::require_own_receipt(&app, &grant, &receipt).await?;
             return Ok(Json(receipt));
         }
-        Err(answer) => limited::mask_lookup(&app, &grant, answer).await,
+        Err(answer) => limited::mask_lookup(&app, &grant, answer).await?,
     };
     let message = format!("this member has no receipt for that transfer: {}", explain(answer));
     let code = match answer {

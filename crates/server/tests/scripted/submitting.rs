@@ -87,6 +87,16 @@ async fn transfers_under_way_at_a_stop_still_get_their_answers() {
 }
 
 #[tokio::test]
+async fn a_wait_that_a_stop_cuts_short_does_not_end_in_unknown() {
+    let mut rig = Rig::start(|_| {}).await;
+    let client = rig.client(Scope::Pay);
+    let posting = tokio::spawn(async move { client.submit(b"x", Duration::from_secs(60)).await });
+    let _unanswered = rig.submission().await;
+    rig.running = None;
+    assert_eq!(posting.await.unwrap().unwrap_err().code(), Some(ErrorCode::Stopping));
+}
+
+#[tokio::test]
 async fn only_the_member_says_pending() {
     let mut rig = Rig::start(|_| {}).await;
     let client = rig.client(Scope::Pay);
