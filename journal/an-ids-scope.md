@@ -34,6 +34,16 @@ running pays its pending orders from that. So the mark also stops it. Without th
 The old key may be a thief's. A forged payment with other details is a conflict. A forged cancellation would tell a caller to pay again, so none counts
 after the sweep. The present addresses are read first, as the first ending of an id stays.
 
+## A service that a command cannot see
+
+A command knows a service by its sweep, which a service that ran for months left in history that is gone. So a service sweeps again before it
+pays, once its last sweep is an hour old. The mark then outlasts all but the last hour's share of a payment's time in history.
+
+Commands also ignored what 0.4.0 had pruned, as commands made no marks then. But services did, so that history now counts as gone for both.
+
+An account that was empty whenever the service ran has no mark, as a mark needs an entry. Lending it one unit from another account was dropped:
+its feed would show new money, which a shop would credit. A file beside the key would not follow a copy of the key.
+
 ## Giving up an id
 
 Status 410 advised a new id, while another wallet could still pay the old one. Writing a stop at each 410 would end orders that only lack their

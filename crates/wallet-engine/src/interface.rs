@@ -204,11 +204,10 @@ pub enum Event {
         page: Page,
     },
     /// History starts at the snapshot `first`, and no header before it is later than `until_ms`.
-    /// None if what is gone cannot hold any of this wallet's ids.
     Gone {
         account: usize,
         first: u64,
-        until_ms: Option<u64>,
+        until_ms: u64,
     },
     /// The highest time of a saved header.
     Clock {

@@ -74,7 +74,6 @@ impl Handle {
 
 pub struct Core {
     wallet: Wallet,
-    role: Role,
     accounts: Vec<Address>,
     keeper: Keeper,
     waiting: HashMap<IdHash, Vec<oneshot::Sender<Reply>>>,
@@ -96,7 +95,7 @@ impl Core {
         let may_have_forgotten = contents.may_have_forgotten;
         let config = Config { role, signers, seed: rand::random(), may_have_forgotten };
         let wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
-        Ok(Self { wallet, role, accounts, keeper, waiting: HashMap::new() })
+        Ok(Self { wallet, accounts, keeper, waiting: HashMap::new() })
     }
 
     /// Until `work` ends, or the journal fails.
@@ -111,7 +110,6 @@ impl Core {
         let (questions, to_ask) = mpsc::unbounded_channel();
         let (state, watched) = watch::channel(LinkState::default());
         let handle = Handle { messages, members: Members::new(clients, head, watched) };
-        let role = self.role;
         let mut thread = spawn_blocking(move || self.work(inbox, Outlets { transfers, questions }));
         let ticking = async {
             while handle.messages.send(Message::Tick).await.is_ok() {
@@ -121,7 +119,7 @@ impl Core {
         // As tasks of their own, so that reading a long page does not hold up the answers.
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(link::keep_linked(handle.clone(), to_send, state));
-        tasks.spawn(crate::questions::answer_all(handle.clone(), role, to_ask));
+        tasks.spawn(crate::questions::answer_all(handle.clone(), to_ask));
         let outcome = tokio::select! {
             biased;
             () = ticking => None,

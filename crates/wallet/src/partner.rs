@@ -1,5 +1,5 @@
-//! Two wallets that stand by for each other. Nothing here is needed for safety: a wrong guess about
-//! the partner costs only a sweep.
+//! Two wallets that stand by for each other. A wrong guess about whether the partner is paying
+//! costs only a sweep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{error, warn};
 
 use crate::state::ServiceState;
 use crate::{RemoteWallet, Time};
@@ -38,10 +38,14 @@ struct Account {
     webhook_cursor: Option<String>,
 }
 
-/// Ends when the core does.
-pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<()> {
+/// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
+pub async fn stand_by(
+    service: &ServiceState,
+    partner: &RemoteWallet,
+    listed: &[Address],
+) -> Option<()> {
     let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
-    let mut complaint = String::new();
+    let (mut complaint, mut unlisted) = (String::new(), None);
     loop {
         let standing = service.core.inspect(|wallet| wallet.standing()).await?;
         let has_member = service.core.members.link.borrow().member.is_some();
@@ -54,6 +58,9 @@ pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<
                     if role == "paying" || role == "catching_up" =>
                 {
                     for Account { address, webhook_cursor } in accounts.into_values() {
+                        if !listed.contains(&address) && unlisted.replace(address).is_none() {
+                            error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
+                        }
                         webhook_cursor
                             .into_iter()
                             .for_each(|it| service.delivered.set(address, it));
@@ -66,7 +73,7 @@ pub async fn stand_by(service: &ServiceState, partner: &RemoteWallet) -> Option<
                     }
                     (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
                 }
-                status if Instant::now() >= due => {
+                status if Instant::now() >= due && unlisted.is_none() => {
                     let why = status.map_or_else(
                         |error| format!("{error:#}"),
                         |it| format!("it is {}", it.role),

@@ -8,9 +8,7 @@ use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{
-    Coin, Event, Item, ItemKind, Mark, Page, Question, Role, read_through,
-};
+use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Mark, Page, Question, read_through};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -101,11 +99,7 @@ pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
     }
 }
 
-pub async fn answer_all(
-    core: Handle,
-    role: Role,
-    mut questions: mpsc::UnboundedReceiver<Question>,
-) {
+pub async fn answer_all(core: Handle, mut questions: mpsc::UnboundedReceiver<Question>) {
     let mut asking = JoinSet::new();
     while let Some(question) = questions.recv().await {
         while asking.try_join_next().is_some() {}
@@ -113,8 +107,7 @@ pub async fn answer_all(
         asking.spawn(async move {
             let mut retry = Retry::new("history", LONGEST_PAUSE);
             loop {
-                if let Some(event) = retry.check(answer(&core.members, role, &question).await).await
-                {
+                if let Some(event) = retry.check(answer(&core.members, &question).await).await {
                     return core.tell(event).await;
                 }
             }
@@ -122,7 +115,7 @@ pub async fn answer_all(
     }
 }
 
-async fn answer(members: &Members, role: Role, question: &Question) -> Result<Event> {
+async fn answer(members: &Members, question: &Question) -> Result<Event> {
     match *question {
         Question::Entries { account, address, sweep } => {
             let (snapshot, coins) = members.ask(|client| entries(client, address)).await?;
@@ -140,17 +133,8 @@ async fn answer(members: &Members, role: Role, question: &Question) -> Result<Ev
             else {
                 return Err(error);
             };
-            let until_ms = match history_from_ms {
-                // Commands made no marks then, and their journals have what they paid.
-                _ if role == Role::Command
-                    && members.ask(|it| predates_upgrade(it, first)).await? =>
-                {
-                    None
-                }
-                time_ms => Some(time_ms.context(
-                    "the member does not say how late the history that is gone reaches",
-                )?),
-            };
+            let until_ms = history_from_ms
+                .context("the member does not say how late the history that is gone reaches")?;
             Ok(Event::Gone { account, first, until_ms })
         }
         Question::Clock => Ok(Event::Clock { time_ms: members.ask(clock).await? }),
@@ -189,12 +173,6 @@ fn page(Payments { payments, next, caught_up }: Payments) -> Result<Page> {
     };
     let through = read_through(&next).context("a feed's cursor names no snapshot")?;
     Ok(Page { items: payments.into_iter().map(item).collect(), next, through, is_last: caught_up })
-}
-
-async fn predates_upgrade(client: Client, snapshot: u64) -> Result<bool, Error> {
-    let query =
-        SnapshotsQuery { after: Some(snapshot.saturating_sub(1)), limit: Some(1), wait_ms: None };
-    Ok(client.history(query).await?.rounds.first().is_some_and(|round| round.header.is_v1()))
 }
 
 async fn clock(client: Client) -> Result<u64, Error> {

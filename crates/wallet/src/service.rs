@@ -3,12 +3,12 @@
 use std::future::pending;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use headwater_format::Address;
 use headwater_http::Server;
 use headwater_wallet_engine::{Effects, Role};
-use tracing::{error, warn};
+use tracing::error;
 
 use crate::core::{Core, Wallet};
 use crate::partner::{learn_ids, stand_by};
@@ -38,8 +38,11 @@ impl Service {
             addresses.contains(address)
                 || contents.memory.lineages.values().any(|it| it.formers.contains(address))
         };
-        for account in contents.memory.bookmarks.keys().filter(|it| !is_read(it)) {
-            warn!(%account, "not in `accounts`: an id that it has paid since this journal last listed it can be paid again");
+        if let Some(account) = contents.memory.bookmarks.keys().find(|it| !is_read(it)) {
+            bail!(
+                "this journal has listed {account}, whose ids could be paid again: put it back \
+                 under [accounts], or into the `former` of the account that takes its place"
+            );
         }
         let keeper = Box::new(move |wallet: &mut Wallet, effects: &Effects| {
             journal.append(&effects.tasks)?;
@@ -63,13 +66,14 @@ impl Service {
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { setup, server, core, damage, delivered } = self;
-        let accounts = setup.addresses();
+        let (accounts, listed) = (setup.addresses(), setup.listed());
         let serving = async |core| {
             let service = Arc::new(ServiceState { core, accounts, damage, delivered });
             let router = router(server.access(), service.clone());
             let background = async {
-                let standing_by =
-                    OptionFuture::from(setup.partner.as_ref().map(|it| stand_by(&service, it)));
+                let standing_by = OptionFuture::from(
+                    setup.partner.as_ref().map(|it| stand_by(&service, it, &listed)),
+                );
                 let posting =
                     OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&service)));
                 let naming =

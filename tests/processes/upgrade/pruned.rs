@@ -62,10 +62,14 @@ async fn members_say_what_is_gone_and_commands_pay_nothing_twice() -> Result<()>
             done => _ = done?,
         }
     }
-    // A script from before the upgrade gives no `--created-at`.
+    // What is gone may hold a service's payment of any id that has no later `--created-at`.
     let (acme, bolt) = (old.facts().addresses["acme"], old.facts().addresses["bolt"]);
-    old.run("acme", &format!("pay {bolt} 9 --key funds.key --id there")).await?;
-    old.run("bolt", &format!("pay {acme} 9 --key funds.key --id back")).await?;
+    let now = headwater_wallet::Time(UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    for (firm, to) in [("acme", bolt), ("bolt", acme)] {
+        let pay = format!("pay {to} 9 --key funds.key --id from-{firm}");
+        assert_says(old.run(firm, &pay).await, "--created-at");
+        old.run(firm, &format!("{pay} --created-at {now}")).await?;
+    }
     let statement = old.run("crux", &format!("statement {bolt} --out statement.json")).await?;
     assert_eq!(statement["closing"], old.net.balance(member(BOLT)).await?.to_string());
     trade_past_a_checkpoint(&old).await?;

@@ -75,3 +75,46 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use headwater_wallet_engine::{Action, Order, Request};
+
+    use super::*;
+
+    const SECOND_US: u64 = 1_000_000;
+
+    #[test]
+    fn a_command_sees_a_service_whose_start_is_in_history_that_is_gone() {
+        let mut world = World::new(0);
+        world.signers = (0..2).map(|number| account(&world.owner, number)).collect();
+        (world.is_calm, world.skew_ms) = (true, 0);
+        world.wallets.resize_with(2, Default::default);
+        let (busy, idle) = (world.signers[0].clone(), world.signers[1].clone());
+        for address in [busy.address, idle.address] {
+            world.deposit(Entry { amount: 1000, address });
+        }
+        world.run_us(SECOND_US).unwrap();
+        world.start(0, Role::Service);
+        world.run_us(3_700 * SECOND_US).unwrap();
+        world.head.forget_through(world.head.saved());
+
+        let output =
+            Output { reference: "rent".into(), ..Output::new(5, account(&world.owner, 2).address) };
+        let created_at_ms = Some(world.wall_ms());
+        let orders =
+            [busy.address, idle.address].map(|from| Order { from, output: output.clone() });
+        world.books.open("rent".into(), orders[0].clone(), created_at_ms);
+        world.books.invoices.get_mut("rent").unwrap().orders = orders.to_vec();
+        for (wallet, order) in orders.into_iter().enumerate() {
+            if wallet == 1 {
+                world.wallets[0].engine = None;
+                world.start_with(1, Role::Command, vec![idle.clone()]);
+            }
+            let request = Request { id: "rent".into(), action: Action::Pay(order), created_at_ms };
+            world.request(wallet, request).unwrap();
+            world.run_us(10 * SECOND_US).unwrap();
+        }
+        assert_eq!([busy, idle].map(|it| world.head.balance(it.address)), [995, 1000]);
+    }
+}

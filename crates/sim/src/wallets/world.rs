@@ -336,7 +336,7 @@ impl World {
                     None => head.gone().map(|(first, ms)| Event::Gone {
                         account,
                         first,
-                        until_ms: Some(ms),
+                        until_ms: ms,
                     })?,
                 }
             }

@@ -166,7 +166,7 @@ impl<R: Rows> Engine<R> {
             }
             Event::Feed { .. } if self.gap_check == GapCheck::Asked => self.on_gap_checked(None),
             Event::Gone { until_ms, .. } if self.gap_check == GapCheck::Asked => {
-                self.on_gap_checked(until_ms)
+                self.on_gap_checked(Some(until_ms))
             }
             Event::Feed { account, page } => self.on_page(account, page)?,
             Event::Gone { account, first, until_ms } => self.on_gone(account, first, until_ms),

@@ -212,7 +212,7 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: Option<u64>) {
+    pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: u64) {
         let Some(read) = self.end_read(index) else { return };
         let (account, last) = (&self.accounts[index], first.saturating_sub(1));
         let address = account.address;
@@ -220,7 +220,7 @@ impl<R: Rows> Engine<R> {
             // It has missed what became of its own entries.
             return self.start_again();
         }
-        if let Some(until_ms) = until_ms.filter(|_| last > self.bookmark(address).known_through) {
+        if last > self.bookmark(address).known_through {
             if self.has_held_entries() && !matches!(self.phase, Phase::Ended) {
                 // The next listing may show that nothing was paid in that time.
                 return self.rest(index, read);

@@ -11,6 +11,9 @@ use crate::*;
 
 const FIRST_PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 1000;
+/// A service pays only this soon after a sweep. Commands know it by that mark, so the mark must
+/// stay in history about as long as what it paid from any account.
+const SWEEP_LASTS_MS: u64 = 3_600_000;
 
 pub enum Phase {
     StandingBy {
@@ -40,6 +43,7 @@ pub struct Attempts {
     /// Since an id last ended. Wallets that compete pause for longer and longer.
     failed: u32,
     not_before_ms: u64,
+    swept_ms: u64,
     /// Since it last took over.
     has_caught_up: bool,
 }
@@ -151,7 +155,9 @@ impl<R: Rows> Engine<R> {
 
     /// Moves on to the next phase, if this one is done.
     pub(super) fn advance(&mut self) -> io::Result<()> {
-        if matches!(self.phase, Phase::Paying) && self.has_stranded_money() {
+        if matches!(self.phase, Phase::Paying)
+            && (self.has_stranded_money() || self.must_sweep_anew())
+        {
             self.start_again();
         }
         if let Phase::Looking { read } = self.phase
@@ -219,9 +225,15 @@ impl<R: Rows> Engine<R> {
         self.accounts.iter().any(|it| it.purse.own().is_empty() && it.purse.has_arrivals())
     }
 
+    fn must_sweep_anew(&self) -> bool {
+        self.role != Role::Command
+            && !self.open.is_empty()
+            && self.now_ms >= self.attempts.swept_ms + SWEEP_LASTS_MS
+    }
+
     fn sweep(&mut self, listings: Vec<(u64, Vec<Coin>)>) {
         self.check_held_entries(&listings);
-        self.phase = Phase::Sweeping;
+        (self.phase, self.attempts.swept_ms) = (Phase::Sweeping, self.now_ms);
         let mark = Mark::Sweep { wallet: self.name(), is_service: self.role != Role::Command };
         let accounts = if mutant("wallet-sweeps-one-account") { 1 } else { usize::MAX };
         for (index, (snapshot, coins)) in listings.into_iter().enumerate() {
