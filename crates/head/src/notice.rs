@@ -94,7 +94,7 @@ pub enum Halt {
     Superseded { peer: usize },
     #[error("certified round {round} gives another result here")]
     Diverged { round: u64 },
-    #[error("its log cannot rebuild the final snapshot")]
+    #[error("its log cannot rebuild the final snapshot, and no peer has sent it yet")]
     FinalStateLost,
     #[error("the main ledger erased a final block")]
     FinalityBroken,

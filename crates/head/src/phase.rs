@@ -115,6 +115,11 @@ impl Lifecycle {
         self.halts.contains(&Halt::FinalStateLost)
     }
 
+    /// A peer has what this member's own log lacked.
+    pub fn on_rounds_found(&mut self) {
+        self.halts.retain(|halt| *halt != Halt::FinalStateLost);
+    }
+
     pub fn begin_loading(&mut self) {
         self.step_to(Phase::Loading);
     }

@@ -1,7 +1,7 @@
 //! A head that is closed before all its firms have upgraded.
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, Status};
+use headwater_client::api::Condition;
 use headwater_devnet::wait_for;
 
 use super::fixture::{BOLT, FIRMS, Release, Upgraded};
@@ -68,15 +68,15 @@ async fn members_pay_the_pages_of_a_head_that_settled_before_the_upgrade(
     let snapshot = old.facts().ledgers["settled"]["snapshot"].as_u64().unwrap();
     old.wait_until_all_paid(snapshot).await?;
     for number in 0..FIRMS.len() {
-        // Its disk was replaced, so it has no state as old as the stale close's, and must say so.
-        let lacks_state = release == Release::Format2 && number == BOLT;
-        let has_ended = |it: &Status| match lacks_state {
-            true => it.halted.as_deref() == Some("its log cannot rebuild the final snapshot"),
-            false => it.condition == Condition::Settled,
-        };
-        old.net.wait_for_status(member(number), has_ended).await;
+        old.net.wait_for_status(member(number), |it| it.condition == Condition::Settled).await;
     }
-    old.check_old_payments(snapshot).await
+    old.check_old_payments(snapshot).await?;
+
+    // In one fixture its disk was replaced, so peers gave it that state. It must have kept it.
+    (0..FIRMS.len()).for_each(|number| old.net.member(member(number)).kill());
+    old.net.member(member(BOLT)).start()?;
+    old.net.wait_for_status(member(BOLT), |it| it.condition == Condition::Settled).await;
+    Ok(())
 }
 
 for_each_release!(

@@ -58,7 +58,13 @@ pub(crate) fn load(
     through: u64,
     certified: u64,
 ) -> Loaded {
-    let loaded = load_through(archive, manifest, hash_seed, through);
+    let mut loaded = load_through(archive, manifest, hash_seed, through);
+    // A close has undone those. The next start would go back to one, and drop the log again.
+    let numbers = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    for number in numbers.filter(|&number| loaded.needs_rebase && number > through) {
+        drop_checkpoint(archive, number, &mut loaded.troubles);
+        loaded.checkpoints = archive.checkpoints();
+    }
     let anchor = anchor(archive, certified.min(through));
     if loaded.state.header().number <= anchor
         || !(loaded.needs_rebase || archive.rounds().start > anchor + 1)
@@ -186,13 +192,17 @@ fn newest_checkpoint(
             Ok(state) => return state,
             Err(error) => {
                 troubles.push(Notice::CheckpointDamaged { number, why: error.to_string() });
-                if let Err(error) = archive.drop_checkpoint(number) {
-                    troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
-                }
+                drop_checkpoint(archive, number, troubles);
             }
         }
     }
     State::new(manifest, hash_seed)
+}
+
+fn drop_checkpoint(archive: &Archive, number: u64, troubles: &mut Vec<Notice>) {
+    if let Err(error) = archive.drop_checkpoint(number) {
+        troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
+    }
 }
 
 fn restore(archive: &Archive, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {

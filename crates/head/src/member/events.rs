@@ -190,6 +190,9 @@ impl Member {
                 self.serving.on_served((peer, link), asked, found, &self.links, out);
             }
             Finished::VerifiedRounds(rounds) => {
+                if rounds.is_some() {
+                    self.life.on_rounds_found();
+                }
                 self.catch_up.on_verified(rounds, out).into_iter().for_each(|it| self.replay(it));
             }
             Finished::CheckpointWritten(written) => {
@@ -205,7 +208,9 @@ impl Member {
             Finished::Downloaded(downloaded) => {
                 self.catch_up.on_downloaded(downloaded.as_ref().ok(), out);
                 match downloaded {
-                    Ok(Downloaded::Wholly) if !self.life.is_settled() => self.reload(u64::MAX),
+                    Ok(Downloaded::Wholly) if !self.life.is_settled() => {
+                        self.reload(self.ledger.last_snapshot())
+                    }
                     Ok(_) => {}
                     Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
                 }
@@ -232,10 +237,9 @@ impl Member {
         loaded.troubles.into_iter().for_each(|trouble| self.out.notify(trouble));
         let number = loaded.state.header().number;
         if loaded.needs_rebase {
-            let is_over = self.ledger.final_certificate().is_some();
-            if is_over && number < self.votes.certificates().certified() {
-                // Rebasing would erase history that nobody will ever write again.
-                return self.halt(Halt::FinalStateLost);
+            let last = self.ledger.final_certificate().map_or(0, |last| last.number());
+            if number < last.min(self.votes.certificates().certified()) {
+                self.halt(Halt::FinalStateLost);
             }
             self.out.append(Record::Rebase(number));
         }
