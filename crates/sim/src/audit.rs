@@ -75,12 +75,15 @@ impl World {
         while self.audited_height < self.ledger.last_final().height {
             self.audited_height += 1;
             let block = self.ledger.block(self.audited_height).expect("final blocks exist").clone();
-            self.without_bidder(&block).into_iter().try_for_each(|it| self.read_final(it))?;
+            let absorbed: Vec<_> = self.heads.iter().map(|it| it.books.absorbed.len()).collect();
+            let mut included = self.without_bidder(&block).into_iter();
+            included.try_for_each(|it| self.read_final(it, &absorbed))?;
         }
         Ok(())
     }
 
-    fn read_final(&mut self, included: &Included) -> Verdict {
+    /// `absorbed` counts each head's deposits before this block.
+    fn read_final(&mut self, included: &Included, absorbed: &[usize]) -> Verdict {
         let operation = included.transfer.body.operation.as_deref();
         let Some(operation) = operation.filter(|_| !included.is_void) else { return Ok(()) };
         let certificate = match operation {
@@ -94,7 +97,7 @@ impl World {
         };
         if let Some(certificate) = certificate {
             let head = self.head_named(certificate.header.head);
-            let may_fork = self.may_fork(head);
+            let (may_fork, earlier) = (self.may_fork(head), absorbed[head]);
             let head = &mut self.heads[head];
             // A rival that the ledger did not take says nothing of the chain that it pays.
             if !may_fork || certificate.number() > head.books.highest {
@@ -104,7 +107,7 @@ impl World {
             if let Operation::Sync { approved, absorb, .. } = operation {
                 for deposit in absorb.iter().map(|at| approved[usize::from(*at)]) {
                     // An earlier `Sync` of the same block may have taken it.
-                    if !head.books.absorbed.contains(&deposit) {
+                    if !head.books.absorbed[earlier..].contains(&deposit) {
                         head.books.absorbed.push(deposit);
                     }
                 }

@@ -11,7 +11,7 @@ use crate::traffic::{Errand, Wallets};
 use crate::world::World;
 
 const PAGE_ENTRIES: usize = 100;
-/// A group's node, or any after the end, may say `unknown` for a transfer that has waited this long.
+/// A group's node may say `unknown` for a transfer that has waited this long.
 const DEADLINE_US: u64 = 2_500_000;
 /// A group's node follows up on `pending` for this long with no leader.
 const LONGEST_ALONE_US: u64 = 30_000_000;
@@ -223,9 +223,7 @@ impl World {
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
         let history_from = self.history_from(node);
-        let has_deadline = self.group_of(node).is_some()
-            || self.heads[self.nodes[node].head].books.settled.is_some();
-        let timed_out_before_us = match has_deadline {
+        let timed_out_before_us = match self.group_of(node).is_some() {
             true => (self.now_us() + 1).saturating_sub(DEADLINE_US),
             false => 0,
         };

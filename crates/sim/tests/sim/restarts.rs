@@ -297,17 +297,20 @@ fn a_second_process_with_the_same_key_fences_off_the_first() -> Verdict {
 #[test]
 fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -> Verdict {
     let mut world = funded()?;
+    let sent_bytes = |world: &World| -> u64 {
+        world.heads[0].history.submissions.values().map(|it| it.bytes.len() as u64).sum()
+    };
     let mut peaks = Vec::new();
     for _ in 0..5 {
         let (mut in_use, mut on_disk, mut rounds_to_replay, mut burst) = (0, 0, 0, 0);
         for _ in 0..300 {
-            let before = log_bytes(&world, 0);
+            let before = sent_bytes(&world);
             world.use_head(0);
             world.run_errand(0, Errand::Pay);
             world.run_us(60_000)?;
             // Now and then a client sends one chain that fills several segments at once.
-            let grown = log_bytes(&world, 0).saturating_sub(before);
-            burst = burst.max(grown.saturating_sub(world.setup.store.segment_bytes));
+            let sent = sent_bytes(&world) - before;
+            burst = burst.max(sent.saturating_sub(world.setup.store.segment_bytes));
             let disk = &world.nodes[0].disk;
             let checkpoints = bytes_of(disk, |name| name.starts_with("checkpoint-"));
             in_use = in_use.max(log_bytes(&world, 0) + checkpoints);
