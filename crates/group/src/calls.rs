@@ -18,7 +18,7 @@ const FIRST_RETRY_US: u64 = 20_000;
 const LONGEST_RETRY_US: u64 = 2_000_000;
 /// A leader that has answered this recently is working through this node's transfers.
 const WORKING_US: u64 = 1_500_000;
-/// A node that was retired in its absence may never hear of that, or of any leader.
+/// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
 const LONGEST_ALONE_US: u64 = 30_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -83,6 +83,32 @@ async fn a_machine_is_retired_and_replaced_and_never_taken_back() {
 }
 
 #[tokio::test]
+async fn a_machine_that_was_retired_in_its_absence_learns_of_it_though_nobody_dials_it() {
+    let net = &Net::funded(group_spec()).await;
+    let gone = MACHINES.into_iter().max_by_key(|at| MACHINE_NAMES[*at]).unwrap();
+    let name = MACHINE_NAMES[gone];
+    let reserved = tokio::net::TcpSocket::new_v4().unwrap();
+    reserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let vacant = reserved.local_addr().unwrap();
+    wait_for_machine(net, gone, |status| group_of(status).has_slack).await;
+    machine(net, gone).kill();
+    for at in others(gone) {
+        let retire = async || order(net, at, &format!("retire {name}")).map_err(anyhow::Error::msg);
+        headwater_devnet::wait_for(None, retire).await.unwrap();
+        // The operator has yet to start the new node, at an address of its own.
+        edit_config(&net.machine_folder(GROUP.machine(at)), |config| {
+            let nodes = config["group"]["nodes"].as_table_mut().unwrap();
+            nodes.remove(name);
+            nodes.insert("new".into(), vacant.to_string().into());
+        });
+        machine(net, at).stop().await.unwrap();
+        machine(net, at).start().unwrap();
+    }
+    machine(net, gone).start().unwrap();
+    wait_for_machine(net, gone, |it| group_of(it).retired == [name]).await;
+}
+
+#[tokio::test]
 async fn a_lone_member_becomes_a_group() {
     let net = &Net::lay_out(Plan::new(group_spec()).unwrap());
     let as_group = std::fs::read(net.folder(GROUP).join("node.toml")).unwrap();

@@ -1,4 +1,5 @@
-//! The group port. Of each pair of nodes, the one whose name sorts first dials.
+//! The group port. Of each pair of nodes, the one whose name sorts first dials. The other does
+//! too after a while: nobody dials a node that was retired in its absence, and it must hear of that.
 //!
 //! It makes two connections, the second for heartbeats. They come up and fail together.
 
@@ -66,7 +67,7 @@ impl Parties for Mates {
     fn contact(&self, nodes: &Nodes, slot: usize) -> Option<Contact<String>> {
         let me = self.identity.name();
         let (name, address) = nodes.iter().filter(|(name, _)| *name != me).nth(slot)?;
-        let turn = if me < name.as_str() { Turn::First } else { Turn::Never };
+        let turn = if me < name.as_str() { Turn::First } else { Turn::Late };
         Some(Contact { name: name.clone(), address: address.clone(), turn })
     }
 

@@ -28,6 +28,7 @@ use crate::driver::{Input, Inputs};
 const MAX_HANDSHAKES: usize = 256;
 /// Lets the other side try first, so that a pair seldom makes two links.
 const SECOND_TURN_DELAY: Duration = Duration::from_millis(300);
+const LATE_TURN_DELAY: Duration = Duration::from_secs(2);
 /// A link that ends sooner counts as a failed dial.
 const STEADY_LINK: Duration = Duration::from_secs(1);
 const FAILURES_UNTIL_GONE: u32 = 60;
@@ -77,7 +78,8 @@ pub struct Contact<Name> {
 pub enum Turn {
     First,
     Second,
-    Never,
+    /// Only once the other side has had ample time, as two links at once would cost an election.
+    Late,
 }
 
 pub struct Proven<Name> {
@@ -284,9 +286,6 @@ impl<P: Parties> Links<P> {
 
     async fn keep_dialling(self: &Arc<Self>, contact: &Contact<P::Name>, links: &mut JoinSet<()>) {
         let Contact { name, address, turn } = contact;
-        if *turn == Turn::Never {
-            return;
-        }
         let mut backoff = Backoff::new(P::LONGEST_REDIAL);
         let (mut failures, mut logged) = (0u32, String::new());
         // A process that has just started is the one that the others wait for.
@@ -297,6 +296,9 @@ impl<P: Parties> Links<P> {
             let gives_way = !std::mem::take(&mut is_first_dial) && *turn == Turn::Second;
             if gives_way && !self.is_linked(name) {
                 sleep(jittered(SECOND_TURN_DELAY)).await;
+            }
+            if *turn == Turn::Late {
+                sleep(LATE_TURN_DELAY).await;
             }
             let mut failure = None;
             if !self.is_linked(name) {
