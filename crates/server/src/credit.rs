@@ -37,6 +37,8 @@ pub const DEAR: u64 = 40;
 /// A bad signature weighs this many saved transfers, so one in a hundred is put up with.
 const FORGERY_WEIGHT: u64 = 100;
 const SUSPECT_WEIGHT: u64 = 10 * FORGERY_WEIGHT;
+/// No more than this many are checked with other tokens' before one of a token's own is saved.
+const MOST_ON_TRUST: usize = 1000;
 const MOST_WEIGHT: u64 = 100 * FORGERY_WEIGHT;
 
 /// Read from the bytes without decoding them. Never too low for a transfer that decodes.
@@ -67,6 +69,8 @@ struct Account {
     updated: Instant,
     /// Rises with bad signatures, and falls with saved transfers.
     forgery_weight: u64,
+    /// How many it has paid for, until one is saved.
+    untried: Option<usize>,
     /// The cost of failures, less the interest earned since. At most [`FREE`].
     lost: u64,
     /// The last time that it could not pay for all.
@@ -122,6 +126,7 @@ impl Credit {
             for_resends: MOST_FOR_RESENDS,
             updated: Instant::now(),
             forgery_weight: 0,
+            untried: Some(0),
             lost: 0,
             short_at: None,
             earning: None,
@@ -154,6 +159,7 @@ impl Credit {
         account.lost = (account.lost + lost + resent - forgiven).saturating_sub(interest).min(FREE);
         let undue = refund.min(account.unpaid);
         account.unpaid -= undue;
+        account.untried = account.untried.filter(|_| saved + resent == 0);
         if saved > 0 {
             account.on_saved();
         }
@@ -167,9 +173,12 @@ impl Credit {
         }
     }
 
-    /// Whether its signatures are too often bad to be checked in one batch with other tokens'.
-    pub fn is_suspect(&self) -> bool {
-        self.account().forgery_weight > SUSPECT_WEIGHT
+    /// Whether `count` more may have too many bad signatures to be checked in one batch with other
+    /// tokens'.
+    pub fn is_suspect(&self, count: usize) -> bool {
+        let account = self.account();
+        account.forgery_weight > SUSPECT_WEIGHT
+            || account.untried.is_some_and(|paid| paid + count > MOST_ON_TRUST)
     }
 
     fn account(&self) -> MutexGuard<'_, Account> {
@@ -194,7 +203,9 @@ impl Account {
             return Err(Duration::from_secs_f64(lacking as f64 / TRICKLE as f64).max(STEP));
         }
         let take = |cost: &u64| self.balance.checked_sub(*cost).map(|left| self.balance = left);
-        Ok(costs.iter().map_while(take).count())
+        let paid = costs.iter().map_while(take).count();
+        self.untried = self.untried.map(|before| before + paid);
+        Ok(paid)
     }
 
     fn on_saved(&mut self) {
@@ -253,12 +264,13 @@ mod tests {
         let forged = Answer::Refused(Refusal::Invalid(Invalid::BadWitness));
         for failure in [forged, MISSING, Answer::Unknown, RESENT] {
             let credit = Credit::new();
+            credit.account().untried = None;
             passed(&credit, 1, failure).await;
             assert!((900..=1100).contains(&passed(&credit, 1, failure).await), "{failure:?}");
-            assert_eq!(credit.is_suspect(), failure == forged);
+            assert_eq!(credit.is_suspect(1), failure == forged);
             assert!(passed(&credit, 1, FRESH).await > 800_000);
             assert_eq!(passed(&credit, 1, Answer::Refused(Refusal::Busy)).await, 1_000_000);
-            assert!(!credit.is_suspect());
+            assert!(!credit.is_suspect(1));
         }
     }
 

@@ -68,7 +68,8 @@ impl Submitter {
         let (credit, mut costs) = (&self.budget.credit, &costs[..]);
         let has_dear = costs.iter().any(|&cost| cost > DEAR);
         while !costs.is_empty() {
-            let is_screened = has_dear || credit.is_suspect();
+            let is_suspect = credit.is_suspect(costs.len());
+            let is_screened = has_dear || is_suspect;
             let most = if is_screened { SCREENED_AT_ONCE.min(costs.len()) } else { costs.len() };
             let count = credit.pay(&costs[..most]).await;
             if count == 0 {
@@ -78,7 +79,7 @@ impl Submitter {
             }
             let rest = transfers.split_off(count);
             let mut paid = std::mem::replace(&mut transfers, rest);
-            let least_screened = if credit.is_suspect() { 0 } else { DEAR };
+            let least_screened = if is_suspect || credit.is_suspect(0) { 0 } else { DEAR };
             let needs_screening =
                 is_screened && costs[..count].iter().any(|&it| it > least_screened);
             costs = &costs[count..];

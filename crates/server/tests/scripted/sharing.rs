@@ -67,8 +67,17 @@ async fn a_token_whose_transfers_fail_runs_out_of_checks_and_another_does_not() 
     }
     assert!(lots.iter().sum::<usize>() < 400, "{lots:?}");
 
-    let (mut sender, _receiver) = rig.client(Scope::Admin).stream().await.unwrap();
+    let (mut sender, mut receiver) = rig.client(Scope::Admin).stream().await.unwrap();
     let other = transfer(1, false);
+    // With one saved, its transfers are no longer checked apart in small lots.
+    sender.submit(&[(0, &other)]).await.unwrap();
+    loop {
+        let (taken, answers) = rig.submission().await;
+        if taken[0].1 == other {
+            break answers.send(all(&taken, Answer::Saved { snapshot: 1 })).unwrap();
+        }
+    }
+    take_answers(&mut receiver, 1).await;
     sender.submit(&vec![(0, &other); 4000]).await.unwrap();
     loop {
         let (taken, _) = rig.submission().await;
@@ -76,6 +85,15 @@ async fn a_token_whose_transfers_fail_runs_out_of_checks_and_another_does_not() 
             break assert_eq!(taken.len(), 4000);
         }
     }
+}
+
+#[tokio::test]
+async fn a_new_tokens_burst_of_forgeries_never_reaches_the_member() {
+    let rig = Rig::start(|_| {}).await;
+    let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    sender.submit(&vec![(0, transfer(1, true)); 1001]).await.unwrap();
+    assert_eq!(take_answers(&mut receiver, 1001).await, [(0, FORGED); 1001]);
+    assert!(rig.calls.is_empty());
 }
 
 #[tokio::test]
