@@ -47,8 +47,9 @@ Three members on one idle 32-core machine without AVX-512, unless stated. One ru
 | 1.65 cores at 170,000/s | Up to 5,000 frames a second on each connection, each with a timer and a wake-up | The gap between frames grows with the rate, to 1 ms |
 | 5 cores at 1,000,000/s offered, and 47,000/s saved | One lock on the table of held transfers | A list without locks, threaded through the steps |
 | A third of its profile in looking up inputs | Encoding at send time chases three pointers for each input, through gigabytes | All bytes are made beforehand, for 320 bytes more a transfer |
+| 40% of its profile under overload in one heap | Millions of resend times | A list for each millisecond |
 
-Not measured by themselves: Zipf draws from tables, ids hashed in parallel, one thread for each 75,000/s in place of one for each core, and
+With the first three, 220,000/s took 0.57 cores, and 20,000/s to 16 members took 0.37, as before. Not measured by themselves: Zipf draws from tables, ids hashed in parallel, one thread for each 75,000/s in place of one for each core, and
 fetching snapshots after a run that has no faults.
 
 ## Wrong guesses

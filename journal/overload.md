@@ -29,7 +29,17 @@ Three members of 8 cores on one idle 32-core EPYC without AVX-512, `scripts/tria
 | 1,000,000 | 0.5.0's | 47,000 | 331,000 | | 545 |
 | | First version | 47,000 | 291,000 | | 613 |
 
-The first version allowed 79,000 transfers and kept 0.6 s. For the memory's sake that became 65,536 and 0.4 s.
+The first version allowed 79,000 transfers and kept 0.6 s. For the memory's sake that became 65,536 and 0.4 s. With that, the changes
+below, and execution on its own thread, on the same kind of machine:
+
+| Offered | Saved a second | Refused | p99, ms | Memory, MiB | The driver's cores |
+|---|---|---|---|---|---|
+| 220,000 | 219,000 | 0 | 197 | 519 | 0.6 |
+| 600,000 | 216,000 | 1,727,000 | | 697 | 3.3 |
+| 1,200,000 | 220,000 | 1,390,000 | | 716 | 4.4 |
+
+The peak itself was not found, and the runs were of 10 to 20 s. **Memory under overload is well over 512 MiB**, and the smaller queue did
+not lower it. What holds it was not traced. In a 2 s pause at 20,000/s, nothing was refused.
 
 ## What failed
 

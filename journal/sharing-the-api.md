@@ -49,8 +49,32 @@ the token as a forger came only after the burst was in. Three changes were made 
 What is left is the free credit. One run of the three still showed 158 ms in the first 5 s of small forgeries, and unknown inputs add about a third.
 It came back every 4 s, so a token could pulse. Now failures lower what is refilled, and a token gets that burst once.
 
+On an idle machine, with 16 members at 20,000/s and `scripts/trial.py --seconds 16 --flood KIND`, this is the p99 of each second in ms, over all
+honest transfers. One run each.
+
+| Junk | Median of 8 calm seconds | The flood's first second | Median of the next 7 |
+|---|---|---|---|
+| `forged` | 48 | 267 | 45 |
+| `missing` | 35 | 78 | 34 |
+| `wide-forged` | 36 | 26 | 36 |
+| `wide-missing` | 33 | 33 | 37 |
+
+So a lasting flood costs nothing that shows, and the one burst does. A token that has sent 1,000 transfers with none saved now has its
+signatures checked apart. That was not timed. A token that gets one saved first still has its burst.
+
 An honest token is not held back. With a member that answers at once, one stream takes 0.29 µs a transfer in frames of 1,000
 (`stream_throughput`, test profile, the loaded machine).
+
+## One payment from Python and TypeScript
+
+They were reported to take 32 and 45 ms, against 9 over HTTP. That did not recur, but both spent about as long on preparing as the head on saving, or longer.
+Both asked for the status each time. Python encoded a transfer five times and verified its own signature. TypeScript decompressed a point
+for each address that it read, signed in JavaScript, and used `fetch`. These are `prepare` and `deliver` together, in ms, with no `keep`:
+
+| Idle machine, 3 members | Before | After | The first payment, before | After |
+|---|---|---|---|---|
+| Python, median of 200 | 6.7 | 6.0 | 10 | 10 |
+| TypeScript | 9.2 | 5.2 | 76 | 27 |
 
 ## Overload
 

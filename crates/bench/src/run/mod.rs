@@ -1,5 +1,6 @@
 //! Runs a workload against real processes, and records what happened.
 
+mod agenda;
 mod board;
 mod branch;
 mod clients;

@@ -1,7 +1,6 @@
 //! One connection's bookkeeping: what is due, what is unanswered, and when to send it again.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,6 +8,7 @@ use foldhash::HashMap;
 use headwater_format::{Answer, Refusal, Rejection};
 use rayon::prelude::*;
 
+use super::agenda::Agenda;
 use super::board::Board;
 use crate::history::{Heard, NEVER, Verdict};
 use crate::plan::Kind;
@@ -17,8 +17,6 @@ const MAX_RETRY_US: u64 = 5_000_000;
 /// A duplicate of a transfer that is still held is put off by this much.
 const DUPLICATE_DELAY_US: u64 = 500_000;
 const MAX_BATCH: usize = 512;
-
-type Agenda = BinaryHeap<Reverse<(u64, u32)>>;
 
 pub struct Outbox {
     board: Arc<Board>,
@@ -81,11 +79,11 @@ impl Outbox {
                 first_retry_us,
                 window,
                 schedule: steps.into(),
-                duplicates: Agenda::new(),
+                duplicates: Agenda::default(),
                 held: 0,
                 open: HashMap::default(),
                 queue: VecDeque::new(),
-                resends: Agenda::new(),
+                resends: Agenda::default(),
                 is_winding_up: false,
                 heard: Vec::new(),
             })
@@ -96,7 +94,7 @@ impl Outbox {
     pub fn schedule_duplicates(&mut self) {
         let all = self.board.signed.plan.duplicates.iter();
         let own = all.filter(|copy| usize::from(copy.line) == self.line);
-        self.duplicates.extend(own.map(|copy| Reverse((copy.due_us, copy.step))));
+        own.for_each(|copy| _ = self.duplicates.push(copy.due_us, copy.step));
     }
 
     /// From now on, waits only for what a member may have taken, so that an overloaded head can
@@ -104,7 +102,7 @@ impl Outbox {
     pub fn wind_up(&mut self) {
         if !std::mem::replace(&mut self.is_winding_up, true) {
             self.open.retain(|_, open| open.stage != Stage::Refused);
-            self.duplicates.clear();
+            self.duplicates = Agenda::default();
             self.held = 0;
         }
     }
@@ -118,14 +116,14 @@ impl Outbox {
         while let Some((_, step)) = self.schedule.pop_front_if(|next| next.0 <= now_us) {
             self.begin(step, now_us);
         }
-        while let Some(step) = pop_due(&mut self.duplicates, now_us) {
+        while let Some(step) = self.duplicates.pop_by(now_us) {
             if self.board.is_free_to_copy(step as usize) {
                 self.enqueue(step);
             } else {
-                self.duplicates.push(Reverse((now_us + DUPLICATE_DELAY_US, step)));
+                self.duplicates.push(now_us + DUPLICATE_DELAY_US, step);
             }
         }
-        while let Some(&Reverse((at_us, step))) = self.resends.peek() {
+        while let Some((at_us, step)) = self.resends.first() {
             match self.open.get_mut(&step).filter(|open| open.resend_us == at_us) {
                 Some(_) if at_us > now_us => break,
                 Some(open) if self.is_winding_up && open.stage == Stage::Sent => {}
@@ -136,13 +134,13 @@ impl Outbox {
                 }
                 None => {}
             }
-            self.resends.pop();
+            self.resends.pop_by(at_us);
         }
-        let agendas = [&self.duplicates, &self.resends].into_iter().filter_map(Agenda::peek);
+        let agendas = [&self.duplicates, &self.resends].into_iter().filter_map(Agenda::first);
         let next_due_us = self.schedule.front().map(|next| next.0);
         // What is queued now gets its resend time only once it is sent.
         let recheck_us = self.has_queued().then_some(now_us + self.first_retry_us);
-        agendas.map(|next| next.0.0).chain(next_due_us).chain(recheck_us).min().unwrap_or(NEVER)
+        agendas.map(|next| next.0).chain(next_due_us).chain(recheck_us).min().unwrap_or(NEVER)
     }
 
     fn begin(&mut self, mut step: u32, now_us: u64) {
@@ -190,8 +188,8 @@ impl Outbox {
         {
             if let Some(open) = self.open.get_mut(&step).filter(|open| open.stage == Stage::Queued)
             {
-                (open.stage, open.resend_us) = (Stage::Sent, now_us + open.retry_us);
-                self.resends.push(Reverse((open.resend_us, step)));
+                (open.stage, open.resend_us) =
+                    (Stage::Sent, self.resends.push(now_us + open.retry_us, step));
                 batch.push(step);
             }
         }
@@ -278,13 +276,12 @@ impl Outbox {
         let backoff_us =
             if is_busy { 0 } else { open.retry_us.saturating_sub(self.first_retry_us) };
         let wait_us = advice_us.map_or(open.retry_us, |advice_us| advice_us.max(backoff_us));
-        (open.stage, open.resend_us) = (Stage::Refused, now_us + wait_us);
-        self.resends.push(Reverse((open.resend_us, step)));
+        (open.stage, open.resend_us) = (Stage::Refused, self.resends.push(now_us + wait_us, step));
         open.resend_us
     }
 
     pub fn is_finished(&self) -> bool {
-        let has_more_to_send = self.held > 0 || !self.duplicates.is_empty();
+        let has_more_to_send = self.held > 0 || self.duplicates.first().is_some();
         self.schedule.is_empty() && self.open.is_empty() && !has_more_to_send
     }
 
@@ -295,9 +292,4 @@ impl Outbox {
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
     }
-}
-
-fn pop_due(agenda: &mut Agenda, now_us: u64) -> Option<u32> {
-    agenda.peek().filter(|next| next.0.0 <= now_us)?;
-    agenda.pop().map(|next| next.0.1)
 }
