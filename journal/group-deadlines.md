@@ -24,8 +24,9 @@ at the node that took it to end the wait.
 | The same deadline after `pending` | No: a stall is what `pending` is for. A node gives up only when it is retired, has had no leader for 30 s, or the head is over. |
 | Let a node with a failed log fetch the last rounds into memory | Not built. Its mates may have no disk to serve them from, so it needs the plain rule anyway: say `settled` 10 s after the end. |
 
-The price: a group that is so overloaded that waits pass 2.5 s says `unknown`, where a lone node stays silent. A resend joins its first copy,
-so it costs one signature check.
+At first, a group that was so overloaded that waits passed 2.5 s said `unknown`, and each resend added to the load. Now the deadline is put
+off while the leader that got the transfer has answered any other in the last 1.5 s. That needs no acknowledgement: calls and answers keep
+their order on one link, and after a cut one way the answers soon dry up.
 
 A close gets the same 2.5 s, counted from the request. A leader then steps down, as a follower's close needs only its own disk.
 

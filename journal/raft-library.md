@@ -33,4 +33,12 @@ Pre-vote, votes, the commit rule, and confirmed reads. The rest did not fit:
 | Its log | [Terms only](group-log.md) | One write, not two. |
 | Membership changes | Three fixed seats, and names that are retired for good | A change needs a leader and a commit, and a node is replaced just when a restarted group may have neither. A new node in an old seat is the same as that node with an empty disk, which [the starting rule](group-rules.md) covers anyway. |
 
+## Departures from its contract
+
+A review counted eleven places that changed the library's fields, besides three broken rules. One rule is now kept: entries whose
+data is gone are reported as compacted, where we had promised a fetch that never ended. The rest are in `consensus/library.rs`,
+each with the reason that it is safe, and no other file can change the library's state. Holding every message for the disk, as the
+contract asks, was not tried: a follower's slow sync would then delay reads and pre-votes, which promise nothing. The simulator
+runs all of these departures. The model checks do not, as they model the rules and not the library.
+
 The library's age is its main risk. Only `crates/group/src/consensus`, about 900 lines, names it.

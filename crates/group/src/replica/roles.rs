@@ -117,7 +117,10 @@ impl Replica {
         };
         self.member.take_facts(self.now, content.facts());
         if !mutant("lead-without-the-logged-rounds") {
-            self.member.take_logged(self.now, rounds);
+            self.member.start_logged(self.now, rounds);
+        }
+        if self.member.is_busy() {
+            return;
         }
         let incarnation = self.member.lead(self.now, term, content.facts());
         self.out.notify(Notice::Leads { term });
@@ -140,7 +143,7 @@ impl Replica {
                 return consensus.step_down(term, now_us);
             }
             let certified = self.log.content().certified();
-            self.handover.watch_paths(self.member.silent_peers(), certified);
+            self.handover.watch_paths(self.member.silent_peers(), certified, now_us);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {

@@ -1,7 +1,7 @@
 //! The head's state, and the stage that runs rounds on it. Nothing else changes it.
 //!
 //! Invariant: every round that the view shows has been handed to the log, in order. The state
-//! itself is further by at most one round, or by certified rounds that a follower's log has.
+//! itself is further by at most one round, or by rounds that a follower's log already has.
 
 mod checkpoints;
 mod turns;
@@ -35,6 +35,8 @@ enum Lead {
     None,
     Job {
         since_us: u64,
+        /// The last round that it takes from the log, which is to get it again. Zero for a new round.
+        replays: u64,
     },
     /// A leader was deposed while this round ran. It counts once the next leader has logged it.
     Unlogged(Box<(Executed, View)>),
@@ -115,7 +117,7 @@ impl Executor {
     /// Starts the next round. A small one runs at once, as the trip to another thread would take
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
-        let state = self.begin_job(out);
+        let state = self.begin_job(0, out);
         if round.transfers() < self.identity.tuning.inline_transfers
             && let Some(mut state) = state.try_write()
         {
@@ -127,14 +129,14 @@ impl Executor {
 
     /// Starts on the next rounds. Each one's result goes to [`Self::on_ran`].
     pub fn start_replay(&mut self, rounds: Vec<FetchedRound>, out: &mut Outbox) {
-        let state = self.begin_job(out);
+        let state = self.begin_job(rounds.last().map_or(0, |round| round.header.number), out);
         out.run(Task::Replay { load: self.loads, state, rounds });
     }
 
-    fn begin_job(&mut self, out: &Outbox) -> SharedState {
+    fn begin_job(&mut self, replays: u64, out: &Outbox) -> SharedState {
         assert!(self.is_idle(), "rounds run one at a time, on a loaded state");
         let loaded = self.loaded_mut();
-        loaded.lead = Lead::Job { since_us: out.now_us() };
+        loaded.lead = Lead::Job { since_us: out.now_us(), replays };
         loaded.state.clone()
     }
 
@@ -154,6 +156,19 @@ impl Executor {
     /// Keeps the round that was running, which this member may no longer log.
     pub fn set_aside(&mut self, Ran { executed, view, .. }: Ran) {
         self.loaded_mut().lead = Lead::Unlogged(Box::new((executed, view)));
+    }
+
+    /// The last round that the state has run, even if it was set aside.
+    pub fn last_run(&self) -> u64 {
+        self.unlogged().map_or(self.executed(), |header| header.number)
+    }
+
+    /// The last round that this member takes to be in its log.
+    pub fn last_logged(&self) -> u64 {
+        match self.loaded().map(|loaded| &loaded.lead) {
+            Some(&Lead::Job { replays, .. }) => replays.max(self.executed()),
+            _ => self.executed(),
+        }
     }
 
     /// Of the round that was set aside.
@@ -213,7 +228,7 @@ impl Executor {
 
     /// When the job that is running will have taken too long.
     pub fn stuck_at_us(&self) -> Option<u64> {
-        let Lead::Job { since_us } = self.loaded()?.lead else { return None };
+        let Lead::Job { since_us, .. } = self.loaded()?.lead else { return None };
         Some(since_us + STUCK_US)
     }
 

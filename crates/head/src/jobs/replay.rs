@@ -1,4 +1,4 @@
-//! Runs certified rounds that a follower's log already has. A leader checked their signatures.
+//! Runs rounds that a follower's log already has. A leader checked their signatures.
 
 use std::sync::Arc;
 

@@ -13,6 +13,9 @@ use crate::jobs::replay::Replayed;
 use crate::message::{FetchedRound, Found};
 use crate::sync::Verified;
 
+/// A job ends with the round that brings it this far, so that a long replay shows its progress.
+const JOB_TRANSFERS: usize = 30_000;
+
 type Logged = (Arc<Round>, Option<Arc<Certificate>>);
 
 /// How it goes with reading back rounds that the group no longer has in memory.
@@ -32,16 +35,10 @@ impl Member {
         self.executor.has_job() || self.log_reading == LogReading::Busy
     }
 
-    /// Starts on certified rounds of this node's log. Small ones are done at once.
+    /// Starts on rounds of this node's log. If it is not busy afterwards, it has done what it can.
     pub fn start_logged(&mut self, now: Now, rounds: Vec<Logged>) {
         self.out.set_now(now);
         self.start_replay(as_fetched(rounds));
-    }
-
-    /// Runs rounds of this node's log at once, certified or not.
-    pub fn take_logged(&mut self, now: Now, rounds: Vec<Logged>) {
-        self.out.set_now(now);
-        self.replay_at_once(as_fetched(rounds));
     }
 
     /// Starts on the next certified rounds of this node's disk. False if it lacks them.
@@ -69,23 +66,31 @@ impl Member {
     fn start_replay(&mut self, mut rounds: Vec<FetchedRound>) {
         rounds.retain(|round| round.header.number <= self.ledger.last_snapshot());
         // What it ran as the leader needs only to be compared.
-        let ran = self.executor.unlogged().map_or(self.executor.executed(), |it| it.number);
-        let new = rounds.split_off(rounds.partition_point(|round| round.header.number <= ran));
+        let ran = self.executor.last_run();
+        let mut new = rounds.split_off(rounds.partition_point(|round| round.header.number <= ran));
         self.replay_at_once(rounds);
-        let parts = new.iter().flat_map(|round| &round.inputs.parts);
-        let transfers: usize = parts.flat_map(|part| &part.chunks).map(Chunk::count).sum();
+        let (mut count, mut transfers) = (0, 0);
+        while let Some(round) = new.get(count).filter(|_| transfers < JOB_TRANSFERS) {
+            let chunks = round.inputs.parts.iter().flat_map(|part| &part.chunks);
+            (count, transfers) = (count + 1, transfers + chunks.map(Chunk::count).sum::<usize>());
+        }
         let newest = self.executor.header().filter(|_| self.executor.is_idle());
         let follows_on =
             newest.zip(new.first()).is_some_and(|(a, b)| a.hash() == b.header.previous);
         match follows_on && transfers >= self.identity.tuning.inline_transfers {
-            true => self.executor.start_replay(new, &mut self.out),
+            true => {
+                new.truncate(count);
+                self.executor.start_replay(new, &mut self.out);
+            }
             false => self.replay_at_once(new),
         }
     }
 
     fn replay_at_once(&mut self, rounds: Vec<FetchedRound>) {
+        let ran = self.executor.last_run();
         let with_transfers = |round: FetchedRound| {
-            let checked = recall_checks(&round.inputs);
+            let checked =
+                if round.header.number > ran { recall_checks(&round.inputs) } else { Vec::new() };
             (round, checked)
         };
         let rounds = rounds.into_iter().map(with_transfers).collect();

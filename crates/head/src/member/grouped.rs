@@ -136,7 +136,7 @@ impl Member {
 
     /// The log has dropped its rounds above `last`, which this member may have run as the leader.
     pub fn on_rewound(&mut self, now: Now, last: u64) {
-        if self.executor.executed() > last {
+        if self.executor.last_logged() > last {
             self.load_again(now);
         }
     }

@@ -45,7 +45,7 @@ fn logged_and_fetched_rounds_keep_their_version() {
     for logged in [1, 5, rounds.len()] {
         let mut member = started_on(manifest.clone(), &rounds[..logged]);
         assert_eq!(member.executor.header(), Some(&rounds[logged - 1].header));
-        member.take_logged(NOW, rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
+        member.start_logged(NOW, rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
         assert_eq!(member.executor.header(), rounds.last().map(|last| &last.header));
     }
 }

@@ -14,9 +14,8 @@ use crate::outbox::Outbox;
 pub(crate) const QUIET_US: u64 = 200_000;
 /// For the pong, on top of the link's round trip.
 const PONG_US: u64 = 200_000;
-/// For a link that has closed to be made again, and for a new leader to make its first.
-const RELINK_US: u64 = 500_000;
-const FIRST_LINK_US: u64 = 2_000_000;
+/// Longer than the waits between two dials.
+const UNLINKED_US: u64 = 2_000_000;
 const KNOCK_GAP_US: u64 = 1_000_000;
 
 #[derive(Default, Clone)]
@@ -65,8 +64,7 @@ impl Silence {
     pub fn watch(&mut self, peer: usize, waited: bool, links: &Links, out: &mut Outbox) {
         let (path, link) = (&mut self.paths[peer], links.link_to(peer));
         if path.link != link {
-            let unlinked_by_us = link.is_none().then_some(out.now_us() + RELINK_US);
-            *path = Path { link, unlinked_by_us, ..Path::default() };
+            *path = Path { link, ..Path::default() };
         }
         if waited && links.heard_us(peer).is_some_and(|it| out.reached_or_wake(it + QUIET_US)) {
             self.ask(peer, links, out);
@@ -74,7 +72,7 @@ impl Silence {
         let path = &mut self.paths[peer];
         let due_us = match link {
             Some(_) => path.asked_us.map(|it| it + PONG_US + path.round_trip_us.unwrap_or(PONG_US)),
-            None => Some(*path.unlinked_by_us.get_or_insert(out.now_us() + FIRST_LINK_US)),
+            None => Some(*path.unlinked_by_us.get_or_insert(out.now_us() + UNLINKED_US)),
         };
         let is_silent = due_us.is_some_and(|due_us| out.reached_or_wake(due_us));
         self.silent = self.silent & !(1 << peer) | u16::from(is_silent) << peer;
