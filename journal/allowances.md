@@ -38,8 +38,8 @@ Plain seeds seldom get there: of 600 group worlds, 24 recovered from a rebuild a
 No double signature, fork or vote without a majority was hidden. The six failures had three causes:
 
 - **Two: no leader, so no close.** One machine was gone and a second had restarted, so it waited for the first. Only a leader starts a close at
-  the stall limit, as a node that is cut off sees a stall that isn't there. The simulated operator now retires the lost node, as the docs say to.
-  The limit itself remains until two nodes can start without the third.
+  the stall limit, as a node that is cut off sees a stall that isn't there. Two nodes now form a [pair](group-rules.md#a-restart-while-a-machine-is-dead), and this ending
+  restarts one of them with no operator. The operator retires the lost node only if a second was down or out at the moment of the loss.
 - **One: the stall began later than the check thought,** as a doubt ended and saved old rounds after the others had gone. See [deadlines](group-deadlines.md).
 - **Three: `unknown` for bytes that were no transfer,** at a node whose leader had not answered in time. It now rejects them itself.
 

@@ -1,6 +1,6 @@
 # Rules that Raft does not have
 
-Raft assumes that a disk keeps what was synced, and that only the log matters. A group can assume neither. The rules for starting and greeting
+Raft assumes that a disk keeps what was synced, and that only the log matters. A group can assume neither. The rules for starting, pairs and greeting
 are checked exhaustively with `stateright`, in `crates/group/tests/models`, and each model fails when any part is removed.
 
 ## A node that starts
@@ -15,10 +15,10 @@ plain Raft it then votes twice in a term, or elects a node that lacks a committe
 | The same without the term, or without the log | The model finds a counter-example to each. |
 | Have the operator say when a disk is old | Not built. A restored virtual machine tells nobody. |
 
-The price is that a node which restarts while another is gone waits, until the operator retires the one that is gone.
+By itself this makes a node that restarts while another is gone wait for the operator. [Pairs](#a-restart-while-a-machine-is-dead) mend that.
 
-The model calls the product's own function. The tests explore 856,882 states for three terms and one start, and 839,088 for
-two and two. Three terms and two starts took 25,409,152 states and 137 s, on the rule as it was before the last mend below.
+The model calls the product's own function. The tests explore about a million states for three terms and one start, and as many for
+two and two. Three terms and two starts took 25,409,152 states and 137 s, in an earlier form of the model.
 
 We were wrong three times:
 
@@ -27,6 +27,37 @@ We were wrong three times:
   to cover it. It stays, as it is cheap, and only a unit test guards it.
 - A node kept its floor after it had joined a leader. The best log at its start can be one that is later cut off, and then
   no candidate could pass. The floor now ends when the node has a leader's log.
+
+## A restart while a machine is dead
+
+A dead machine may take days to replace, and a restart of a second one then stopped the head. The simulator met it too, as a stalled head that never closed.
+
+| Option | Result |
+|---|---|
+| A record of its own for each two nodes | Dropped on paper. A node that starts through one mate keeps a stale record about the other, and two counters have no order. |
+| **Steps in the group's log: forming, formed, ending, none** | Holds. Positions already order logs, and a commit without the third already means both syncs. |
+| Formed without waiting for both syncs; ended without; one answer at any step; the third still counted | The model finds a counter-example to each. |
+| One answer if either log shows a pair | A counter-example, which needs two starts. |
+
+The model has every step, any old disk, and entries that a later leader replaced. It takes about a million states for two terms and one start,
+and 10,048,849 for two starts. Only the small one runs by default.
+
+- **A node still follows the third, if that leads in a later term.** Otherwise a leader that was cut off just as it began a pair would never rejoin.
+- **Both must have lost the third.** With one bad link, a pair would only take away the third's power to stand in.
+- **We thought that a node must heed the pair in the best log that it has heard of, for safety.** The model needs only the floor. The rule stays for progress:
+  a leader that ends a pair and crashes before its own sync must be able to vote for the third.
+
+What remains: if a second node goes down before the pair has formed, or one of a pair is lost for good, the operator must retire a node.
+No rule could do without that, as the node that is left cannot know what the two others did. A retired partner that runs again, beside a node
+whose disk is from before the retirement, could not be told from a true pair. The model has no retirements, and the docs forbid that case.
+
+## Slack, watchtowers and twins
+
+A follower with 20 s syncs found nothing wrong with itself, so the group claimed slack. Each node now reports the newest certified round in its state
+and on its disk. One that lacks what another had 1.5 s ago trails. Timing a node's own syncs would have missed a slow link and slow execution.
+
+Each process names itself in its greeting. A restart never brings an earlier name back, so one that returns shows two nodes under one name.
+A twin that nobody dials, and that dials nobody, gets no link, never starts, and goes unreported.
 
 ## Greeting a peer
 

@@ -34,7 +34,7 @@ pub struct GroupNode {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
-    /// Has yet to hear from both other nodes since it started.
+    /// Has yet to hear from both other nodes since it started, or from its partner in a pair.
     Starting,
     /// Has no leader, or has yet to catch up with it.
     Joining,

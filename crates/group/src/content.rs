@@ -13,6 +13,8 @@ use headwater_head::Target;
 use headwater_mutants::mutant;
 use headwater_store::{Archive, Record, Summary};
 
+use crate::pair::Pair;
+
 /// Certified rounds stay in memory for followers that are this far behind. Others fetch theirs.
 const KEPT_ROUNDS: usize = 512;
 const KEPT_BYTES: usize = 32 << 20;
@@ -24,6 +26,7 @@ pub(crate) struct Batch {
     /// A leader wants to close. A `Closing` record cannot be taken back, so it follows only once
     /// this is committed.
     pub proposes_close: bool,
+    pub pair: Option<Pair>,
 }
 
 /// How far a log goes.
@@ -104,19 +107,22 @@ impl Content {
     }
 
     /// Where a node that is far behind must get to, and from which of this node's `checkpoints`.
-    /// After a loss of data no certificate at hand may name any, so it has only this node's word.
-    pub fn target(&self, checkpoints: &[CheckpointRef]) -> Target {
-        let leads_on = |it: &CheckpointRef| it.number >= self.starts_after;
-        let own = checkpoints.iter().copied().filter(leads_on);
-        let checkpoint = match self.newest_certificate.as_ref().map(|it| it.header.checkpoint) {
-            Some(named) if leads_on(&named) => own
-                .filter(|it| it.number <= named.number)
-                .max_by_key(|it| it.number)
-                .or(Some(named)),
-            named if mutant("offer-only-named-checkpoints") => named,
-            _ => own.min_by_key(|it| it.number),
+    ///
+    /// A leader that `is_alone` cannot ask its peers for what its log lacks, and only the way from
+    /// its newest checkpoint is sure to be whole. No certificate may name that one yet.
+    pub fn target(&self, checkpoints: &[CheckpointRef], is_alone: bool) -> Target {
+        let named = self.newest_certificate.as_ref().map(|it| it.header.checkpoint);
+        let newest_up_to = |last| {
+            let own =
+                checkpoints.iter().filter(|it| (self.starts_after..=last).contains(&it.number));
+            own.max_by_key(|it| it.number).copied()
         };
-        Target { number: self.certified, checkpoint: checkpoint.unwrap_or_default() }
+        let own = match named.filter(|it| it.number >= self.starts_after && !is_alone) {
+            _ if mutant("offer-only-named-checkpoints") => None,
+            Some(named) => newest_up_to(named.number),
+            None => newest_up_to(self.certified),
+        };
+        Target { number: self.certified, checkpoint: own.or(named).unwrap_or_default() }
     }
 
     pub fn is_empty(&self) -> bool {

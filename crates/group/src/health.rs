@@ -15,6 +15,8 @@ pub(crate) struct Health {
     /// The newest certified round that its state has run, and the newest on its disk.
     pub certified: u64,
     pub synced: u64,
+    /// Whether it has links to both others, and both have started.
+    pub has_both_mates: bool,
     pub is_tower_out: bool,
     /// By bit, in the order of the roster: the names under which it has met two nodes.
     pub twins: u8,

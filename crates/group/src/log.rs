@@ -10,6 +10,7 @@ use crate::consensus::Consensus;
 use crate::content::{Admitted, Batch, Content};
 use crate::mark::Mark;
 use crate::outbox::Outbox;
+use crate::pair::Pair;
 use crate::roster::Roster;
 use crate::start::Standing;
 
@@ -109,6 +110,17 @@ impl Log {
         self.unproposed.get_or_insert_default();
     }
 
+    /// It goes to the disk with the position of the entry or image that has brought it.
+    pub fn set_pair(&mut self, pair: Option<Pair>) {
+        self.mark.standing.pair = pair;
+    }
+
+    /// Call [`Self::propose`] next, on a leader that may.
+    pub fn propose_pair(&mut self, pair: Option<Pair>) {
+        self.set_pair(pair);
+        self.unproposed.get_or_insert_default();
+    }
+
     pub fn set_roster(&mut self, roster: &Roster) {
         if self.mark.roster != *roster {
             (self.mark.roster, self.is_mark_due) = (roster.clone(), true);
@@ -132,7 +144,7 @@ impl Log {
         let Some(mut batch) = self.unproposed.take_if(|_| consensus.may_propose()) else {
             return;
         };
-        batch.proposes_close = self.mark.proposes_close;
+        (batch.proposes_close, batch.pair) = (self.mark.proposes_close, self.mark.standing.pair);
         let index = consensus.propose(encode(&batch));
         if batch.proposes_close && !self.content.facts().closing {
             self.close_at.get_or_insert(index);

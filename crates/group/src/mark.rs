@@ -1,6 +1,6 @@
 //! The small record that ends each of a node's writes, and says where it stands in its group.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use headwater_format::{decode, encode};
 use headwater_store::Record;
 
@@ -12,7 +12,7 @@ use crate::start::Standing;
 /// No leader has this term. It ranks logs that no leader vouches for by their length.
 const UNVOUCHED_TERM: u64 = 1;
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Mark {
     pub standing: Standing,
     /// The log had the rounds up to here. With fewer it is damaged.
@@ -25,7 +25,7 @@ impl Mark {
     /// What a node that starts may claim. A lone member's log has no mark, and a damaged one may
     /// lack what its mark says.
     pub fn of(content: &Content) -> Self {
-        let stored = content.facts().group.as_ref().and_then(|bytes| decode::<Self>(bytes).ok());
+        let stored = content.facts().group.as_ref().and_then(|bytes| Self::read(bytes));
         let is_whole =
             |mark: &Self| !content.facts().is_damaged && mark.last_round <= content.last_round();
         if let Some(mark) = stored.clone().filter(is_whole) {
@@ -40,13 +40,57 @@ impl Mark {
     pub fn disown(&mut self, content: &Content) {
         self.last_round = content.last_round();
         self.standing.term = self.standing.term.max(UNVOUCHED_TERM);
+        self.standing.pair = None;
         self.standing.position = match content.is_empty() {
             true => Position::default(),
             false => Position { term: UNVOUCHED_TERM, index: self.last_round + 1 },
         };
     }
 
+    /// A pair comes last, and only if there is one: release 0.5 wrote none.
     pub fn record(&self) -> Record {
-        Record::Group(encode(self))
+        let Self {
+            standing: Standing { term, position, pair },
+            last_round,
+            proposes_close,
+            roster,
+        } = self;
+        let mut bytes = encode(&(term, position, last_round, proposes_close, roster));
+        bytes.extend(pair.iter().flat_map(encode));
+        Record::Group(bytes)
+    }
+
+    fn read(mut bytes: &[u8]) -> Option<Self> {
+        let (term, position, last_round, proposes_close, roster) =
+            BorshDeserialize::deserialize(&mut bytes).ok()?;
+        let pair = (!bytes.is_empty()).then(|| decode(bytes)).transpose().ok()?;
+        Some(Self {
+            standing: Standing { term, position, pair },
+            last_round,
+            proposes_close,
+            roster,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pair::{NodeId, Pair, Step};
+
+    #[test]
+    fn a_mark_of_release_0_5_is_read_whole_and_so_is_one_with_a_pair() {
+        let numbers = [9_u64, 8, 40, 700].map(u64::to_le_bytes).concat();
+        let stored = [&numbers[..], &[1], &[1, 0, 0, 0, 1, 0, 0, 0, b'a'], &[0; 4]].concat();
+        let mut mark = Mark::read(&stored).unwrap();
+        let position = Position { term: 8, index: 40 };
+        assert_eq!(mark.standing, Standing { term: 9, position, pair: None });
+        assert!(
+            mark.last_round == 700 && mark.proposes_close && mark.roster.seated().contains("a")
+        );
+
+        mark.standing.pair = Some(Pair { nodes: ["a", "b"].map(NodeId::of), step: Step::Formed });
+        let Record::Group(bytes) = mark.record() else { unreachable!() };
+        assert_eq!(Mark::read(&bytes), Some(mark));
     }
 }

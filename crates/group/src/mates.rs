@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use headwater_head::LinkId;
+use headwater_head::{LinkId, NodeRole};
 use headwater_mutants::mutant;
 
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
 use crate::outbox::Outbox;
+use crate::pair::NodeId;
 use crate::roster::Roster;
 use crate::start::Standing;
 use crate::{Config, Notice};
@@ -23,6 +24,7 @@ const NO_SEAT: &str = "it has no seat in this group";
 #[derive(Default)]
 struct Mate {
     name: String,
+    id: NodeId,
     link: Option<Link>,
     /// Its newest `Hello` since this node started.
     hello: Option<(Roster, Standing)>,
@@ -41,6 +43,7 @@ struct Link {
 
 pub(crate) struct Mates {
     me: String,
+    my_id: NodeId,
     run: u64,
     listed: BTreeSet<String>,
     /// What is written down. Seats that only the operator's list gives are added once all agree.
@@ -59,6 +62,7 @@ impl Mates {
     pub fn new(config: Config, run: u64, stored: Roster, out: &mut Outbox) -> Self {
         let mut mates = Self {
             settled: stored.for_node(&config.name),
+            my_id: NodeId::of(&config.name),
             me: config.name,
             run,
             listed: config.nodes,
@@ -74,6 +78,10 @@ impl Mates {
 
     pub fn me(&self) -> &str {
         &self.me
+    }
+
+    pub fn my_id(&self) -> NodeId {
+        self.my_id
     }
 
     pub fn roster(&self) -> &Roster {
@@ -127,7 +135,13 @@ impl Mates {
             }
         }
         for place in &mut self.seats {
-            let vacant = || wanted.pop_first().map(|name| Mate { name, ..Mate::default() });
+            let vacant = || {
+                wanted.pop_first().map(|name| Mate {
+                    id: NodeId::of(&name),
+                    name,
+                    ..Mate::default()
+                })
+            };
             *place = place.take().or_else(vacant);
         }
         self.links_mut().for_each(|link| link.is_greeted = false);
@@ -202,12 +216,12 @@ impl Mates {
     }
 
     /// For each seated node, its answer, if that names the same nodes as this one does.
-    pub fn standings(&self) -> Vec<Option<Standing>> {
+    pub fn standings(&self) -> Vec<(NodeId, Option<Standing>)> {
         let agrees = |roster: &Roster| {
             roster.seated() == self.roster.seated() || mutant("start-among-other-nodes")
         };
         let standing = |mate: &Mate| mate.hello.as_ref().filter(|it| agrees(&it.0)).map(|it| it.1);
-        self.seats.iter().flatten().map(standing).collect()
+        self.seats.iter().flatten().map(|mate| (mate.id, standing(mate))).collect()
     }
 
     /// Forgets all that the others have said, as a restart would.
@@ -253,6 +267,16 @@ impl Mates {
 
     pub fn name(&self, seat: Seat) -> Option<&str> {
         self.seats[seat.index()].as_ref().map(|mate| mate.name.as_str())
+    }
+
+    pub fn id(&self, seat: Seat) -> Option<NodeId> {
+        self.seats[seat.index()].as_ref().map(|mate| mate.id)
+    }
+
+    /// Whether it has a link, and says that it has started.
+    pub fn is_present(&self, seat: Seat) -> bool {
+        self.health(seat)
+            .is_some_and(|it| !matches!(it.role, NodeRole::Starting | NodeRole::Retired))
     }
 
     pub fn link(&self, seat: Seat) -> Option<LinkId> {
@@ -314,7 +338,7 @@ mod tests {
         let (mut mates, [a, b]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
         mates.on_hello(a, roster(["a", "b", "d"]), Standing::default(), out);
         mates.on_hello(b, roster(["a", "b", "c"]), Standing::default(), out);
-        mates.standings().iter().all(Option::is_some)
+        mates.standings().iter().all(|(_, standing)| standing.is_some())
     }
 
     #[test]

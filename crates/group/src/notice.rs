@@ -14,7 +14,11 @@ pub enum Notice {
     Deposed { term: u64 },
     #[error("hands over to node {to}, because {why}")]
     HandsOver { to: String, why: String },
+    #[error("node {0} counts again")]
+    In(String),
 
+    #[error("node {0} is out: the two others go on, and can restart, without it")]
+    Out(String),
     #[error("a peer remembers term {term}, so the next will be above that")]
     Outranked { term: u64 },
     #[error("the end of the log cannot be read: {0}")]
@@ -33,10 +37,15 @@ pub enum Notice {
 
 impl Notice {
     pub fn is_serious(&self) -> bool {
-        use Notice::{Deposed, Follows, HandsOver, Leads, Started};
+        use Notice::{Deposed, Follows, HandsOver, In, Leads, Started};
         !matches!(
             self,
-            Started { .. } | Follows { .. } | Leads { .. } | Deposed { .. } | HandsOver { .. }
+            Started { .. }
+                | Follows { .. }
+                | Leads { .. }
+                | Deposed { .. }
+                | HandsOver { .. }
+                | In(_)
         )
     }
 }

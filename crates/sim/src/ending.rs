@@ -380,7 +380,7 @@ impl World {
     }
 
     fn is_stalled_on_a_transfer(&mut self, node: usize) -> Verdict<bool> {
-        self.retire_what_is_waited_for(node)?;
+        self.go_on_with_two(node)?;
         self.run_blocks(1)?;
         self.pay(node, 1)?;
         Ok(self

@@ -51,7 +51,7 @@ pub use ending::EXIT_SLACK_BLOCKS;
 pub use endpoint::BadEndpoint;
 pub use faults::{Damage, Fault};
 pub use findings::{Paths, Promise, Verdict, Violation};
-pub use group::GroupFault;
+pub use group::{GroupFault, name_of};
 pub use liar::{Lie, Plot};
 pub use relays::SliceLie;
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};

@@ -35,7 +35,7 @@ pub(crate) enum Task {
 }
 
 pub(crate) struct Process {
-    core: Core,
+    pub(crate) core: Core,
     log: Log,
     pub archive: Archive,
     /// None while a group's node does not lead.

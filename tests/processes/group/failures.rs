@@ -93,3 +93,26 @@ async fn a_follower_that_is_left_alone_contests_and_settles() {
     assert_eq!(paid.entry.amount, DEPOSIT + 500);
     wait_for_machine(&net, last, |status| status.condition == Condition::Settled).await;
 }
+
+#[tokio::test]
+async fn with_one_machine_dead_the_others_restart_without_it() {
+    let net = &Net::funded(group_spec()).await;
+    pay_through(net, async |entrance| {
+        let leader = leader_with_slack(net).await;
+        let [dead, follower] = others(leader);
+        entrance.set(leader);
+        machine(net, dead).kill();
+        wait_for_log(machine(net, leader), "is out").await;
+        wait_for_progress(net, follower).await;
+        for (restarted, other) in [(follower, leader), (leader, follower)] {
+            entrance.set(other);
+            machine(net, restarted).kill();
+            machine(net, restarted).start().unwrap();
+            wait_for_progress(net, restarted).await;
+        }
+        machine(net, dead).start().unwrap();
+        leader_with_slack(net).await;
+        MACHINES.into()
+    })
+    .await;
+}

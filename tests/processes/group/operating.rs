@@ -48,11 +48,10 @@ async fn a_machine_is_retired_and_replaced_and_never_taken_back() {
         assert!(order(net, first, &retire).unwrap_err().contains("stop it first"));
         assert!(order(net, first, "retire z").unwrap_err().contains("no node of that name"));
         entrance.set(second);
-        machine(net, gone).kill();
 
-        // With one gone, another that restarts cannot know what it has missed.
-        wait_for_progress(net, first).await;
+        // A node that was down when another went cannot know what it has missed.
         machine(net, first).kill();
+        machine(net, gone).kill();
         machine(net, first).start().unwrap();
         let is_waiting = |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("retire"));
         wait_for_machine(net, first, is_waiting).await;

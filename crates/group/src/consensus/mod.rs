@@ -135,6 +135,10 @@ impl Consensus {
         self.wake_at_us
     }
 
+    pub fn floor(&self) -> Option<Floor> {
+        self.floor
+    }
+
     pub fn set_floor(&mut self, floor: Floor) {
         self.floor = self.floor.and(Some(floor));
     }

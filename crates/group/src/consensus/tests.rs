@@ -76,8 +76,10 @@ fn a_confirmation_needs_an_answer_to_a_question_that_was_asked_after_it() {
 fn a_follower_that_has_joined_is_not_held_back_by_what_its_dead_leader_last_said() {
     let (mut leader, mut follower) = leader_and_follower();
     leader.propose(vec![1]);
-    let said = Standing { term: leader.term(), position: leader.position() };
-    follower.set_floor(terms_of_entry(Standing::default(), &[Some(said)]).unwrap().1);
+    let said = Standing { term: leader.term(), position: leader.position(), pair: None };
+    follower.set_floor(
+        terms_of_entry(Default::default(), &[(Default::default(), Some(said))]).unwrap().1,
+    );
     follower.on_link_lost(OTHER, START_US);
     talk(&mut follower, &mut fresh(), START_US);
     assert!(follower.is_leader());

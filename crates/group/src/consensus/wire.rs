@@ -50,6 +50,10 @@ impl RaftMessage {
         Self { kind, term, position, is_refusal: false, context, entries }
     }
 
+    pub fn is_from_leader(&self) -> bool {
+        matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::TakeOver)
+    }
+
     pub(super) fn from_raft(message: Message) -> Option<(Seat, Self)> {
         let (kind, _) = KINDS.into_iter().find(|(_, known)| *known == message.msg_type)?;
         let this = Self {

@@ -61,20 +61,23 @@ impl Replica {
         best: Option<Arc<Certificate>>,
     ) {
         best.into_iter().for_each(|best| self.member.learn(self.now, best));
-        let leader = self.consensus.as_mut().filter(|it| it.is_leader() && it.term() == term);
+        let is_in = !self.shuts_out(seat);
+        let leader =
+            self.consensus.as_mut().filter(|it| it.is_leader() && it.term() == term && is_in);
         let Some((consensus, records)) = leader.zip(self.log.content().image(reach)) else {
             return self.turn_away(seat);
         };
         consensus.forget_follower(seat);
         let position = consensus.open_stream(seat);
-        let batch = Batch { records, proposes_close: self.log.proposes_close() };
+        let (proposes_close, pair) = (self.log.proposes_close(), self.log.standing().pair);
+        let batch = Batch { records, proposes_close, pair };
         self.mates.send(seat, Body::Image { position, batch }, &mut self.out);
     }
 
     pub(super) fn turn_away(&mut self, seat: Seat) {
         self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
         let newest = self.log.content().newest_certificate().cloned();
-        let target = self.log.content().target(self.member.checkpoints());
+        let target = self.log.content().target(self.member.checkpoints(), !self.stage.is_leading());
         self.mates.send(seat, Body::Behind { target, newest }, &mut self.out);
     }
 
@@ -139,6 +142,7 @@ impl Replica {
             }
         }
         self.log.set_proposes_close(batch.proposes_close);
+        self.log.set_pair(batch.pair);
         self.copying.has_new_facts = true;
     }
 

@@ -3,6 +3,7 @@
 mod beating;
 mod clients;
 mod copying;
+mod pairing;
 mod probes;
 mod report;
 mod roles;
@@ -39,6 +40,7 @@ pub struct Replica {
     calls: Calls,
     callers: Callers,
     copying: copying::Copying,
+    pairing: pairing::Pairing,
     probes: probes::Probes,
     reports: report::Reports,
     /// The leader's newest, and whose it is.
@@ -80,6 +82,7 @@ impl Replica {
             beating: Default::default(),
             callers: Callers::default(),
             copying: Default::default(),
+            pairing: Default::default(),
             probes: Default::default(),
             leader_status: None,
             is_stopping: false,
@@ -156,8 +159,9 @@ impl Replica {
     }
 
     fn standing(&self) -> Standing {
-        let live = |it: &Consensus| Standing { term: it.term(), position: it.position() };
-        self.consensus.as_ref().map_or(self.log.standing(), live)
+        let logged = self.log.standing();
+        let live = |it: &Consensus| Standing { term: it.term(), position: it.position(), ..logged };
+        self.consensus.as_ref().map_or(logged, live)
     }
 
     fn on_member_event(&mut self, event: head::Event) {
@@ -206,6 +210,8 @@ impl Replica {
             Body::Knocked if self.stage.is_leading() => self.member.doubt_paths(self.now),
             Body::Knocked => {}
             Body::Postponed { blocks } => self.member.postpone(blocks),
+            // If it leads in a later term, then the pair never formed, or has ended.
+            Body::Raft(message) if !message.is_from_leader() && self.shuts_out(seat) => {}
             Body::Raft(message) => {
                 let Some(consensus) = &mut self.consensus else { return };
                 let entries = consensus.step(seat, message, self.now.mono_us);
@@ -277,6 +283,7 @@ impl Replica {
     /// One write holds all that this poll has logged, and the followers get it while it is synced.
     fn write_and_send(&mut self) {
         self.log.set_roster(self.mates.settle(self.consensus.is_some()));
+        self.tend_pair();
         let stance = self.stance();
         let Some(consensus) = &mut self.consensus else {
             return self.log.finish_write(None, &mut self.out);

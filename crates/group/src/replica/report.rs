@@ -78,6 +78,7 @@ impl Replica {
             peers: if is_leading { self.handover.silent_peers() } else { self.probes.reached() },
             certified: self.member.certified().unwrap_or(0),
             synced: self.log.synced(),
+            has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),
             is_tower_out: (self.reports.tower_ready_us)
                 .is_some_and(|at_us| at_us + TOWER_SILENCE_US <= self.now.mono_us),
             twins: self.mates.twins(self.now.mono_us),
@@ -155,6 +156,10 @@ impl Replica {
             NodeRole::Starting => {
                 "it must hear from both other nodes of its group, which must list the same three; \
                  if one is gone for good, run `headwater group retire`"
+            }
+            _ if self.pair().is_some() => {
+                "it went on with one other node while the third was out, and now needs that one; \
+                 if that is gone for good, run `headwater group retire`"
             }
             _ => "its group has no leader",
         }

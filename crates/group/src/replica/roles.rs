@@ -48,7 +48,9 @@ impl Replica {
             return;
         }
         let (own, others) = (self.standing(), self.mates.standings());
-        let Some((term, floor)) = terms_of_entry(own, &others) else { return };
+        let Some((term, floor)) = terms_of_entry((self.mates.my_id(), own), &others) else {
+            return;
+        };
         match &mut self.consensus {
             Some(consensus) => consensus.set_floor(floor),
             None => {

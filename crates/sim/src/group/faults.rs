@@ -2,13 +2,16 @@
 
 use std::mem::take;
 
-use headwater_group::{BEAT_US, Event};
+use headwater_group::{BEAT_US, Core, Event};
 use headwater_head::{JobKind, NodeRole, Request, Status};
 
 use super::name_of;
 use crate::node::{Node, Task};
 use crate::world::World;
 use crate::{Damage, Fault, Lie, Verdict};
+
+/// By then two nodes have given up their links to a silent third, and have formed a pair.
+const PAIRING_US: u64 = 5_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum GroupFault {
@@ -241,19 +244,28 @@ impl World {
             && self.intact(this.head).any(|other| self.nodes[other].member != this.member)
     }
 
-    /// A node that starts waits for both others. Its operator then retires the one that is gone.
-    pub fn retire_what_is_waited_for(&mut self, node: usize) -> Verdict {
+    /// Readies a group that has lost a machine to be left to itself.
+    pub(crate) fn go_on_with_two(&mut self, node: usize) -> Verdict {
         let (gone, left): (Vec<_>, Vec<_>) =
             self.machines(node).into_iter().partition(|&it| self.nodes[it].is_gone);
         let &[gone] = &gone[..] else { return Ok(()) };
-        for node in left {
-            let group = self.status(node)?.and_then(|status| status.group);
-            if group.is_some_and(|it| it.role == NodeRole::Starting) {
-                self.paths.reach("group: a starting node was told that a mate is gone");
-                self.reply_to(node, Request::Retire { node: name_of(gone) })?;
-            }
+        if self.group_of(node).is_some_and(|group| group.had_two_down) {
+            // The node that is left cannot know what the two others did, and no rule could tell it.
+            self.paths.reach("group: a node was retired, as two had been down at once");
+            let retire = || Request::Retire { node: name_of(gone) };
+            return left.into_iter().try_for_each(|node| self.reply_to(node, retire()).map(drop));
         }
-        Ok(())
+        self.paths.reach("group: a node restarted while another was gone");
+        self.run_us(PAIRING_US)?;
+        let restarted = self.dice.one_of(&left);
+        self.restart(restarted)
+    }
+
+    fn takes_part(&self, node: usize) -> bool {
+        let this = &self.nodes[node];
+        let is_in = |role| matches!(role, NodeRole::Leader | NodeRole::Follower);
+        let core = this.process.as_ref().map(|process| &process.core);
+        !this.paused && matches!(core, Some(Core::Grouped(replica)) if is_in(replica.role()))
     }
 
     /// The machines that stay when all other members have gone: a group may have lost one.
@@ -264,6 +276,8 @@ impl World {
             if lost != node && self.may_lose_data(lost) && self.dice.percent(50) {
                 self.paths.reach("ending: a group exits on two nodes");
                 machines.retain(|&machine| machine != lost);
+                let had_two_down = !machines.iter().all(|&machine| self.takes_part(machine));
+                self.group_mut(node).into_iter().for_each(|it| it.had_two_down = had_two_down);
             }
         }
         machines

@@ -24,6 +24,8 @@ pub struct Group {
     /// More than one of its nodes has lost data at once. Until two are whole again, the promises
     /// do not cover it.
     has_lost_data: bool,
+    /// When the ending took a machine, another was down, or had yet to rejoin.
+    had_two_down: bool,
     /// What any of its nodes has signed.
     signed: BTreeMap<u64, Signature>,
     /// When each term's leader began to speak, since the group was last rebuilt.
@@ -39,8 +41,8 @@ impl World {
             self.nodes.push(Node::new(head, member, false, &mut self.dice));
         }
         nodes.into_iter().for_each(|node| self.nodes[node].listed = Some(nodes));
-        let (replacing, has_lost_data, signed, led_since_us) = Default::default();
-        let group = Group { nodes, replacing, has_lost_data, signed, led_since_us };
+        let (replacing, has_lost_data, had_two_down, signed, led_since_us) = Default::default();
+        let group = Group { nodes, replacing, has_lost_data, had_two_down, signed, led_since_us };
         self.heads[head].groups.insert(member, group);
     }
 
@@ -133,7 +135,7 @@ impl World {
     }
 }
 
-pub(crate) fn name_of(node: usize) -> String {
+pub fn name_of(node: usize) -> String {
     format!("n{node:03}")
 }
 
@@ -152,6 +154,8 @@ fn path_of(notice: &Notice) -> Option<&'static str> {
         Notice::HandsOver { .. } => "group: a leader handed over",
         Notice::Outranked { .. } => "group: stood above a term that a peer remembered",
         Notice::LogLost => "group: a running node found its log damaged",
+        Notice::Out(_) => "group: two nodes went on as a pair",
+        Notice::In(_) => "group: a pair took the third node back",
         Notice::Retired(_) => "group: a node was retired",
         _ => return None,
     })

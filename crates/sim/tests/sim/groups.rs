@@ -2,7 +2,7 @@
 
 use headwater_format::{Answer, Phase, Terms};
 use headwater_head::{Reply, Request, Tuning};
-use headwater_sim::{Damage, Fault, GroupFault, Setup, Verdict, World};
+use headwater_sim::{Damage, Fault, GroupFault, Setup, Verdict, World, name_of};
 
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
@@ -122,7 +122,9 @@ fn two_nodes_that_restart_without_the_third_close_a_stalled_head_once_it_is_reti
     let (mut world, leader, followers) = grouped(impatient())?;
     [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
     followers.into_iter().try_for_each(|node| world.restart(node))?;
-    world.retire_what_is_waited_for(GROUP)?;
+    for node in followers {
+        world.reply_to(node, Request::Retire { node: name_of(leader) })?;
+    }
     world.run_blocks(1)?;
     let payment = world.payment();
     world.send_transfer(followers[0], &payment);

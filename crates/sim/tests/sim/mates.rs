@@ -1,11 +1,11 @@
 //! What the nodes of a group do for each other, and say of each other.
 
 use headwater_format::Answer;
-use headwater_head::{NodeTrouble, Request};
-use headwater_sim::{Damage, Fault, Verdict};
+use headwater_head::{NodeRole, NodeTrouble, Reply, Request};
+use headwater_sim::{Damage, Fault, Verdict, World, name_of};
 use headwater_store::Disk;
 
-use crate::groups::{GROUP, cut_off, grouped, roles, setup};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -35,8 +35,8 @@ fn elections_in_a_stall_add_no_copy_of_a_pending_transfer() {
     });
 }
 
-/// Two disks are empty, and the third keeps only its checkpoints.
-fn lose_all_but_checkpoints(rounds: usize, is_named_on_ledger: bool) -> Verdict {
+/// Two disks are empty, and the one at `place` keeps only its checkpoints.
+fn lose_all_but_checkpoints(place: usize, rounds: usize, is_named_on_ledger: bool) -> Verdict {
     let (mut world, ..) = grouped(setup())?;
     world.trade(rounds)?;
     if is_named_on_ledger {
@@ -44,16 +44,17 @@ fn lose_all_but_checkpoints(rounds: usize, is_named_on_ledger: bool) -> Verdict 
         world.answer_to(0, &withdrawal)?;
     }
     world.run_blocks(4)?;
-    world.rebuild_group(GROUP, &[Damage::Wipe, Damage::Wipe, Damage::Rot])?;
-    let last = world.machines(GROUP)[2];
+    let (mut damages, mut others) = ([Damage::Wipe; 3], world.machines(GROUP));
+    damages[place] = Damage::Rot;
+    world.rebuild_group(GROUP, &damages)?;
+    let last = others.remove(place);
     world.crash(last, true);
     let disk = world.nodes[last].disk.clone();
     let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
     logs.for_each(|name| disk.remove(&name).unwrap());
     disk.sync_directory().unwrap();
     // The first election is then between all three.
-    let others = world.machines(GROUP);
-    cut_off(&mut world, last, &others[..2])?;
+    cut_off(&mut world, last, &others)?;
     world.start(last)?;
     world.run_us(100_000)?;
     world.heal_all()?;
@@ -65,9 +66,9 @@ fn lose_all_but_checkpoints(rounds: usize, is_named_on_ledger: bool) -> Verdict 
 fn a_group_that_has_only_a_checkpoint_left_gets_a_leader() {
     let script = || {
         let cases = (40..130).step_by(10).flat_map(|rounds| [(rounds, true), (rounds, false)]);
-        cases
-            .into_iter()
-            .try_for_each(|(rounds, is_named)| lose_all_but_checkpoints(rounds, is_named))
+        cases.into_iter().try_for_each(|(rounds, is_named)| {
+            lose_all_but_checkpoints(rounds / 10 % 3, rounds, is_named)
+        })
     };
     assert_script_catches("offer-only-named-checkpoints", script);
 }
@@ -90,4 +91,72 @@ fn a_group_whose_follower_cannot_keep_up_has_no_slack() -> Verdict {
     }
     world.nodes[slow].sync_us = None;
     world.require_level_groups(0)
+}
+
+/// One node has been down for long enough. Returns it, and the two others.
+fn paired(is_leader_down: bool) -> Verdict<(World, Fault, [usize; 3])> {
+    let (mut world, leader, [one, other]) = grouped(setup())?;
+    let nodes = if is_leader_down { [leader, one, other] } else { [one, leader, other] };
+    nodes.into_iter().for_each(|node| world.back_up(node));
+    let down = Fault::Crash { node: nodes[0], loses_power: true };
+    world.inject(down)?;
+    world.run_us(5_000_000)?;
+    Ok((world, down, nodes))
+}
+
+#[test]
+fn with_one_machine_dead_either_other_restarts_on_any_disk() -> Verdict {
+    for is_leader_down in [false, true] {
+        let (mut world, _, [_, one, other]) = paired(is_leader_down)?;
+        for node in [one, other] {
+            let losses =
+                [Damage::OldCopy, Damage::Wipe].map(|damage| Fault::LoseData { node, damage });
+            for fault in [Fault::Crash { node, loses_power: true }].into_iter().chain(losses) {
+                world.inject(fault)?;
+                world.heal(fault)?;
+                wait_us(&mut world, 0)?;
+                world.run_blocks(10)?;
+            }
+        }
+        [one, other].into_iter().try_for_each(|node| world.restart(node))?;
+        wait_us(&mut world, 0)?;
+        world.heal_and_finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_back_counts_again_and_a_starting_node_then_waits_for_it() -> Verdict {
+    let (mut world, down, [third, one, other]) = paired(false)?;
+    world.back_up(other);
+    world.heal(down)?;
+    world.require_level_groups(0)?;
+    world.inject(Fault::Crash { node: one, loses_power: false })?;
+    wait_us(&mut world, 0)?;
+    world.heal_all()?;
+    world.require_level_groups(0)?;
+
+    // Its old disk shows the pair, but the other's shows that this has ended.
+    world.inject(Fault::Pause { node: third })?;
+    let loss = Fault::LoseData { node: other, damage: Damage::OldCopy };
+    world.inject(loss)?;
+    world.heal(loss)?;
+    world.run_us(5_000_000)?;
+    assert_eq!(world.status_of(other)?.group.map(|it| it.role), Some(NodeRole::Starting));
+    world.heal_and_finish()
+}
+
+#[test]
+fn retiring_one_of_a_pair_lets_the_other_go_on_with_the_third() -> Verdict {
+    let (mut world, down, [third, one, other]) = paired(false)?;
+    world.vanish(one);
+    world.heal(down)?;
+    world.run_us(5_000_000)?;
+    let obstacle = world.status_of(other)?.obstacle;
+    assert!(obstacle.as_ref().is_some_and(|it| it.contains("retire")), "{obstacle:?}");
+    let reply = world.reply_to(other, Request::Retire { node: name_of(one) })?;
+    assert_eq!(reply, Some(Reply::Accepted));
+    world.run_blocks(2)?;
+    wait_us(&mut world, third)?;
+    world.exit(third)
 }
