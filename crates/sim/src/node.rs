@@ -230,6 +230,8 @@ impl World {
             has_tower: this.member < self.setup.towers,
             tuning: self.setup.tuning,
         };
+        // Its disk may be a copy of another's, or have kept more of a write than it was known to.
+        this.promised.extend(summary.pending.iter().cloned());
         let core = match this.listed {
             None => Core::Lone(Box::new(Member::new(config, summary, now))),
             Some(listed) => {
@@ -237,7 +239,6 @@ impl World {
                 let rounds = archive.certified().map_or(0, |it| it + 1)..archive.rounds().end;
                 let headers = rounds.filter_map(|number| archive.header(number).ok()?);
                 this.logged.extend(headers.map(|header| (header.number, header.hash())));
-                this.promised.extend(summary.pending.iter().cloned());
                 let group = crate::group::config_of(node, listed);
                 Core::Grouped(Box::new(Replica::new(group, config, summary, &archive, now)))
             }
