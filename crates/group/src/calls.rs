@@ -53,6 +53,8 @@ pub(crate) struct Calls {
     leaderless_since_us: Option<u64>,
     /// When this route last brought answers.
     answered_us: Option<u64>,
+    /// The last call from before this route. Those have spent some of their time waiting for it.
+    last_inherited: Option<Ticket>,
     open: BTreeMap<Ticket, Open>,
     open_bytes: usize,
     unsent: Vec<Ticket>,
@@ -76,6 +78,7 @@ impl Calls {
             route: None,
             leaderless_since_us: None,
             answered_us: None,
+            last_inherited: None,
             open: BTreeMap::new(),
             open_bytes: 0,
             unsent: Vec::new(),
@@ -144,7 +147,9 @@ impl Calls {
         // Under overload an `unknown` would only bring a second copy.
         let working_until_us = self.answered_us.map_or(0, |at_us| at_us + WORKING_US);
         let held_until_us = |ticket| match self.open.get(&ticket).filter(|it| is_silent(it))? {
-            Open::Transfer { sends: 1, .. } if !mutant("give-up-on-a-working-leader") => {
+            Open::Transfer { sends: 1, .. }
+                if Some(ticket) > self.last_inherited && !mutant("give-up-on-a-working-leader") =>
+            {
                 Some(working_until_us)
             }
             _ => Some(0),
@@ -177,7 +182,7 @@ impl Calls {
         if std::mem::replace(&mut self.route, route) != route {
             self.unsent = self.open.keys().copied().collect();
             (self.retries, self.retry_gap_us) = (Vec::new(), FIRST_RETRY_US);
-            self.answered_us = None;
+            (self.answered_us, self.last_inherited) = (None, self.unsent.last().copied());
         }
         if !self.retries.is_empty() && out.is_due(self.retry_at_us) {
             self.unsent.append(&mut self.retries);
@@ -328,8 +333,9 @@ mod tests {
     use super::*;
 
     /// When ticket 0 is given up on, if its leader answers one other each 100 ms for 5 s.
-    fn given_up_ms() -> u64 {
+    fn given_up_ms(had_leader: bool) -> u64 {
         let (mut calls, out) = (Calls::new(Tuning::default()), &mut Outbox::default());
+        calls.send(had_leader.then_some(Route::Mate { link: 1, term: 1 }), out);
         calls.submit((0..=50).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
         let has_ended = |&now_ms: &u64| {
             out.set_time(now_ms * 1000);
@@ -344,7 +350,8 @@ mod tests {
 
     #[test]
     fn a_transfer_waits_for_as_long_as_its_leader_keeps_answering() {
-        assert_eq!(given_up_ms(), 6_500);
-        assert_eq!(with_mutant("give-up-on-a-working-leader", given_up_ms), Some(2_500));
+        assert_eq!(given_up_ms(true), 6_500);
+        assert_eq!(given_up_ms(false), 2_500, "one that waited for a leader gets no more time");
+        assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
     }
 }
