@@ -33,6 +33,8 @@ struct Link {
     id: LinkId,
     /// Until the greeting has gone out, nothing may be streamed on it.
     is_greeted: bool,
+    /// It leads to a node of this member's own group, which sends no greeting.
+    is_mate: bool,
     heard_us: u64,
     pinged_us: u64,
     pings: u32,
@@ -44,6 +46,7 @@ impl Link {
         Self {
             id,
             is_greeted: false,
+            is_mate: false,
             heard_us: now_us,
             pinged_us: now_us,
             pings: 0,
@@ -106,7 +109,7 @@ impl Links {
     pub fn set_source(&mut self, id: Option<LinkId>, now_us: u64) {
         let place = (self.identity.me + 1) % self.peers.len();
         if self.link_to(place) != id {
-            self.peers[place].link = id.map(|id| Link::new(id, now_us));
+            self.peers[place].link = id.map(|id| Link { is_mate: true, ..Link::new(id, now_us) });
         }
     }
 
@@ -167,6 +170,12 @@ impl Links {
 
     pub fn is_linked(&self, peer: usize) -> bool {
         self.peers[peer].link.is_some()
+    }
+
+    /// Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
+    /// member would then replay the whole log, and not start from the checkpoint.
+    pub fn can_fetch_from(&self, peer: usize) -> bool {
+        self.peers[peer].link.as_ref().is_some_and(|link| link.is_mate || self.has_synced(peer))
     }
 
     pub fn peer_on(&self, link: LinkId) -> Option<usize> {

@@ -212,7 +212,10 @@ impl CatchUp {
     fn find_source(&mut self, links: &Links) -> bool {
         let members = self.identity.members();
         let mut candidates = (self.source..self.source + members).map(|member| member % members);
-        candidates.find(|&peer| links.is_linked(peer)).inspect(|&peer| self.source = peer).is_some()
+        candidates
+            .find(|&peer| links.can_fetch_from(peer))
+            .inspect(|&peer| self.source = peer)
+            .is_some()
     }
 
     fn try_next_source(&mut self, out: &mut Outbox) {
