@@ -8,7 +8,7 @@ at the node that took it to end the wait.
 | Seen | Cause |
 |---|---|
 | Seeds 1000062610 and 1000166154: a close took 13 s at a group of two | The 5 s wait for a leader began anew with each leader, and none of them could commit. |
-| Seeds 1000083356 and 1000121833: a ticket was never answered | The node had been replaced. Only the lower name dials, so nobody told it, and it sent the transfer to its own member for ever. |
+| Seeds 1000083356 and 1000121833: a ticket was never answered | The node had been replaced. Only the lower name dialled (now the other does too, after 2 s), so nobody told it, and it sent the transfer to its own member for ever. |
 | A node that did know of its retirement said `refused`, `not_here_yet` | That outcome means "no effect", and the transfer could have been saved. The simulator had been taught to allow it. |
 | A follower that was cut from its leader said nothing | The simulator's 3 s limit had been lifted for any group that was not calm. |
 | With three full disks, no node ever said `settled` | Settling waited for the log to catch up, which a failed log never does. |
