@@ -95,3 +95,23 @@ async fn a_limited_tokens_cursors_count_only_its_own_payments() {
     let guess = page(&customer, &format!("{snapshot}.999"), None).await;
     assert_eq!(guess.unwrap_err().code(), Some(ErrorCode::BadRequest));
 }
+
+#[tokio::test]
+async fn history_that_is_gone_does_not_show_whether_a_strangers_entry_is_spent() {
+    let mut spec = spec(2);
+    spec.terms.checkpoint_transfers = 1;
+    let net = Net::funded(spec).await;
+    let (key, stranger) = (SecretKey::from_seed([9; 32]), SecretKey::from_seed([8; 32]));
+    let own = Address::owner_only(key.public());
+    let wage = Output::new(50, Address::owner_only(stranger.public()));
+    let wage = net.prepare(member(0), wage).await.unwrap();
+    net.save(member(0), &wage).await.unwrap();
+    lose_history(&net).await;
+    let customer = add_token(&net, &format!("scope = 'pay'\naccounts = ['{own}']")).await;
+    for input in [wage.body.inputs[0], EntryId::of_output(wage.id(), 0), EntryId([1; 32])] {
+        let probe = Body::new(vec![input], vec![Output::new(50, own)]).sign([&key]);
+        let answer = customer.submit(&encode(&probe), Duration::from_secs(60)).await;
+        assert_eq!(answer.unwrap(), Answer::Forgotten);
+        assert_eq!(customer.lookup(probe.id()).await.unwrap(), Answer::Forgotten);
+    }
+}
