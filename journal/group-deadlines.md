@@ -26,7 +26,8 @@ at the node that took it to end the wait.
 
 At first, a group that was so overloaded that waits passed 2.5 s said `unknown`, and each resend added to the load. Now the deadline is put
 off while the leader that got the transfer has answered any other in the last 1.5 s. That needs no acknowledgement: calls and answers keep
-their order on one link, and after a cut one way the answers soon dry up.
+their order on one link, and after a cut one way the answers soon dry up. It must have gone to that leader at once: in seed 1000005776
+one had first waited 2.1 s for a leader, who then took its own 2.5 s.
 
 A close gets the same 2.5 s, counted from the request. A leader then steps down, as a follower's close needs only its own disk.
 

@@ -39,7 +39,7 @@ voting thread gives the beats a leave that runs out after 2 s.
 |---|---|---|
 | A second TCP connection on the group port | UDP | No new port to open, and the same handshake and relays. |
 | A plain thread that wakes only for its ticks, and counts them | A task that wakes for each beat, and measures time | A node that was itself held up judges nobody. The price is up to 50 ms more to notice a silence. |
-| The voting thread hears only of changes | An event for each beat | It now pings twice a second, where it did twenty times. |
+| The voting thread hears only of changes | An event for each beat | It now pings once a second, where it did twenty times. |
 | Followers echo | Only pings | A leader that is heard but deaf would stay for 2 s. |
 | Replication is stuck when no follower answers on the entries' link | When nothing commits for 2 s | With three slow disks every leader would be deposed before its first signature. |
 

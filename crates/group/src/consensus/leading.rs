@@ -10,7 +10,7 @@ use crate::pulse::BEAT_US;
 /// A follower that has not taken over by then is given up on.
 const HAND_OVER_US: u64 = 500_000;
 /// Pings share the link with entries, so their answers show that replication is not stuck.
-const PING_US: u64 = 500_000;
+const PING_US: u64 = 1_000_000;
 /// How long a leader goes on when no follower echoes its beats, or says anything else.
 const LONELY_US: u64 = 400_000;
 
