@@ -39,8 +39,8 @@ A dead machine may take days to replace, and a restart of a second one then stop
 | Formed without waiting for both syncs; ended without; one answer at any step; the third still counted | The model finds a counter-example to each. |
 | One answer if either log shows a pair | A counter-example, which needs two starts. |
 
-The model has every step, any old disk, and entries that a later leader replaced. It takes about a million states for two terms and one start,
-and 10,048,849 for two starts. Only the small one runs by default.
+The model has every step, any old disk, and entries that a later leader replaced. It takes 735,716 states for two terms and one start,
+10,048,849 for two starts, and 14,392,498 for three terms. Only the small one runs by default.
 
 - **A node still follows the third, if that leads in a later term.** Otherwise a leader that was cut off just as it began a pair would never rejoin.
 - **Both must have lost the third.** With one bad link, a pair would only take away the third's power to stand in.
