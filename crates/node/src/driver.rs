@@ -238,7 +238,10 @@ impl Driver {
     /// Each peer gets one write.
     fn poll(&mut self) {
         loop {
-            self.core.poll(clock::now()).into_iter().for_each(|it| self.apply_in_group(it));
+            let now = clock::now();
+            if self.core.is_poll_due(now) {
+                self.core.poll(now).into_iter().for_each(|it| self.apply_in_group(it));
+            }
             if !self.records.is_empty() {
                 self.outlets.log.append(std::mem::take(&mut self.records));
             }

@@ -334,6 +334,12 @@ impl Lanes {
         chunks.into_iter().filter_map(offence).collect()
     }
 
+    /// Whether so many more `transfers` would still be too few for a batch of checks.
+    pub fn can_wait_for_batch(&self, transfers: usize) -> bool {
+        let waiting = self.parts.chunks.unchecked_transfers() + transfers;
+        waiting < self.round_size.share(BATCHES_PER_ROUND)
+    }
+
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
         let waiting = self.parts.chunks.unchecked_transfers();

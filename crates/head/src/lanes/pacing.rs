@@ -109,6 +109,11 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
+    /// Whether a peer's seal can bring this member's next one forward by much.
+    pub fn looks_ahead(&self) -> bool {
+        self.longest_round_trip_us() >= self.tick_us()
+    }
+
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
