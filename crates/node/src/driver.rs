@@ -67,6 +67,7 @@ pub struct Driver {
     links: BTreeMap<LinkId, Link>,
     records: Vec<Record>,
     quick_jobs: Vec<Job>,
+    has_skipped: bool,
 }
 
 impl Driver {
@@ -87,6 +88,7 @@ impl Driver {
             links,
             records,
             quick_jobs,
+            has_skipped: false,
         })
     }
 
@@ -111,6 +113,10 @@ impl Driver {
             }
             if is_done(self) {
                 return Ok(());
+            }
+            let nap_us: u64 = headwater_format::knob!("nap", 0);
+            if nap_us > 0 && self.has_skipped {
+                std::thread::sleep(std::time::Duration::from_micros(nap_us));
             }
             self.wait().await?;
         }
@@ -239,7 +245,8 @@ impl Driver {
     fn poll(&mut self) {
         loop {
             let now = clock::now();
-            if self.core.is_poll_due(now) {
+            self.has_skipped = !self.core.is_poll_due(now);
+            if !self.has_skipped {
                 self.core.poll(now).into_iter().for_each(|it| self.apply_in_group(it));
             }
             if !self.records.is_empty() {

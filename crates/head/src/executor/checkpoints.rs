@@ -74,6 +74,9 @@ impl CheckpointWriter {
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
+        if headwater_format::knob!("checkpoints", 1) == 0 {
+            return;
+        }
         let writing = self.writing.as_mut().filter(|it| it.taken < pieces && !self.is_job_running);
         let Some(Writing { taken, first_age, .. }) = writing else { return };
         // It keeps the log from being cut, or the next checkpoint from falling due.

@@ -18,6 +18,7 @@ impl Member {
         // An idle member has the time, and checks each vote as it comes.
         let is_busy = self.life.may_vote() && !lanes.round_size().is_tiny();
         is_busy
+            && headwater_format::knob!("quiet", 1) == 1
             && match message {
                 Message::Chunk(chunk) => lanes.can_wait_for_batch(chunk.count()),
                 Message::Seal { seal: Seal { round, .. }, .. } => {
