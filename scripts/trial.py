@@ -172,7 +172,6 @@ def main() -> None:
                     threading.Thread(target=flood, args=junk, daemon=True).start()
                 time.sleep(LEAD_S + RAMP_S)
                 start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
-                Path("/tmp/trial-began").touch()
                 machine = observe(members, args.seconds - 2)
                 if args.perf:
                     record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]

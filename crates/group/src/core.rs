@@ -26,11 +26,6 @@ impl Core {
         }
     }
 
-    /// Whether the events since the last poll, or the time, call for another.
-    pub fn is_poll_due(&self, now: Now) -> bool {
-        matches!(self, Self::Grouped(_)) || self.wake_at_us() <= now.mono_us
-    }
-
     pub fn wake_at_us(&self) -> u64 {
         match self {
             Self::Lone(member) => member.wake_at_us(),

@@ -72,7 +72,6 @@ mod following;
 mod grouped;
 #[cfg(test)]
 mod mixed_seals;
-mod quiet;
 mod stages;
 #[cfg(test)]
 mod tests;
@@ -123,9 +122,6 @@ impl Member {
 
     pub fn handle(&mut self, now: Now, event: Event) {
         self.out.set_now(now);
-        let is_quiet = matches!(&event, Event::Message { link, message }
-            if self.links.peer_on(*link).is_some_and(|peer| self.is_quiet(peer, message)));
-        self.out.wake_by(now.mono_us + if is_quiet { quiet::QUIET_US } else { 0 });
         match event {
             Event::LinkUp { link, peer, incarnation } => self.on_link_up(link, peer, incarnation),
             Event::LinkDown { link } => {
@@ -190,7 +186,7 @@ impl Member {
         self.out.take_effects()
     }
 
-    /// When to poll next. Most events bring that forward to their own time.
+    /// When to poll again if no event comes first.
     pub fn wake_at_us(&self) -> u64 {
         self.out.wake_at_us()
     }

@@ -65,9 +65,8 @@ impl Outbox {
         self.now.mono_us
     }
 
-    /// Effects leave only with a poll.
     pub fn wake_at_us(&self) -> u64 {
-        if self.effects.is_empty() { self.wake_at_us } else { self.now_us() }
+        self.wake_at_us
     }
 
     pub fn wake_by(&mut self, at_us: u64) {

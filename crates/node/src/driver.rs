@@ -67,7 +67,6 @@ pub struct Driver {
     links: BTreeMap<LinkId, Link>,
     records: Vec<Record>,
     quick_jobs: Vec<Job>,
-    has_skipped: bool,
 }
 
 impl Driver {
@@ -88,7 +87,6 @@ impl Driver {
             links,
             records,
             quick_jobs,
-            has_skipped: false,
         })
     }
 
@@ -113,10 +111,6 @@ impl Driver {
             }
             if is_done(self) {
                 return Ok(());
-            }
-            let nap_us: u64 = headwater_format::knob!("nap", 0);
-            if nap_us > 0 && self.has_skipped {
-                std::thread::sleep(std::time::Duration::from_micros(nap_us));
             }
             self.wait().await?;
         }
@@ -244,11 +238,7 @@ impl Driver {
     /// Each peer gets one write.
     fn poll(&mut self) {
         loop {
-            let now = clock::now();
-            self.has_skipped = !self.core.is_poll_due(now);
-            if !self.has_skipped {
-                self.core.poll(now).into_iter().for_each(|it| self.apply_in_group(it));
-            }
+            self.core.poll(clock::now()).into_iter().for_each(|it| self.apply_in_group(it));
             if !self.records.is_empty() {
                 self.outlets.log.append(std::mem::take(&mut self.records));
             }

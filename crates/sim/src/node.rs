@@ -371,8 +371,7 @@ impl World {
         let now = self.nodes[node].clock(self.agenda.now_us());
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         process.will_poll = false;
-        let is_due = process.core.is_poll_due(now);
-        let effects = if is_due { process.core.poll(now) } else { Vec::new() };
+        let effects = process.core.poll(now);
         let at_us = process.core.wake_at_us().max(now.mono_us + 1);
         if at_us < process.wake_at_us {
             process.wake_at_us = at_us;

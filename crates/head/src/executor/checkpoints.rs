@@ -16,11 +16,7 @@ const WRITE_GAP_US: u64 = 15_000;
 /// The share of the work between two checkpoints in which one is written. A restart may have to
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;
-/// While rounds leave no time for that, it takes this share. Hurrying would slow them by a third.
-const BUSY_WRITING_SHARE: f64 = 0.9;
 const MAX_PIECES_PER_JOB: usize = 32;
-/// Each of these may have to wait for a round, and a late job must not.
-const GENTLE_PIECES_PER_JOB: usize = 4;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
@@ -78,21 +74,13 @@ impl CheckpointWriter {
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        if headwater_format::knob!("checkpoints", 1) == 0 {
-            return;
-        }
         let writing = self.writing.as_mut().filter(|it| it.taken < pieces && !self.is_job_running);
         let Some(Writing { taken, first_age, .. }) = writing else { return };
         // It keeps the log from being cut, or the next checkpoint from falling due.
         let is_in_the_way = is_log_over_limit || age >= 1.0;
-        let owed_by = |share: f64| match is_in_the_way {
-            true => usize::MAX,
-            false => (((age - *first_age) / share * pieces as f64) as usize).saturating_sub(*taken),
-        };
-        let late = owed_by(BUSY_WRITING_SHARE);
-        let is_pressing = late >= MAX_PIECES_PER_JOB / 4;
-        let owed =
-            if is_pressing { late } else { owed_by(WRITING_SHARE).min(GENTLE_PIECES_PER_JOB) };
+        let due = ((age - *first_age) / WRITING_SHARE * pieces as f64) as usize;
+        let owed = if is_in_the_way { usize::MAX } else { due.saturating_sub(*taken) };
+        let is_pressing = owed >= MAX_PIECES_PER_JOB;
         if !(is_pressing || turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out)) {
             return;
         }

@@ -196,9 +196,7 @@ impl IntakeStage {
             round_size: lanes.round_size(),
         };
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
-        match self.waiting.transfers < headwater_format::knob!("intake", self.inline_transfers)
-            && !may_wait
-        {
+        match self.waiting.transfers < self.inline_transfers && !may_wait {
             true => self.on_turn_taken(turn.take(), lanes, out),
             false => out.run(Task::Intake(Box::new(turn))),
         }

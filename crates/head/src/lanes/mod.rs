@@ -222,7 +222,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
-        let batch = usize::max(self.round_size.share(STREAMS_PER_ROUND), headwater_format::knob!("stream", 0));
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
@@ -334,16 +334,10 @@ impl Lanes {
         chunks.into_iter().filter_map(offence).collect()
     }
 
-    /// Whether so many more `transfers` would still be too few for a batch of checks.
-    pub fn can_wait_for_batch(&self, transfers: usize) -> bool {
-        let waiting = self.parts.chunks.unchecked_transfers() + transfers;
-        waiting < self.round_size.share(headwater_format::knob!("shares", BATCHES_PER_ROUND))
-    }
-
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
         let waiting = self.parts.chunks.unchecked_transfers();
-        let usual = self.round_size.share(headwater_format::knob!("shares", BATCHES_PER_ROUND));
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
             self.parts.seals(executed + 1).is_some()
                 || self.lanes.iter().any(|it| it.is_reading_paused)
@@ -353,7 +347,7 @@ impl Lanes {
         }
         let unchecked = self.parts.chunks.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
-        let enough = usual.max(good_batch(waiting / usize::max(1, headwater_format::knob!("shares", BATCHES_PER_ROUND))));
+        let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light =
             self.round_size.is_light(waiting, unchecked.iter().map(|it| it.chunk.byte_len()).sum());
         let batch = waiting / ((waiting + enough / 2) / enough).max(1);

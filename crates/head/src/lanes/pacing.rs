@@ -93,12 +93,7 @@ impl Pacer {
         }
         // A round starts as the one before is held, so that the seal and the hold leave together.
         // Sooner, it would only queue for the same thread and disk.
-        let is_open = round
-            <= match headwater_format::knob!("window", 0) {
-                0 => at.durable.min(at.saved + 1) + 1,
-                1 => at.saved + 1,
-                _ => at.saved + 2,
-            } + in_flight;
+        let is_open = round <= at.durable.min(at.saved + 1) + 1 + in_flight;
         let is_steady = now_us < self.steady_until_us;
         if !is_open || (demand == Demand::Nothing && !is_steady) {
             return None;
@@ -114,18 +109,12 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
-    /// Whether a peer's seal can bring this member's next one forward by much.
-    pub fn looks_ahead(&self) -> bool {
-        self.longest_round_trip_us() >= self.tick_us()
-    }
-
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
-        let least_us = if is_distant { headwater_format::knob!("far", DISTANT_TICK_US) } else { 0 };
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
-        u64::max(headwater_format::knob!("tick", self.base_tick_us), least_us)
-            .max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
+        self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }
 
     /// Seals, signatures and holds each cross the slowest link once.

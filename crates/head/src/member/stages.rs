@@ -166,10 +166,7 @@ impl Member {
             self.close(CloseReason::Rival);
         }
         let may_sign = self.life.may_vote() && self.duties.has_reserve();
-        if may_sign
-            && self.votes.sign(&self.links, &mut self.out)
-            && headwater_format::knob!("ride", 1) == 1
-        {
+        if may_sign && self.votes.sign(&self.links, &mut self.out) {
             // They share the signature's write, and peers check them while its certificate syncs.
             self.lanes.stream(&self.links, &mut self.out);
         }

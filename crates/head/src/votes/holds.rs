@@ -77,10 +77,6 @@ impl Holds {
         self.unsaved_since_us.front().map(|(_, since_us)| *since_us)
     }
 
-    pub fn has_unsaved_hold(&self, peer: usize) -> bool {
-        self.members[peer].newest.is_some_and(|hold| hold.number > self.saved)
-    }
-
     /// Whether `peer` has held none of this member's headers above the saved snapshot.
     pub(super) fn is_owed_by(&self, peer: usize, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
         let MemberHolds { newest, checked, .. } = self.members[peer];

@@ -70,9 +70,9 @@ fn with_time_to_spare_each_turn_writes_one_piece() {
 
 #[test]
 fn writing_keeps_up_with_any_traffic() {
-    for (work_per_step, ages) in [(30, 0.3..0.6), (300, 0.9..1.05), (3_000, 0.9..1.05)] {
+    for work_per_step in [30, 300, 3_000] {
         let (_, _, age) = write_checkpoint(work_per_step, false);
-        assert!(ages.contains(&age), "{age} at {work_per_step}");
+        assert!((0.3..0.6).contains(&age), "{age} at {work_per_step}");
     }
 }
 
