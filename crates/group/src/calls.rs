@@ -177,13 +177,13 @@ impl Calls {
         out: &mut Outbox,
     ) -> Option<(Route, Vec<Calling>)> {
         self.fail_overdue_barriers(out);
-        self.answer_overdue_transfers(out);
         let route = self.choose_route(leader, out);
         if std::mem::replace(&mut self.route, route) != route {
             self.unsent = self.open.keys().copied().collect();
             (self.retries, self.retry_gap_us) = (Vec::new(), FIRST_RETRY_US);
             (self.answered_us, self.last_inherited) = (None, self.unsent.last().copied());
         }
+        self.answer_overdue_transfers(out);
         if !self.retries.is_empty() && out.is_due(self.retry_at_us) {
             self.unsent.append(&mut self.retries);
             self.unsent.sort_unstable();
@@ -215,7 +215,7 @@ impl Calls {
 
     /// This node's member has dropped its calls, and the route may be the same as before.
     pub fn on_role_changed(&mut self) {
-        self.route = None;
+        (self.route, self.answered_us) = (None, None);
     }
 
     /// No leader will have anything more to tell this node.

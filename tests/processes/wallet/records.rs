@@ -52,7 +52,10 @@ async fn a_change_of_key_skips_no_post_but_what_reaches_the_old_address_after_it
     pay(new, "late").await;
     std::fs::remove_file(at.join("desk.key")).unwrap();
     write_key(&at.join("desk.key"), &key).unwrap();
-    firm.crash().await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"]["former"] = json!([old]);
+    let config = toml::to_string(&config).unwrap();
+    firm.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
 
     let has_last = || async {
         ensure!(posts.borrow().contains(&"late".into()));

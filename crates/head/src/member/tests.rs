@@ -80,6 +80,7 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
 fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     let (mut member, _) = far_behind();
     let (mut link, mut asked_us, mut records) = (LINK, 0, 0);
+    member.handle(at(0), Event::Message { link, message: Message::Synced });
     for now_us in (0..600 * SECOND_US).step_by(100_000) {
         for effect in member.poll(at(now_us)) {
             match effect {

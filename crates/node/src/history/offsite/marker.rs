@@ -46,10 +46,15 @@ impl Offsite {
 
     /// Whether a store with no marker shows that it is this member's, or is the first that it meets.
     async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
-        let listed: BTreeSet<_> = self.bucket.list().await?.iter().map(|it| it.part).collect();
         let stored = self.archive.stored_parts().into_iter();
+        let gone: Vec<_> = stored.filter(|(_, has_left)| *has_left).collect();
+        // Some stores make the bucket at the first write, and cannot list it before.
+        if !knows_another && gone.is_empty() {
+            return Ok(true);
+        }
+        let listed: BTreeSet<_> = self.bucket.list().await?.iter().map(|it| it.part).collect();
         let (there, missing): (Vec<_>, Vec<_>) =
-            stored.filter(|(_, has_left)| *has_left).partition(|(part, _)| listed.contains(part));
+            gone.into_iter().partition(|(part, _)| listed.contains(part));
         Ok(match knows_another {
             true => missing.is_empty() && !listed.is_empty(),
             // A folder from before there were markers may rely on a store all the same.
