@@ -59,7 +59,7 @@ impl Metrics {
         let counter =
             |outcome: Outcome| answers.get_or_create_owned(&[("outcome", outcome.name())]);
         let empty = hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("at most 5 digits");
-        let bounds = exponential_buckets(FIRST_BUCKET_S, 2.0, BUCKETS).chain([f64::MAX]);
+        let bounds = exponential_buckets(FIRST_BUCKET_S, 2.0, BUCKETS).chain([f64::INFINITY]);
         Self {
             by_outcome: Outcome::ALL.map(counter),
             answers,
