@@ -36,3 +36,20 @@ Our own runs. The parts take 215 of the 250 bytes, so fjall's index alone would 
 need ten cores. Runs also go through the `Disk` trait, so the simulator and the crash tests cover them.
 
 They have no filters, so a miss reads a page or two of every run. That keeps memory flat, and is why there must be few runs.
+
+## The store by itself, in release 0.5
+
+`cargo bench -p headwater-store --bench history` writes [history](../docs/storage.md) with the main job's kind of traffic: 16 members, and
+50 transfers a round. A fresh process then asks each question 2,000 times, or 200 from a cold cache.
+It ran on virtual machines with 8 AMD EPYC cores, built without link-time optimisation. **The 100 million were in memory**, as no disk at hand was large enough.
+
+| Transfers, and where | 1 million, memory | 100 million, memory | 1 million, cold disk | 40 million, cold disk | Goal |
+|---|---|---|---|---|---|
+| Bytes a transfer, with the index | 241, 241, 240 | 239 | 241 | 239 | 250 |
+| Look-up that hits: p99, ms | 0.45, 0.44, 0.41 | 0.52 | 1.7, 2.0, 2.5 | 3.7 | 10, and twice that at 1 million |
+| One that misses | 0.39, 0.38, 0.25 | 0.42 | 2.4, 3.1, 3.3 | 8.8 | The same; missed on a cold disk |
+| A receipt | 2.7, 2.2 | 2.9 | 5.5, 4.9, 6.1 | 8.4 | The same |
+| Opening the store, ms | 33, 38, 36 | 89 | | | 1,000 more |
+| The reader's peak memory, MiB | 35 | 35 | 35 | 35 | 64 more |
+
+The 100 million were logged at 500,000/s, and history was never more than 1.5 s behind. Real members wrote 228 bytes a transfer in a head of four.
