@@ -21,7 +21,7 @@ the transfers, whose files could not be checked by a peer or uploaded one at a t
 | Holds | A certificate 64 snapshots later proves as much. |
 
 Blocks of 128 KiB at zstd's level 1 met the goal at the first try, so no other size or level was measured.
-[The figures](../docs/performance.md#history) are in the manual.
+[The figures](history-index.md#the-store-by-itself-in-release-05) are with the index.
 
 ## Wrong guesses, and what tests found
 
@@ -43,7 +43,7 @@ an answer, but cannot change one while an honest peer has the part.
 
 ## What it costs the main job
 
-[The goal of 15% is missed](../docs/performance.md#history). An old commit was the first control, but it differs in much else. So the
+[The goal of 15% is missed](#what-history-cost-the-main-job-in-release-05). An old commit was the first control, but it differs in much else. So the
 control is now the same build, patched to return at the top of `run` in `crates/node/src/history/mod.rs`, under `history_trial.py --calm`.
 
 - **Filling in was the suspect, and is not the cause.** On an overloaded machine, a head once stayed slow for as long as a member filled in.
@@ -103,3 +103,17 @@ with the threads that write history left out. Its runs differ threefold, so the 
 | While a member fills it in, 6 to 12 s after losing its disk | 15.5, 19.4, 11.6, 27.6, 12.5, 17.6, 19.2, 16.4 | 17.0 | 6% |
 
 That member had its 800,000 or so transfers back 12 to 15 s after the loss. No run broke the audit.
+
+## What history cost the main job in release 0.5
+
+| The main job | p99, ms |
+|---|---|
+| Without history, for 20 s | 33.1, 33.2 |
+| While it is written | 40.9 |
+| And uploaded to a folder on the same disk | 62.9 |
+| While clients read it without pause, 198 times a second | 162 |
+| While a member that lost its disk fills it in, which ended 18 s after the loss. This includes the stall's backlog. | 1,027 |
+
+Since then, history copies transfers as bytes from rounds that are still in memory, where it decoded each only to encode it again. Blocks of heavy traffic are
+packed from the known places of their keys, as zstd spent most of its time searching signatures for repeats. Readers and filling in rest in proportion to
+their cost. At about 230,000 transfers a second, history's threads took 0.8 cores before and 0.3 to 0.6 after, on different machines. The table above was not measured again.
