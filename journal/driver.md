@@ -61,3 +61,13 @@ fetching snapshots after a run that has no faults.
 - At four times what the head could save, first sends were 24 s late. We blamed its preferring writes to reads, and now it
   reads first. That is the safer order, but it was not the cause: three runs in turn saved 143,000, 219,000 and 231,000/s
   before, and 178,000, 243,000 and 213,000 after. That lateness also counts holds for an unsaved input.
+
+## How hosts work together
+
+Hosts take no commands from each other. Each derives the same keys, tokens and TLS certificate from the secret and the
+file, records its progress as entries on the ledger, and reads the start time there. Clock differences shift faults,
+never waits: the host that sends a transfer also times it. A head is audited on one host, and findings are a few hundred KiB.
+
+With `--spread clients` every host plans all the traffic, and signs and sends its own part. Through the first host they tell each other every
+25 ms which transfers are saved, and at the end hand it all that their clients heard. With `--spread heads`, heads are balanced by size and rate.
+One that weighs several hosts' shares is dealt out over that many, from host 1 up, with its clients on the last.

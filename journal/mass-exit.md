@@ -159,3 +159,9 @@ The run at full size, 2 million entries a head on 122 machines, was made at `f09
 
 All ten were run again at `1a0703e`, with lasting history and more member hosts, and passed at the first try. The busy head's
 `unknown` answers were gone, and `lone-survivors` took W + 4. Those are the figures in the docs.
+
+## Details of the runs in the manual
+
+Heads had 1,000 entries: 2,000 in `mass-close`, 6,000 in `pages`, and 2 million in the busy head. The latest block was 1.4 s late, in `cooperative`.
+The ledger had at most about 10,100 connections, in `pages`, whose first 9 blocks of pages were full. The hosts were too few to measure waits: p99 was up to 2.2 s,
+and 0.1 to 0.3 s by phase in `busy-neighbour`, which ran with `--member-history-mib 512`.

@@ -97,3 +97,26 @@ That comes from the third: a block waits for the disputes that came before it, e
 
 Ranking disputes by fee or by a key's wealth was considered, and not built. A false dispute pays nothing, and wealth
 moves to a new key for one fee. Whoever can take all 30,000 connections still shuts everyone out, as on any server.
+
+## The queue's rules
+
+| Rule | The loser is told |
+|---|---|
+| Inputs must be on the chain, so a transaction cannot spend a queued one's change. | `Invalid(InputMissing)` |
+| A transaction must outbid the sum of those with which it shares an input. | `Outbid` |
+| A head has one place for a dispute. It goes to the higher number, and then to the higher fee. | `DisputeQueued` |
+| Only a better dispute of the same head may take a queued dispute's inputs. | `InputInDispute` |
+| A full queue evicts its lowest bid for a higher one. | `QueueFull` |
+
+- Any number of payers may offer the same `Open`, `Sync`, `Recover` or `Fanout`. Each takes room in the queue, and they run in order of fee.
+  So a `Sync` yields only to dearer ones that have done all of its work, and a head's headers land in rising order. It passes over
+  deposits that an earlier one in its block has absorbed, or has left no room for.
+- One that has nothing left to do is dropped, and pays nothing. But if the queue has turned a bid away since the last block, it is
+  included with `is_void` and pays its fee, so that copies cannot fill the queue for free.
+- Disputes run last in their block. If an earlier transaction voids one, its room goes to the next bid.
+- A dispute that outbids other transactions for its inputs suspends them. They bid again as soon as it is displaced
+  or void.
+- Offering the same transaction again keeps its place.
+
+A dispute never gets 429. It first shows one true signature, of the key that spends its first input. Each such key has
+one turn at a time at the full check, which goes on if the sender hangs up. A block waits for the disputes that came before it was due.

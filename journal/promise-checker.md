@@ -35,3 +35,16 @@ Each was a wait that never ended, or a missing answer. No run showed a wrong pay
 - On separate machines it reported 17,317 dropped transfers. A destroyed host closes no connection, so the harness took
   those for live. All had been sent to the 13 destroyed hosts, the first in the second of their destruction, and none to the two survivors.
   A connection now counts as live only if its node answers `/healthz`. That run was not repeated.
+
+## Runs on separate machines
+
+[On separate machines](../checker/README.md#on-separate-machines), five groups on 15 hosts took 107 faults in 10 minutes, at about 1,000
+transfers a second: 36 power losses (12 of a whole group, 2 of all hosts), 25 partitions, 16 deleted data folders, 11 pauses, 9 slow
+disks, 4 lossy links, 3 SIGTERMs and 3 destroyed hosts. Then 13 hosts were destroyed, and one group exited on its last two nodes. All
+731,174 saved transfers and every payout were right. The only transfers left unanswered were sent to those 13 hosts as or after they were destroyed.
+
+`workloads/random-faults.toml` puts 16 members through 54 faults that the driver makes, and ends in a lone exit. For
+real ones, keep only its `vanish` and `close`, run it [across machines](../docs/bench.md#across-machines), and break the hosts
+from outside. Such a run had 52: power losses that dropped unsynced writes, deleted data, partitions in one or both
+directions, pauses, lost and reordered packets, and slow disks. It saved every transfer at 2,000/s and broke no audit
+rule, and the last member was paid 2 blocks after the window. The file as it is gave the same on those machines.

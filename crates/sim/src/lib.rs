@@ -1,7 +1,7 @@
 //! A deterministic simulator: the real member, store, guard and ledger on virtual time.
 //!
 //! [`simulate`] draws a world and its faults from one seed, and checks the six promises at every
-//! step. A [`World`] can also be scripted. `docs/testing.md` says what is simulated.
+//! step. A [`World`] can also be scripted. `README.md` says what is simulated.
 
 /// Prints one step of a traced run.
 macro_rules! trace {

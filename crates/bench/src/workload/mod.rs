@@ -1,4 +1,4 @@
-//! The workload file. `docs/bench.md` describes every field.
+//! The workload file. `workloads/README.md` describes every field.
 
 mod check;
 
