@@ -70,3 +70,9 @@ the thread and still add 15 ms, which points to the disk. A larger `WRITING_SHAR
 
 In a third run each member was killed once. The head was saving again after 17.1, 4.0, 7.4 and 8.2 s, against 29 before and
 an aim of 8. The first was the busiest member. I do not know why it took twice as long.
+
+## The pace of writing
+
+A member writes a piece every 15 ms, or as many more as it takes to finish within a third of the work between two
+checkpoints. If its log is over its limit, or the next checkpoint would be due, it writes as fast as its disk goes. The
+log grows past its limit meanwhile, and no transfer is refused for that.

@@ -98,3 +98,22 @@ The watchtower's write is on the path of every hold. Three runs of 2,000 certifi
 | New file, rename, sync the folder | 0.83 to 0.92 | 1.1 to 1.6 |
 | **Overwrite one of two slots, `fdatasync`** | 0.13 to 0.18 | 0.24 to 0.34 |
 | The whole request over loopback, with slots and the signature check | 0.98 to 1.15 | 1.5 to 1.7 |
+
+## Who sends what, and for how much
+
+| Work | Who | Bid |
+|---|---|---|
+| `Close`, `Contest`, `Settle` | every member and watchtower at once | the dispute fee |
+| `Open` | every member at once | routine |
+| `Sync`: absorb deposits, pay withdrawals | one member; 4 after a block that had room, then all | routine |
+| `Sync`: replace a lower header that is not on the member's chain | every member and watchtower that sees it | routine |
+| `Recover` a deposit that expired, or whose head closed | likewise | routine for a member's; the least fee for others' |
+| `Fanout` | each member its share, then any unpaid page; 1 to 48 in flight | the least fee |
+
+A routine bid is the least fee for two blocks. After that it outbids the crowd, up to a limit that grows
+eightfold with each block. In the last 10 blocks before a deposit's deadline every member bids, up to
+just below the dispute fee.
+
+A certificate that the member had before the close, or has from its own disk, group or watchtower, is contested with at once. Those that others first
+show afterwards get one contest, at mid-window. The fee for `Settle` is kept back from everything else. The one exception is a first contest with the member's own
+certificate: fuel can be added later, but a stale close that wins is final.

@@ -38,3 +38,28 @@ limit either way. Passing on should matter most on a thinner link, which we did 
 
 One run of `short-faults.toml` with passing on forced, on a badly overloaded machine, ended with 18,012 transfers unsaved, and failed the audit for rival
 pairs with no winner. Two later such runs passed the audit. We suspect the overload, and did not prove it.
+
+## The rules as built
+
+| Route | When | What is sent |
+|---|---|---|
+| Inline | Up to 32 KiB at once | The chunks, to every peer, in order with the seal |
+| Direct | More than that | An *announcement* of each chunk's hash and size, and the bytes in *slices* of about 32 KiB, both to every peer |
+| Relayed | The lane would take over 100 MB/s of upload, the head has 4 members or more, and some lane has 1.5 times the mean | The announcement to every peer, and each slice to one *relay*, who forwards it to the others. Peers take turns |
+
+With 16 members, a lane is relayed from about 20,000 transfers/s. Each member then uploads about one copy of all relayed lanes.
+
+Slices need no order with any other message, and a seal may arrive before its chunks. A relay forwards at once and unchecked, so
+nobody trusts it, and nothing that it forwards is held against it.
+
+| If | Then |
+|---|---|
+| Bytes come before their announcement | They are kept unchecked for a second or two, up to 2 MiB from each sender. |
+| A relay's bytes are not the announced ones | No signature in them is checked, and the author is asked for the chunk. False bytes from the author cost it its link. |
+| A chunk is 90 ms late, or 360 ms while its relay delivers others; longer on slow links | The author is asked. It owes the chunk until the round is certified, and without it owes the `seal`. |
+| An author is asked for a chunk | It passes over that relay for 10 s. At most a quarter of the members are passed over at once. |
+| An author's link ends | Its announcements are void, and so are its seals from the first that lacks a chunk. Only whole parts are handed back. |
+| An author has more passed on than it puts in rounds | A relay stops at that author's share of 96 MiB. A new link renews none of it. |
+
+A member streams at most 6 MiB ahead of its seals, and drops the link of a peer that sends more. It checks at most
+8 MiB from one peer at a time, and meanwhile stops reading that peer's slices.

@@ -92,3 +92,19 @@ members, and each predicts its peers with its own. Telling each other would need
 
 On separate machines with a tunnel of about 2 ms, fewer rounds were better too: 19 / 30 with a tick of 6 ms, 23 / 36 with
 2 ms, and 27 / 43 with eight rounds open. We did not tune to that, as its cost for each packet is unlike a real network's.
+
+## The rules as built
+
+A member with something to say seals at once if a tick (2 ms) has passed since its last seal. The
+others seal when they see that seal. Under steady traffic they no longer wait to see it: each works
+out from arrival times and round trips when the earliest member will tick, and seals then too. Saving
+then takes three one-way delays instead of four. Wall clocks play no part in this.
+
+A member starts a round only once the certificate of the one before is on its disk, so its seal and its
+hold leave together. When processors or disks are slow, rounds therefore grow instead of queueing.
+
+| Exception | Then |
+|---|---|
+| Links take time | As many more rounds may be open as there are ticks in 2.5 round trips of the slowest link. |
+| A peer is 15 ms or more away, there and back | The tick is 5 ms, and longer past 160 ms. |
+| A member has a quarter of a part waiting | It seals at once, with up to 8 more rounds unsaved. |

@@ -89,3 +89,22 @@ that is about to die hangs on its last words instead. So the queue is ours.
 
 The first test of a reset on a slow link passed with the fix taken out. A member with no work of its own waits 12 s or more for a sign of life,
 and only one that is stalled gives up after 4 s. The test now gives both members work, and stalls for good without the fix.
+
+## Credit as built
+
+A token pays for each transfer's checks in advance: 4 for a witness, 1 for an input, and 1 for each 512 bytes.
+
+| | Credit |
+|---|---|
+| At the start, and refilled at 6,000 a second | 25,000, or about 4,000 small transfers |
+| A transfer that is newly saved | Pays back one and a half times its cost, up to 600,000. What is earned fades over some 10 s. |
+| One answered `busy`, `stalled`, `catching_up`, `closing` or `head_settled` | Pays back its cost. |
+| A resend of one that was saved before | Pays back its cost, from a reserve of 600,000 that new saves refill. |
+| Any other | Pays nothing back, and lowers what is refilled by its cost, to 1,000 at the least. New saves raise that again. |
+
+So credit grows with each round trip while more than two in three transfers are saved, and a token whose transfers all fail gets
+about 1,000 small ones a second. With no credit its WebSockets are not read, and a POST that has waited 5 s is refused as `busy`.
+A token that stays short for 0.6 s while its transfers are being saved is refused what it cannot pay for at once.
+
+Signatures are checked apart from other tokens' if the transfer costs over 40, or if more than one in a hundred of the
+token's are bad, or if it has sent over 1,000 and none is saved yet. A bad one is then `bad_witness` at once, even if the same id was saved with good witnesses.
