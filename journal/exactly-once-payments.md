@@ -77,3 +77,17 @@ The test that kills the service nine times under retrying callers was expected t
 sends before it commits. With that fault put in, it passed three times out of three: a kill loses nothing that
 was written, synced or not, so the window is tiny. A test of the engine now fails the commit and requires
 that nothing leaves. It catches the fault.
+
+## The wallet's speed in release 0.5
+
+One account, three members and the callers on one 32-core machine that was busy with other work (load 40 to 55). The first two rows are from
+`cargo run --release -p headwater-wallet --example load`, and the rest are single timings. The build had no link-time optimisation.
+It was 0.5.0, which made one transfer for each payment and no splits.
+
+| | |
+|---|---|
+| 5,000 payments a second offered, on 512 connections | All saved, half within 12 to 17 ms; 70 MiB |
+| 20,000 offered, on 2,048 | 18,600 a second |
+| A batch or a CSV file of 10,000 | 0.7 s |
+| The journal, and its check at a start, for 425,000 ids | 120 MB, 0.75 s |
+| Filling an empty journal from history | 26,000 ids a second |
