@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, CheckpointRef, Hash, Round, encoded_len};
-use headwater_head::Target;
+use headwater_head::{GroupLog, Logged, Target};
 use headwater_mutants::mutant;
 use headwater_store::{Archive, Record, Summary};
 
@@ -36,8 +36,6 @@ pub(crate) struct Reach {
     /// The last round and its header's hash, if that is above `certified`.
     uncertified: Option<(u64, Hash)>,
 }
-
-pub(crate) type Logged = (Arc<Round>, Option<Arc<Certificate>>);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Admitted {
@@ -90,14 +88,6 @@ impl Content {
         }
     }
 
-    pub fn facts(&self) -> &Summary {
-        &self.facts
-    }
-
-    pub fn certified(&self) -> u64 {
-        self.certified
-    }
-
     pub fn newest_certificate(&self) -> Option<&Arc<Certificate>> {
         self.newest_certificate.as_ref()
     }
@@ -136,24 +126,6 @@ impl Content {
             certified: self.certified,
             uncertified: uncertified.map(|it| (it.number, it.hash())),
         }
-    }
-
-    /// The rounds in `numbers`. None if the first has left memory.
-    pub fn rounds(&self, numbers: std::ops::RangeInclusive<u64>) -> Option<Vec<Logged>> {
-        let skipped = usize::try_from(numbers.start().checked_sub(self.base + 1)?).ok()?;
-        let wanted = self.rounds.iter().skip(skipped);
-        Some(
-            wanted
-                .take_while(|(round, _)| numbers.contains(&round.header.number))
-                .cloned()
-                .collect(),
-        )
-    }
-
-    /// The first round from `number` on that has a certificate of its own.
-    pub fn next_certified(&self, number: u64) -> u64 {
-        let later = self.rounds.iter().skip(number.saturating_sub(self.base + 1) as usize);
-        later.filter_map(|(_, it)| Some(it.as_ref()?.number())).next().unwrap_or(self.certified)
     }
 
     /// Whether an image starts at or before the end of this log.
@@ -284,6 +256,32 @@ impl Content {
             self.bytes -= encoded_len(&round);
         }
         goes_back.then_some(Admitted::GoesBackTo(number))
+    }
+}
+
+impl GroupLog for Content {
+    fn facts(&self) -> &Summary {
+        &self.facts
+    }
+
+    fn certified(&self) -> u64 {
+        self.certified
+    }
+
+    fn rounds(&self, numbers: std::ops::RangeInclusive<u64>) -> Option<Vec<Logged>> {
+        let skipped = usize::try_from(numbers.start().checked_sub(self.base + 1)?).ok()?;
+        let wanted = self.rounds.iter().skip(skipped);
+        Some(
+            wanted
+                .take_while(|(round, _)| numbers.contains(&round.header.number))
+                .cloned()
+                .collect(),
+        )
+    }
+
+    fn next_certified(&self, number: u64) -> u64 {
+        let later = self.rounds.iter().skip(number.saturating_sub(self.base + 1) as usize);
+        later.filter_map(|(_, it)| Some(it.as_ref()?.number())).next().unwrap_or(self.certified)
     }
 }
 

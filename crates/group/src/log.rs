@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use headwater_format::encode;
+use headwater_head::GroupLog;
 use headwater_mutants::mutant;
 use headwater_store::Record;
 

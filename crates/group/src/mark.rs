@@ -2,6 +2,7 @@
 
 use borsh::BorshDeserialize;
 use headwater_format::{decode, encode};
+use headwater_head::GroupLog;
 use headwater_store::Record;
 
 use crate::consensus::Position;

@@ -53,7 +53,7 @@ pub use incarnation::Incarnation;
 pub use interface::*;
 pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};
-pub use member::Member;
+pub use member::{GroupLog, GroupNews, Logged, Member, Outlook};
 pub use message::*;
 pub use notice::*;
 pub use request::*;

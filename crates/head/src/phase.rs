@@ -28,19 +28,7 @@ pub(crate) enum Phase {
     Settled,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    Lone,
-    /// It has no links to peers, and so never gets past `CatchingUp`.
-    Follower,
-    Leader {
-        term: u64,
-        outranked_by: Option<u64>,
-    },
-}
-
 pub(crate) struct Lifecycle {
-    role: Role,
     phase: Phase,
     /// At most one of each kind, the oldest first.
     halts: Vec<Halt>,
@@ -52,32 +40,7 @@ impl Lifecycle {
             true => Phase::Closing { is_caught_up: false },
             false => Phase::Loading,
         };
-        Self { role: Role::Lone, phase, halts: Vec::new() }
-    }
-
-    pub fn set_role(&mut self, role: Role) {
-        self.role = role;
-    }
-
-    pub fn is_lone(&self) -> bool {
-        self.role == Role::Lone
-    }
-
-    pub fn is_follower(&self) -> bool {
-        self.role == Role::Follower
-    }
-
-    /// A peer remembers a leader of this member's in that term. Returns false at a lone node.
-    pub fn on_remembered(&mut self, remembered: u64) -> bool {
-        if let Role::Leader { term, outranked_by } = &mut self.role {
-            *outranked_by = (*outranked_by).max((remembered >= *term).then_some(remembered));
-        }
-        self.role != Role::Lone
-    }
-
-    pub fn take_outranking_term(&mut self) -> Option<u64> {
-        let Role::Leader { outranked_by, .. } = &mut self.role else { return None };
-        outranked_by.take()
+        Self { phase, halts: Vec::new() }
     }
 
     pub fn phase(&self) -> Phase {
@@ -140,7 +103,6 @@ impl Lifecycle {
 
     /// For a deposed leader whose decision its group never got.
     pub fn take_back_close(&mut self, is_loaded: bool) {
-        assert!(self.is_follower(), "only a change of role undoes a close");
         self.phase = if is_loaded { Phase::CatchingUp } else { Phase::Loading };
     }
 

@@ -25,14 +25,15 @@ pub(crate) struct Report<'a> {
     pub life: &'a Lifecycle,
     pub links: &'a Links,
     pub intake: &'a IntakeStage,
-    pub lanes: &'a Lanes,
     pub executor: &'a Executor,
     pub filling: &'a Filling,
     pub votes: &'a Votes,
     pub ledger: &'a LedgerView,
     pub duties: &'a Duties,
     pub countdown: &'a Countdown,
-    pub stalls: &'a Stalls,
+    /// A follower has neither.
+    pub lanes: Option<&'a Lanes>,
+    pub stalls: Option<&'a Stalls>,
     pub proposes_end: bool,
 }
 
@@ -40,7 +41,8 @@ impl Report<'_> {
     /// The oldest work that a round would end: a transfer with no outcome, a round that is sealed
     /// and not yet saved, or a final event not taken in.
     pub fn round_work_us(&self) -> Option<u64> {
-        let rounds = [self.lanes.open_since_us(), self.votes.holds().oldest_unsaved_us()];
+        let rounds =
+            [self.lanes.and_then(Lanes::open_since_us), self.votes.holds().oldest_unsaved_us()];
         let work =
             rounds.into_iter().chain([self.intake.oldest_us(), self.ledger.oldest_event_us()]);
         work.flatten().min()
@@ -48,10 +50,11 @@ impl Report<'_> {
 
     /// What `peer` can go on owing while rounds are saved, and since when it has.
     fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
-        let parts = (self.lanes, self.duties, self.executor);
-        let proposal = self.stalls.proposals.owed_by(peer, parts, self.out.now_us());
-        let tail = self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us));
-        let height = self.stalls.heights.owed_since_us(peer).map(|it| (Owed::FinalHeight, it));
+        let (lanes, stalls) = self.lanes.zip(self.stalls)?;
+        let parts = (lanes, self.duties, self.executor);
+        let proposal = stalls.proposals.owed_by(peer, parts, self.out.now_us());
+        let tail = lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us));
+        let height = stalls.heights.owed_since_us(peer).map(|it| (Owed::FinalHeight, it));
         [proposal, tail, height].into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
     }
 
@@ -81,7 +84,7 @@ impl Report<'_> {
     pub fn refusing(&self) -> Refusing {
         if self.life.is_closing() || self.executor.header().is_some_and(|header| header.last) {
             Refusing::All(Refusal::Closing)
-        } else if self.life.halted().is_some() || self.life.is_follower() {
+        } else if self.life.halted().is_some() || self.lanes.is_none() {
             Refusing::All(Refusal::Stalled)
         } else if !self.life.is_caught_up() {
             Refusing::WhenFull(Refusal::CatchingUp)
@@ -92,8 +95,8 @@ impl Report<'_> {
 
     /// What the oldest unsaved round lacks from `peer`.
     pub fn round_debt(&self, peer: usize) -> Option<Owed> {
-        let (votes, parts) = (self.votes, self.lanes.parts());
-        let next = self.executor.executed() + 1;
+        let (votes, lanes) = (self.votes, self.lanes?);
+        let (parts, next) = (lanes.parts(), self.executor.executed() + 1);
         let (what, is_owed) = if !self.life.is_caught_up() {
             (Owed::Greeting, !self.links.has_synced(peer))
         } else if votes.certificates().certified() > votes.holds().saved() {
@@ -103,7 +106,7 @@ impl Report<'_> {
         } else if parts.has_part(next, self.identity.me) {
             (Owed::Seal, parts.is_owed_by(next, peer))
         } else {
-            (Owed::FinalHeight, self.ledger.has_event_above(self.lanes.said_by(peer).final_height))
+            (Owed::FinalHeight, self.ledger.has_event_above(lanes.said_by(peer).final_height))
         };
         is_owed.then_some(what)
     }
@@ -123,9 +126,13 @@ impl Report<'_> {
         self.identity.peers().filter(|_| !self.life.is_settled()).filter_map(debt).collect()
     }
 
+    fn said_by(&self, peer: usize) -> Option<&Standing> {
+        self.stalls?.standings.of(peer, self.links)
+    }
+
     /// A peer's word can add to the members that are named, but never takes it off the list.
     pub fn waiting_for(&self) -> Vec<usize> {
-        let (debts, said) = (self.debts(), |peer| self.stalls.standings.of(peer, self.links));
+        let (debts, said) = (self.debts(), |peer| self.said_by(peer));
         let is_named = |peer: usize| {
             debts.iter().any(|debt| debt.member == peer)
                 || (debts.is_empty() && self.round_debt(peer).is_some())
@@ -148,16 +155,14 @@ impl Report<'_> {
 
     fn peer_reports(&self) -> Vec<PeerReport> {
         let report = |member| {
-            let standing =
-                self.stalls.standings.of(member, self.links).filter(|it| !it.is_well())?;
+            let standing = self.said_by(member).filter(|it| !it.is_well())?;
             Some(PeerReport { member, standing: standing.clone() })
         };
         self.identity.peers().filter(|_| !self.life.is_closing()).filter_map(report).collect()
     }
 
     fn would_save(&self) -> bool {
-        let is_well =
-            |peer| self.stalls.standings.of(peer, self.links).is_some_and(Standing::is_well);
+        let is_well = |peer| self.said_by(peer).is_some_and(Standing::is_well);
         self.obstacle().is_none() && self.identity.peers().all(is_well)
     }
 

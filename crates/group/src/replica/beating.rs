@@ -37,7 +37,7 @@ impl Replica {
     /// Beats must not keep in office a leader that gets no round done.
     pub(super) fn step_down_if_stuck(&mut self) {
         if let Some(consensus) = self.consensus.as_mut().filter(|_| self.stage.is_leading())
-            && self.member.stuck_at_us().is_some_and(|at_us| self.out.is_due(at_us))
+            && self.member.outlook().stuck_at_us.is_some_and(|at_us| self.out.is_due(at_us))
             && !mutant("lead-while-stuck")
         {
             consensus.resign(self.now.mono_us);

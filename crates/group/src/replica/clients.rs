@@ -1,7 +1,7 @@
 //! Any node takes any request: each goes to the node that can answer it, and its answer comes back.
 
 use headwater_format::Answer;
-use headwater_head::{self as head, Failure, LinkId, Reply, Request, Ticket};
+use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Ticket};
 
 use super::Replica;
 use crate::callers::Origin;
@@ -14,12 +14,12 @@ impl Replica {
     pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
         let reply = match request {
             Request::Status => Reply::Status(Box::new(self.status())),
-            Request::Certificate => {
-                Reply::Certificate(self.member.best().map(|best| Box::new((**best).clone())))
-            }
+            Request::Certificate => Reply::Certificate(
+                self.member.outlook().best.map(|best| Box::new((**best).clone())),
+            ),
             Request::Retire { node } => self.retire(&node),
             Request::Postpone { blocks } => {
-                self.member.postpone(blocks);
+                self.tell(GroupNews::Postponed { blocks });
                 for seat in Seat::BOTH {
                     self.mates.send(seat, Body::Postponed { blocks }, &mut self.out);
                 }
@@ -56,13 +56,14 @@ impl Replica {
             let link = self.mates.link(seat).filter(|_| !self.stage.is_leading())?;
             Some(Route::Mate { link, term })
         };
-        let (leader, alone) = (own.or_else(mate), self.member.is_settled().then_some(Route::Alone));
+        let (leader, alone) =
+            (own.or_else(mate), self.member.outlook().is_settled.then_some(Route::Alone));
         // A failed log lacks the last rounds, which a leader's may have.
         if self.has_log_failed { leader.or(alone) } else { alone.or(leader) }
     }
 
     pub(super) fn send_calls(&mut self) {
-        if self.mates.is_retired() || self.member.has_given_up() {
+        if self.mates.is_retired() || self.member.outlook().has_given_up {
             self.calls.give_up();
         }
         while let Some(ticket) = self.calls.take_overdue_close(&mut self.out) {

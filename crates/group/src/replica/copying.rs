@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
-use headwater_head::{self as head, LinkId, NodeRole, Target};
+use headwater_head::{self as head, GroupLog, GroupNews, LinkId, NodeRole, Target};
 use headwater_store::Record;
 
 use super::Replica;
@@ -17,15 +17,12 @@ use crate::interface::Body;
 use crate::notice::Notice;
 
 const JOIN_AGAIN_US: u64 = 20_000;
-/// A member that is far behind its log catches up in steps, so that its node keeps answering.
-const ROUNDS_PER_POLL: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Copying {
     /// The term whose leader has yet to answer this node's `Join`.
     joining: Option<u64>,
     join_at_us: u64,
-    has_new_facts: bool,
     /// A follower that had nothing to give.
     passed_over: Option<LinkId>,
 }
@@ -60,7 +57,7 @@ impl Replica {
         reach: Reach,
         best: Option<Arc<Certificate>>,
     ) {
-        best.into_iter().for_each(|best| self.member.learn(self.now, best));
+        best.into_iter().for_each(|best| self.tell(GroupNews::Certificate(best)));
         let is_in = !self.shuts_out(seat);
         let leader =
             self.consensus.as_mut().filter(|it| it.is_leader() && it.term() == term && is_in);
@@ -77,7 +74,8 @@ impl Replica {
     pub(super) fn turn_away(&mut self, seat: Seat) {
         self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
         let newest = self.log.content().newest_certificate().cloned();
-        let target = self.log.content().target(self.member.checkpoints(), !self.stage.is_leading());
+        let target =
+            self.log.content().target(self.member.outlook().checkpoints, !self.stage.is_leading());
         self.mates.send(seat, Body::Behind { target, newest }, &mut self.out);
     }
 
@@ -96,8 +94,8 @@ impl Replica {
         target: Target,
         newest: Option<Arc<Certificate>>,
     ) {
-        self.member.catch_up_with(target);
-        newest.into_iter().for_each(|newest| self.member.learn(self.now, newest));
+        self.tell(GroupNews::Behind(target));
+        newest.into_iter().for_each(|newest| self.tell(GroupNews::Certificate(newest)));
         if self.consensus.as_ref().is_some_and(|it| it.leader().is_none_or(|it| it == seat)) {
             self.leave();
         }
@@ -135,7 +133,7 @@ impl Replica {
     fn log_batch(&mut self, batch: Batch) {
         for record in batch.records {
             match self.log.add(record, &mut self.out) {
-                Admitted::GoesBackTo(last) => self.member.on_rewound(self.now, last),
+                Admitted::GoesBackTo(last) => self.tell(GroupNews::Rewound { last }),
                 // It has fetched certified rounds that its leader lacks, so both have lost data.
                 Admitted::Stray => return self.start_again(),
                 Admitted::New | Admitted::Known => {}
@@ -143,50 +141,27 @@ impl Replica {
         }
         self.log.set_proposes_close(batch.proposes_close);
         self.log.set_pair(batch.pair);
-        self.copying.has_new_facts = true;
+        self.tell(GroupNews::Logged);
     }
 
-    /// Only certified rounds are run, so a change of leader never makes a follower load again.
     pub(super) fn feed_member(&mut self) {
         if self.stage.is_leading() {
             let seated = Seat::BOTH.into_iter().filter(|&seat| self.mates.name(seat).is_some());
-            return self.member.set_mates(seated.map(|seat| self.mates.link(seat)).collect());
+            return self.tell(GroupNews::Mates(seated.map(|seat| self.mates.link(seat)).collect()));
         }
-        self.member.set_source(self.now, self.source());
+        self.tell(GroupNews::Source(self.source()));
         self.log_known_certificate();
-        let content = self.log.content();
-        if let Some(reached) =
-            self.member.certified().filter(|_| !self.member.is_over() && !self.member.is_busy())
-        {
-            let last = content.certified().min(content.next_certified(reached + ROUNDS_PER_POLL));
-            match content.rounds(reached + 1..=last) {
-                Some(rounds) if rounds.is_empty() => {}
-                Some(rounds) => {
-                    self.member.start_logged(self.now, rounds);
-                    if last < content.certified() && !self.member.is_busy() {
-                        return self.out.wake_by(0);
-                    }
-                }
-                None if self.member.start_from_disk() => {}
-                // The disk cannot give them one by one, and no other node may have them.
-                None if self.mates.leader().is_none()
-                    && self.out.durable() == self.out.appended() =>
-                {
-                    self.member.load_again(self.now);
-                }
-                None => {}
-            }
+        // With no leader, no other node may have what the disk cannot give round by round.
+        let may_load = self.mates.leader().is_none() && self.out.durable() == self.out.appended();
+        if self.member.keep_up(self.now, self.log.content(), may_load) {
+            self.out.wake_by(0);
         }
-        if std::mem::take(&mut self.copying.has_new_facts) {
-            self.member.take_facts(self.now, content.facts());
-        }
-        self.member.take_best(self.now, content.facts());
     }
 
     /// With no leader to log it, a certificate from the ledger is all that lets the last rounds run.
     fn log_known_certificate(&mut self) {
         let is_new = |best: &&Arc<Certificate>| best.number() > self.log.content().certified();
-        if let Some(best) = self.member.best().filter(is_new).cloned() {
+        if let Some(best) = self.member.outlook().best.filter(is_new).cloned() {
             let record = Record::Certified(best);
             match self.consensus.as_ref().is_some_and(Consensus::is_leader) {
                 true => self.log.share(record, &mut self.out),
@@ -208,22 +183,12 @@ impl Replica {
     }
 
     pub(super) fn on_fetch_message(&mut self, link: LinkId, message: head::Message) {
-        match message {
-            head::Message::Fetch(asked) => self.member.serve_mate(self.now, link, asked),
-            head::Message::Fetched { asked, found } if self.stage.is_leading() => {
-                self.member.take_from_mate(self.now, link, asked, found);
-            }
-            message => {
-                if matches!(&message, head::Message::Fetched { found, .. } if found.is_nothing())
-                    && self
-                        .mates
-                        .leader()
-                        .is_none_or(|(_, seat)| self.mates.link(seat) != Some(link))
-                {
-                    self.copying.passed_over = Some(link);
-                }
-                self.member.handle(self.now, head::Event::Message { link, message });
-            }
+        if matches!(&message, head::Message::Fetched { found, .. } if found.is_nothing())
+            && !self.stage.is_leading()
+            && self.mates.leader().is_none_or(|(_, seat)| self.mates.link(seat) != Some(link))
+        {
+            self.copying.passed_over = Some(link);
         }
+        self.tell(GroupNews::FromMate { link, message });
     }
 }

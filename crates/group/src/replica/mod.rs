@@ -8,7 +8,7 @@ mod probes;
 mod report;
 mod roles;
 
-use headwater_head::{self as head, LinkId, Member, Now, Status};
+use headwater_head::{self as head, GroupNews, LinkId, Member, Now, Status};
 use headwater_mutants::mutant;
 use headwater_store::{Archive, Record, Summary};
 
@@ -128,7 +128,7 @@ impl Replica {
         self.promote_if_ready();
         self.send_calls();
         self.open_gate();
-        self.member.set_winding_down(self.is_handing_over());
+        self.tell(GroupNews::HandingOver(self.is_handing_over()));
         for effect in self.member.poll(now) {
             self.on_member_effect(effect);
         }
@@ -171,10 +171,6 @@ impl Replica {
                 self.calls.submit(transfers, is_within_share, &mut self.out)
             }
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
-            head::Event::LinkUp { link, .. } if !self.stage.is_leading() => {
-                let why = "this node does not lead its group".to_owned();
-                self.out.pass_on(head::Effect::Disconnect { link, why });
-            }
             event => {
                 if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
@@ -193,6 +189,10 @@ impl Replica {
         passed.into_iter().for_each(|event| self.member.handle(self.now, event));
     }
 
+    fn tell(&mut self, news: GroupNews) {
+        self.member.tell(self.now, news);
+    }
+
     fn open_gate(&mut self) {
         if let (Stage::Leading { gate, .. }, Some(consensus)) = (&mut self.stage, &self.consensus) {
             gate.release(consensus).into_iter().for_each(|it| self.member.handle(self.now, it));
@@ -207,9 +207,8 @@ impl Replica {
             }
             Body::Health(health) => self.mates.on_health(seat, health),
             Body::Status(status) => self.leader_status = Some((seat, status)),
-            Body::Knocked if self.stage.is_leading() => self.member.doubt_paths(self.now),
-            Body::Knocked => {}
-            Body::Postponed { blocks } => self.member.postpone(blocks),
+            Body::Knocked => self.tell(GroupNews::Knocked),
+            Body::Postponed { blocks } => self.tell(GroupNews::Postponed { blocks }),
             // If it leads in a later term, then the pair never formed, or has ended.
             Body::Raft(message) if !message.is_from_leader() && self.shuts_out(seat) => {}
             Body::Raft(message) => {
@@ -291,7 +290,7 @@ impl Replica {
         consensus.set_stance(stance);
         self.log.propose(consensus, &mut self.out);
         // Its heir must get every round that this member has run, or it would have to load again.
-        if !(self.stage.is_leading() && self.member.is_busy()) {
+        if !(self.stage.is_leading() && self.member.outlook().is_busy) {
             consensus.tell_heir(self.now.mono_us);
         }
         let progress = consensus.poll(self.now.mono_us);

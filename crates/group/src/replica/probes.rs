@@ -43,7 +43,7 @@ impl Replica {
         }
         (probes.tried, probes.reached) = (lost, probes.reached & kept);
         for peer in (0..u16::BITS as usize).filter(|peer| lost & !kept & (1 << peer) != 0) {
-            self.out.push(Effect::Probe { peer, incarnation: self.member.probing_incarnation() });
+            self.out.push(Effect::Probe { peer, incarnation: self.member.incarnation_in(0) });
         }
     }
 }

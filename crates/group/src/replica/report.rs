@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use headwater_head::{
-    self as head, Condition, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Status,
+    self as head, Condition, GroupLog, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble,
+    Status,
 };
 
 use super::Replica;
@@ -76,7 +77,7 @@ impl Replica {
             term: self.standing().term,
             trouble: self.trouble(),
             peers: if is_leading { self.handover.silent_peers() } else { self.probes.reached() },
-            certified: self.member.certified().unwrap_or(0),
+            certified: self.member.outlook().certified.unwrap_or(0),
             synced: self.log.synced(),
             has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),
             is_tower_out: (self.reports.tower_ready_us)
@@ -124,7 +125,8 @@ impl Replica {
         let leader = self.mates.leader().map(|(_, seat)| seat);
         let said = self.leader_status.as_ref().filter(|(seat, _)| Some(*seat) == leader);
         let Some((_, said)) = said else {
-            let obstacle = Some(self.why_leaderless()).filter(|_| !self.member.is_settled());
+            let obstacle =
+                Some(self.why_leaderless()).filter(|_| !self.member.outlook().is_settled);
             let (waiting_for, owed, unreachable) = Default::default();
             return Status { obstacle, waiting_for, owed, unreachable, ..own };
         };

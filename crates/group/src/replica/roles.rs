@@ -1,7 +1,6 @@
 //! From starting to following to leading, and back.
 
-use headwater_head::NodeTrouble;
-use headwater_mutants::mutant;
+use headwater_head::{GroupLog, NodeTrouble};
 use headwater_store::Record;
 
 use super::Replica;
@@ -107,24 +106,9 @@ impl Replica {
         if self.log.proposes_close() {
             self.log.share(Record::Closing, &mut self.out);
         }
-        let content = self.log.content();
-        let Some(reached) = self.member.certified().filter(|_| !self.member.is_busy()) else {
+        let Some(incarnation) = self.member.lead(self.now, term, self.log.content()) else {
             return;
         };
-        let rounds = content.rounds(reached + 1..=u64::MAX);
-        let Some(rounds) =
-            rounds.filter(|_| reached >= content.certified() || self.member.is_over())
-        else {
-            return;
-        };
-        self.member.take_facts(self.now, content.facts());
-        if !mutant("lead-without-the-logged-rounds") {
-            self.member.start_logged(self.now, rounds);
-        }
-        if self.member.is_busy() {
-            return;
-        }
-        let incarnation = self.member.lead(self.now, term, content.facts());
         self.out.notify(Notice::Leads { term });
         self.out.push(Effect::Speak(incarnation));
         self.stage = Stage::Leading { term, gate: Gate::default(), outranked: None };
@@ -137,7 +121,8 @@ impl Replica {
         let (trouble, now_us) = (self.trouble(), self.now.mono_us);
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
         if let Stage::Leading { outranked, .. } = &mut self.stage {
-            if let Some(term) = self.member.take_outranking_term() {
+            let outlook = self.member.outlook();
+            if let Some(term) = outlook.outranked_by.filter(|&it| Some(it) > outranked.unzip().0) {
                 *outranked = Some((term, consensus.confirm()));
             }
             if let Some((term, _)) = outranked.take_if(|(_, it)| *it <= consensus.confirmed()) {
@@ -145,7 +130,7 @@ impl Replica {
                 return consensus.step_down(term, now_us);
             }
             let certified = self.log.content().certified();
-            self.handover.watch_paths(self.member.silent_peers(), certified, now_us);
+            self.handover.watch_paths(outlook.silent_peers, certified, now_us);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {
@@ -171,11 +156,12 @@ impl Replica {
 
     pub(super) fn trouble(&self) -> Option<NodeTrouble> {
         let is_slow = self.handover.is_disk_slow(self.now.mono_us);
-        let is_behind = self.member.certified().is_some_and(|reached| {
-            !self.member.is_over() && self.log.content().rounds(reached + 1..=reached).is_none()
+        let outlook = self.member.outlook();
+        let is_behind = outlook.certified.is_some_and(|reached| {
+            !outlook.is_over && self.log.content().rounds(reached + 1..=reached).is_none()
         });
         (self.is_stopping.then_some(NodeTrouble::Stopping))
-            .or(self.member.trouble())
+            .or(outlook.trouble)
             .or(is_slow.then_some(NodeTrouble::SlowDisk))
             .or(is_behind.then_some(NodeTrouble::CatchingUp))
     }

@@ -86,14 +86,14 @@ impl Executor {
     }
 
     /// If the log is cut off from `checkpoint`, the load goes back to that one.
-    pub fn load_if_wanted(&mut self, checkpoint: u64, is_follower: bool, out: &mut Outbox) {
+    pub fn load_if_wanted(&mut self, checkpoint: u64, only_certified: bool, out: &mut Outbox) {
         if let Slot::Wanted { through } = self.slot
             && out.is_done_writing()
         {
             self.slot = Slot::Loading;
             let Identity { manifest, incarnation, .. } = &*self.identity;
             let (manifest, hash_seed) = (manifest.clone(), incarnation.nonce);
-            out.run(Task::Load { manifest, hash_seed, through, checkpoint, is_follower });
+            out.run(Task::Load { manifest, hash_seed, through, checkpoint, only_certified });
         }
     }
 

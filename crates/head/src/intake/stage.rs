@@ -166,7 +166,7 @@ impl IntakeStage {
         progress: Progress,
         evidence: Evidence,
         is_running: bool,
-        lanes: &mut Lanes,
+        lanes: Option<&mut Lanes>,
         out: &mut Outbox,
     ) {
         let Some(mut desk) = self.desk.take() else { return };
@@ -193,7 +193,7 @@ impl IntakeStage {
             state: evidence.state.cloned(),
             evidence: evidence.with_state(None),
             progress,
-            round_size: lanes.round_size(),
+            round_size: lanes.as_deref().map(Lanes::round_size).unwrap_or_default(),
         };
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
         match self.waiting.transfers < self.inline_transfers && !may_wait {
@@ -202,13 +202,13 @@ impl IntakeStage {
         }
     }
 
-    pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: &mut Lanes, out: &mut Outbox) {
+    pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: Option<&mut Lanes>, out: &mut Outbox) {
         let Desk { intake, out: own } = &mut **self.desk.insert(taken.0);
         // The intake will offer these again, behind the older ones.
         let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
-        for (chunk, checked) in intake.outcomes.take_for_lane().into_iter().filter(|_| !is_cleared)
-        {
-            lanes.extend_own(chunk, checked);
+        let chunks = intake.outcomes.take_for_lane();
+        if let Some(lanes) = lanes.filter(|_| !is_cleared) {
+            chunks.into_iter().for_each(|(chunk, checked)| lanes.extend_own(chunk, checked));
         }
         for effect in own.take_effects() {
             match effect {

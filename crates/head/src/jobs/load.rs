@@ -83,10 +83,9 @@ pub fn load_state(archive: &Archive, manifest: &Manifest, hash_seed: u64, throug
     load_through(archive, manifest, hash_seed, through).state
 }
 
-/// A follower's uncertified rounds may be replaced at any moment, also while they are being read.
-pub(crate) fn last_to_load(archive: &Archive, is_follower: bool) -> u64 {
+pub(crate) fn last_to_load(archive: &Archive, only_certified: bool) -> u64 {
     let certified = archive.certified().unwrap_or(0).max(anchor(archive, u64::MAX));
-    if is_follower { certified } else { u64::MAX }
+    if only_certified { certified } else { u64::MAX }
 }
 
 /// This member's newest checkpoint up to the `certified` one, or 0. History stays from there.

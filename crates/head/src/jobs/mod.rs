@@ -105,7 +105,7 @@ pub(crate) enum Task {
         hash_seed: u64,
         through: u64,
         checkpoint: u64,
-        is_follower: bool,
+        only_certified: bool,
     },
     Serve {
         peer: usize,
@@ -265,8 +265,8 @@ impl Job {
                 Finished::Verdicts { asker, verdicts }
             }
             Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(archive) },
-            Task::Load { manifest, hash_seed, through, checkpoint, is_follower } => {
-                let through = through.min(load::last_to_load(archive, is_follower));
+            Task::Load { manifest, hash_seed, through, checkpoint, only_certified } => {
+                let through = through.min(load::last_to_load(archive, only_certified));
                 let loaded = load::load(archive, &manifest, hash_seed, through, checkpoint);
                 Finished::Loaded(Box::new(loaded))
             }

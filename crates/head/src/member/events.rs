@@ -5,247 +5,219 @@ use headwater_format::Certificate;
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
-use super::Member;
-use crate::config::LinkId;
-use crate::evidence::Evidence;
-use crate::incarnation::Incarnation;
+use super::keeper::Keeper;
+use super::{Member, Role};
+use crate::config::{LinkId, Now};
 use crate::intake::Mail;
-use crate::interface::Effect;
+use crate::interface::{Effect, Event};
 use crate::jobs::Finished;
 use crate::jobs::checkpoint::Downloaded;
-use crate::jobs::load::Loaded;
-use crate::message::{Fetch, Message, Offence};
+use crate::message::{Fetch, Found};
 use crate::notice::{CloseReason, Halt};
-use crate::reads::Sources;
 use crate::request::{Failure, Reply, Request, Ticket};
 
 impl Member {
-    pub(super) fn on_link_up(&mut self, link: LinkId, peer: usize, incarnation: Incarnation) {
-        let accepted = match self.life.is_fenced() {
-            true => Err("another process has taken this member's place"),
-            false => self.links.accept(link, peer, incarnation, &mut self.out),
-        };
-        if let Err(why) = accepted {
-            return self.out.push(Effect::Disconnect { link, why: why.to_owned() });
+    pub fn handle(&mut self, now: Now, event: Event) {
+        let keeper = &mut self.keeper;
+        keeper.out.set_now(now);
+        match (event, self.role.voter_mut()) {
+            (Event::LinkUp { link, peer, incarnation }, Some(voter)) => {
+                voter.on_link_up(link, peer, incarnation, keeper);
+            }
+            (Event::LinkUp { link, .. }, None) => {
+                let why = "this node does not lead its group".to_owned();
+                keeper.out.push(Effect::Disconnect { link, why });
+            }
+            (Event::LinkDown { link }, Some(voter)) => {
+                keeper.links.on_down(link).into_iter().for_each(|it| voter.lanes.on_link_lost(it));
+            }
+            (Event::Message { link, message }, Some(voter)) => {
+                if let Some(peer) = keeper.links.on_heard(link, now.mono_us)
+                    && let Err(offence) = voter.on_message(peer, link, message, keeper)
+                {
+                    voter.blame(peer, offence, keeper);
+                }
+            }
+            (Event::LinkDown { .. } | Event::Message { .. }, None) => {}
+            (Event::Receiving { link }, _) => _ = keeper.links.on_heard(link, now.mono_us),
+            (Event::Submit { transfers, is_within_share }, voter) => {
+                let refusing = keeper.report(voter.as_deref()).refusing();
+                keeper.intake.post(Mail::Submitted { transfers, is_within_share, refusing });
+            }
+            (Event::Request { ticket, request }, _) => self.on_request(ticket, request),
+            (Event::Ledger(sighting), _) => {
+                self.on_sighting(*sighting);
+                self.keeper.follow_ledger();
+            }
+            (Event::Durable { records }, _) => keeper.out.on_durable(records),
+            (Event::LogFailed(error), _) => {
+                keeper.out.on_log_failed();
+                keeper.halt(Halt::LogFailed(error));
+            }
+            (Event::Done(done), _) if keeper.out.is_outdated(&done) => {}
+            (Event::Done(done), _) => self.on_finished(done.0),
+            (Event::Tower(reply), _) => {
+                let (asked_us, highest) = (reply.asked_us, reply.memory.highest());
+                if keeper.votes.on_tower(*reply, &keeper.life, &keeper.links, &mut keeper.out) {
+                    keeper.reads.on_tower(asked_us, highest);
+                }
+            }
+            (Event::TowerLost, _) => keeper.votes.on_tower_lost(),
         }
-        self.lanes.on_new_link(peer);
-        self.votes.on_new_link(peer);
-        self.filling.on_new_link(peer);
     }
 
-    pub(super) fn on_message(
-        &mut self,
-        peer: usize,
-        link: LinkId,
-        message: Message,
-    ) -> Result<(), Offence> {
-        let Self { out, life, links, lanes, votes, .. } = self;
-        match message {
-            Message::Certificates(all) => votes.on_certificates(peer, all, life, links, out)?,
-            Message::Chunk(chunk) => lanes.on_chunk(peer, chunk, out.now_us())?,
-            Message::Announce { first, chunks } => {
-                lanes.on_announce(peer, first, &chunks, out.now_us())?
-            }
-            Message::Slice(slice) => lanes.on_slice(peer, slice, links, out)?,
-            Message::Want(numbers) => lanes.on_want(peer, numbers, links, out),
-            Message::Seal { seal, signature } => {
-                lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
-            }
-            Message::Part { member, part } => {
-                let (from, executed) = ((peer, member.into()), self.executor.executed());
-                let taken_back =
-                    lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
-                taken_back.into_iter().for_each(|round| self.reads.raise_floor(round));
-            }
-            Message::Synced => links.on_synced(peer),
-            Message::Signature { number, signature } => {
-                votes.on_signature(peer, number, signature)?
-            }
-            Message::Hold(hold) => votes.on_hold(peer, hold),
-            Message::Ping(sent_us) => links.send(peer, Message::Pong(sent_us), out),
-            Message::Pong(sent_us) => {
-                let round_trip_us = out.now_us().checked_sub(sent_us);
-                lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
-                self.reads.on_pong(peer, sent_us);
-                self.stalls.silence.on_pong(peer, sent_us, out.now_us());
-            }
-            Message::Superseded(by)
-                if !by.is_signed_by(self.identity.head, self.identity.key.public()) =>
-            {
-                return Err("it named a process that this member's key never started");
-            }
-            Message::Superseded(by) if by.term.is_some_and(|term| life.on_remembered(term)) => {}
-            Message::Superseded(by) if by > self.identity.incarnation => {
-                self.halt(Halt::Superseded { peer });
-                self.disconnect_all("this process is fenced off");
-            }
-            Message::Superseded(_) => {}
-            Message::Standing(standing) => self.stalls.standings.on_heard(peer, link, standing)?,
-            Message::Fetch(asked) => self.serving.on_fetch(peer, link, asked, out)?,
-            Message::Fetched { asked: asked @ Fetch::History { .. }, found } => {
-                self.filling.on_fetched(link, asked, found, out);
-            }
-            Message::Fetched { asked, found } => self.catch_up.on_fetched(peer, asked, found),
-        }
-        Ok(())
-    }
-
-    pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
+    fn on_request(&mut self, ticket: Ticket, request: Request) {
+        let keeper = &mut self.keeper;
         let reply = match request {
             Request::Status => Reply::Status(Box::new(self.report().status())),
             Request::Certificate => {
-                let best = self.votes.certificates().best();
+                let best = keeper.votes.certificates().best();
                 Reply::Certificate(best.map(|best| Box::new(Certificate::clone(best))))
             }
             Request::Postpone { blocks } => {
-                self.countdown.postpone(blocks, &self.ledger);
+                keeper.countdown.postpone(blocks, &keeper.ledger);
                 Reply::Accepted
             }
             Request::Close => {
-                let best = self.votes.certificates().best();
-                if let Err(failure) = self.duties.check_exit_fuel(&self.ledger, best) {
-                    return self.out.reply(ticket, Reply::Failed(failure));
+                let best = keeper.votes.certificates().best();
+                if let Err(failure) = keeper.duties.check_exit_fuel(&keeper.ledger, best) {
+                    return keeper.out.reply(ticket, Reply::Failed(failure));
                 }
-                self.close(CloseReason::Operator);
-                return self.reads.accept(ticket, &self.out);
+                keeper.close(CloseReason::Operator);
+                return keeper.reads.accept(ticket, &keeper.out);
             }
             Request::End => {
-                self.proposes_end = true;
-                self.out.append(Record::Ending);
-                return self.reads.accept(ticket, &self.out);
+                keeper.proposes_end = true;
+                keeper.out.append(Record::Ending);
+                return keeper.reads.accept(ticket, &keeper.out);
             }
             Request::HandOver | Request::Retire { .. } => {
                 Reply::Failed(Failure::Group("this member is a lone node, not a group".to_owned()))
             }
-            read => return self.reads.on_read(ticket, read, read_sources!(self), &mut self.out),
+            read => {
+                let (reads, sources, out) = keeper.reads();
+                return reads.on_read(ticket, read, sources, out);
+            }
         };
-        self.out.reply(ticket, reply);
+        self.keeper.out.reply(ticket, reply);
     }
 
-    pub(super) fn on_sighting(&mut self, sighting: Sighting) {
-        let Some(view) = self.ledger.on_sighting(sighting, &self.out) else { return };
-        self.duties.on_view(view, self.executor.entry_count());
-        self.votes.on_view(view, &self.life, &self.links, &mut self.out);
-        let (is_closed, is_broken) = (view.shows_close(), self.ledger.is_finality_broken());
-        let now_us = self.out.now_us();
-        self.drop_taken_events();
-        let (parts, block_us) =
-            ((&self.lanes, &self.duties, &self.executor), self.ledger.block_us());
-        self.stalls.proposals.on_view(&self.identity, parts, block_us.unwrap_or(0), now_us);
-        self.countdown.on_view(self.report().oldest_work_us(), &self.ledger, now_us);
+    fn on_sighting(&mut self, sighting: Sighting) {
+        let keeper = &mut self.keeper;
+        let Some(view) = keeper.ledger.on_sighting(sighting, &keeper.out) else { return };
+        keeper.duties.on_view(view, keeper.executor.entry_count());
+        keeper.votes.on_view(view, &keeper.life, &keeper.links, &mut keeper.out);
+        let (is_closed, is_broken) = (view.shows_close(), keeper.ledger.is_finality_broken());
+        keeper.drop_taken_events();
+        self.role.voter_mut().into_iter().for_each(|voter| voter.on_view(keeper));
+        let voter = self.role.voter();
+        let oldest_us = keeper.report(voter).oldest_work_us();
+        keeper.countdown.on_view(oldest_us, &keeper.ledger, keeper.out.now_us());
         if is_broken {
-            self.halt(Halt::FinalityBroken);
+            keeper.halt(Halt::FinalityBroken);
         }
         // In a group, only the leader decides to close.
-        let decides = !self.life.is_follower() || mutant("follower-starts-a-close");
+        let decides = voter.is_some() || mutant("follower-starts-a-close");
         if is_broken && decides {
-            self.close(CloseReason::FinalityBroken);
+            keeper.close(CloseReason::FinalityBroken);
         } else if is_closed {
-            self.close(CloseReason::OnLedger);
-        } else if decides && self.report().closes_in_blocks() == Some(0) {
-            self.close(CloseReason::Stalled);
+            keeper.close(CloseReason::OnLedger);
+        } else if decides && keeper.report(voter).closes_in_blocks() == Some(0) {
+            keeper.close(CloseReason::Stalled);
         }
     }
 
-    pub(super) fn on_finished(&mut self, finished: Finished) {
-        let out = &mut self.out;
+    fn on_finished(&mut self, finished: Finished) {
+        let (keeper, voter) = (&mut self.keeper, self.role.voter_mut());
+        let out = &mut keeper.out;
         match finished {
             Finished::Submissions { batch, checked } => {
-                self.intake.post(Mail::Checked { batch, checked });
+                keeper.intake.post(Mail::Checked { batch, checked });
             }
-            Finished::Intake(taken) => self.intake.on_turn_taken(*taken, &mut self.lanes, out),
+            Finished::Intake(taken) => {
+                keeper.intake.on_turn_taken(*taken, voter.map(|voter| &mut voter.lanes), out);
+            }
             Finished::Executed { load, .. } | Finished::Replayed { load, .. }
-                if !self.executor.is_current(load) => {}
-            Finished::Executed { ran, .. } if self.life.is_follower() => {
-                self.executor.set_aside(*ran)
-            }
-            Finished::Executed { ran, .. } => self.on_ran(*ran),
+                if !keeper.executor.is_current(load) => {}
+            Finished::Executed { ran, .. } => match &mut self.role {
+                Role::Voter(voter) => voter.on_ran(*ran, keeper),
+                Role::Follower(_) => keeper.executor.set_aside(*ran),
+            },
             Finished::Replayed { replayed, .. } => self.on_replayed(replayed),
             Finished::LogRead { from, found } => self.on_log_read(from, found),
             Finished::Read { round, values } => {
-                self.reads.on_evaluated(round, values, self.life.is_settled());
+                keeper.reads.on_evaluated(round, values, keeper.life.is_settled());
             }
             Finished::Chunks(chunks) => {
-                for (peer, offence) in self.lanes.on_checked(chunks) {
-                    self.blame(peer, offence);
+                let Some(voter) = voter else { return };
+                for (peer, offence) in voter.lanes.on_checked(chunks) {
+                    voter.blame(peer, offence, keeper);
                 }
             }
             Finished::Votes(false_ones) => {
-                for peer in self.votes.on_votes_checked(&false_ones, out) {
-                    self.blame(peer, "its hold has a false signature");
+                let forgers = keeper.votes.on_votes_checked(&false_ones, out);
+                let Some(voter) = voter else { return };
+                for peer in forgers {
+                    voter.blame(peer, "its hold has a false signature", keeper);
                 }
             }
             Finished::Freed => {}
             Finished::Verdicts { asker, verdicts } => {
-                self.intake.post(Mail::Verdicts { asker, verdicts })
+                keeper.intake.post(Mail::Verdicts { asker, verdicts })
             }
             Finished::Lookup { read, found } => {
-                self.reads.on_lookup(read, found, read_sources!(self), out);
+                let (reads, sources, out) = keeper.reads();
+                reads.on_lookup(read, found, sources, out);
             }
             Finished::HeaderCompared { number, hash, is_own } => {
-                self.votes.on_header_compared(number, hash, is_own);
+                keeper.votes.on_header_compared(number, hash, is_own);
             }
             Finished::Loaded(loaded) => self.on_loaded(*loaded),
             Finished::Served { peer, link, asked, found } => {
-                self.serving.on_served((peer, link), asked, found, &self.links, out);
+                keeper.serving.on_served((peer, link), asked, found, &keeper.links, out);
             }
             Finished::VerifiedRounds(rounds) => {
                 if rounds.is_some() {
-                    self.life.on_rounds_found();
+                    keeper.life.on_rounds_found();
                 }
-                self.catch_up.on_verified(rounds, out).into_iter().for_each(|it| self.replay(it));
+                keeper.catch_up.on_verified(rounds, out).into_iter().for_each(|it| self.replay(it));
             }
             Finished::CheckpointWritten(written) => {
-                let best = self.votes.certificates().best();
+                let best = keeper.votes.certificates().best();
                 let certified = best.map_or(0, |best| best.header.checkpoint.number);
-                self.executor.on_checkpoint_written(&written, certified);
+                keeper.executor.on_checkpoint_written(&written, certified);
                 match written {
                     Ok(None) => {}
-                    Ok(Some(_)) => self.upkeep.on_checkpoint_finished(),
-                    Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
+                    Ok(Some(_)) => keeper.upkeep.on_checkpoint_finished(),
+                    Err(error) => keeper.halt(Halt::CheckpointFailed(error.to_string())),
                 }
             }
             Finished::Downloaded(downloaded) => {
-                self.catch_up.on_downloaded(downloaded.as_ref().ok(), out);
+                keeper.catch_up.on_downloaded(downloaded.as_ref().ok(), out);
                 match downloaded {
-                    Ok(Downloaded::Wholly) if !self.life.is_settled() => {
-                        self.reload(self.ledger.last_snapshot())
-                    }
+                    Ok(Downloaded::Wholly) => self.load_again(),
                     Ok(_) => {}
-                    Err(error) => self.halt(Halt::CheckpointFailed(error.to_string())),
+                    Err(error) => keeper.halt(Halt::CheckpointFailed(error.to_string())),
                 }
             }
-            Finished::Filled(progress) => self.filling.on_progress(progress, out),
+            Finished::Filled(progress) => keeper.filling.on_progress(progress, out),
             Finished::Upkeep(upkeep) => {
-                self.upkeep.on_done(upkeep.as_ref().ok());
+                keeper.upkeep.on_done(upkeep.as_ref().ok());
                 match upkeep {
                     Ok(upkeep) if upkeep.is_log_cut_off => self.repair_log(),
                     Ok(_) => {}
-                    Err(error) => self.halt(Halt::UpkeepFailed(error.to_string())),
+                    Err(error) => keeper.halt(Halt::UpkeepFailed(error.to_string())),
                 }
             }
         }
     }
+}
 
-    fn on_loaded(&mut self, loaded: Loaded) {
-        if !self.executor.on_load_ended() {
-            return;
+impl Keeper {
+    pub(super) fn on_fetched(&mut self, peer: usize, link: LinkId, asked: Fetch, found: Found) {
+        match asked {
+            Fetch::History { .. } => self.filling.on_fetched(link, asked, found, &mut self.out),
+            _ => self.catch_up.on_fetched(peer, asked, found),
         }
-        if !loaded.troubles.is_empty() {
-            self.votes.on_data_lost(&self.life, &mut self.out);
-        }
-        loaded.troubles.into_iter().for_each(|trouble| self.out.notify(trouble));
-        let number = loaded.state.header().number;
-        if loaded.needs_rebase {
-            let last = self.ledger.final_certificate().map_or(0, |last| last.number());
-            if number < last.min(self.votes.certificates().certified()) {
-                self.halt(Halt::FinalStateLost);
-            }
-            self.out.append(Record::Rebase(number));
-        }
-        self.executor.install(loaded.state, loaded.checkpoints);
-        self.upkeep.on_loaded();
-        self.votes.on_loaded(loaded.log_end, number, &mut self.out);
-        self.life.begin_catching_up();
     }
 }

@@ -1,215 +1,236 @@
-//! A member as one node of a group. `headwater-group` decides which role it has, and when.
-//!
-//! A follower is a member that never hears from a peer, and so never votes. It runs the certified
-//! rounds of its node's log, fetches from another node what that lacks, and guards.
+//! All through which a group reaches its node's member. `headwater-group` decides which role that
+//! has, and when. It tells it [`GroupNews`], lends it a [`GroupLog`], and reads its [`Outlook`].
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use headwater_api::{Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, CheckpointRef, Chunk};
+use headwater_format::{Certificate, CheckpointRef, Chunk, Round};
+use headwater_mutants::mutant;
 use headwater_store::Summary;
 
-use super::Member;
+use super::follower::Follower;
+use super::keeper::Keeper;
+use super::voter::{Term, Voter};
+use super::{Member, Role};
 use crate::config::{Config, LinkId, Now};
 use crate::incarnation::Incarnation;
 use crate::intake::IntakeStage;
-use crate::lanes::Lanes;
 use crate::links::Links;
-use crate::message::{Fetch, Found};
-use crate::notice::CloseReason;
-use crate::phase::Role;
+use crate::message::Message;
 use crate::reads::Reads;
-use crate::stall::Silence;
 use crate::sync::Target;
+
+/// A round, and its own certificate if the log has that.
+pub type Logged = (Arc<Round>, Option<Arc<Certificate>>);
+
+/// A node's copy of its group's log.
+pub trait GroupLog {
+    /// All that it says besides rounds.
+    fn facts(&self) -> &Summary;
+
+    fn certified(&self) -> u64;
+
+    /// The first round from `number` on that has a certificate of its own.
+    fn next_certified(&self, number: u64) -> u64;
+
+    /// None if the first has left memory.
+    fn rounds(&self, numbers: RangeInclusive<u64>) -> Option<Vec<Logged>>;
+}
+
+#[expect(clippy::large_enum_variant, reason = "it is never stored")]
+pub enum GroupNews {
+    /// The log has taken in an entry.
+    Logged,
+    /// The log has dropped its rounds above `last`, which this member may have run as the leader.
+    Rewound {
+        last: u64,
+    },
+    /// Another node of the group has it.
+    Certificate(Arc<Certificate>),
+    /// A follower must fetch up to its leader's newest certified round.
+    Behind(Target),
+    /// The link to the node from which a follower fetches what its log lacks.
+    Source(Option<LinkId>),
+    /// A leader's link to each other node of its group. They may have history that it lacks.
+    Mates(Vec<Option<LinkId>>),
+    /// A fetch, or its reply.
+    FromMate {
+        link: LinkId,
+        message: Message,
+    },
+    Postponed {
+        blocks: u64,
+    },
+    /// Some peer may be waiting for this leader in vain.
+    Knocked,
+    /// While its node is, a leader neither seals nor starts a round.
+    HandingOver(bool),
+}
+
+/// How a member stands, as far as its group cares.
+pub struct Outlook<'a> {
+    /// The newest certified round that the state has run. None while it is being loaded.
+    pub certified: Option<u64>,
+    pub best: Option<&'a Arc<Certificate>>,
+    /// Those on this node's disk. Each is of a certified round.
+    pub checkpoints: &'a [CheckpointRef],
+    /// A job is running rounds, or reading them.
+    pub is_busy: bool,
+    /// When the round that is running will have taken too long.
+    pub stuck_at_us: Option<u64>,
+    /// The state has run every round that the head will ever count.
+    pub is_over: bool,
+    pub is_settled: bool,
+    /// The head has settled, and this member waits no longer for what it lacks.
+    pub has_given_up: bool,
+    pub trouble: Option<NodeTrouble>,
+    /// By bit: the peers to which this leader's path may be cut.
+    pub silent_peers: u16,
+    /// A term of this member's, at or above its own, for which a peer has refused it.
+    pub outranked_by: Option<u64>,
+}
 
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
     pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
         let summary = Summary { pending: Vec::new(), ..summary };
-        let mut member = Self::new(Config { has_tower: false, ..config }, summary, now);
-        member.life.set_role(Role::Follower);
-        member
+        let keeper = Keeper::new(Config { has_tower: false, ..config }, summary, now);
+        Self { keeper, role: Role::Follower(Follower::default()) }
     }
 
-    /// Recovers as after any start, but on a state that has run the whole log. Returns who it is
-    /// to its peers. Calls that it has not answered are dropped.
-    pub fn lead(&mut self, now: Now, term: u64, facts: &Summary) -> Incarnation {
-        self.out.set_now(now);
-        assert!(!self.is_busy(), "a leader has run its whole log");
-        if self.executor.unlogged().is_some() {
-            // Its peers may have had another version of that round from a leader in between.
-            self.load_again(now);
+    /// Runs the rest of its node's `log`, which must all be committed. Once that is done, it begins
+    /// to lead, and returns who it is to its peers.
+    pub fn lead(&mut self, now: Now, term: u64, log: &impl GroupLog) -> Option<Incarnation> {
+        self.keeper.out.set_now(now);
+        let outlook = self.outlook();
+        let is_level = |reached: &u64| *reached >= log.certified() || outlook.is_over;
+        let reached = outlook.certified.filter(is_level).filter(|_| !outlook.is_busy)?;
+        let rounds = log.rounds(reached + 1..=u64::MAX)?;
+        self.keeper.take_facts(log.facts());
+        if !mutant("lead-without-the-logged-rounds") {
+            self.start_logged(rounds);
         }
-        self.votes.save_as_logged(&mut self.out);
-        self.change_role(now, Role::Leader { term, outranked_by: None });
-        self.proposes_end = facts.ending;
-        self.votes.on_leading(facts);
-        self.countdown.restart();
-        self.reads.trust_group();
-        self.renew_intake(facts.pending.clone(), now);
-        self.incarnation_in(term)
+        (!self.outlook().is_busy).then(|| self.begin_term(term, log.facts()))
+    }
+
+    /// It then recovers as after any start. Calls that it has not answered are dropped.
+    pub(super) fn begin_term(&mut self, number: u64, facts: &Summary) -> Incarnation {
+        if self.keeper.executor.unlogged().is_some() {
+            // Its peers may have had another version of that round from a leader in between.
+            self.load_again();
+        }
+        self.keeper.votes.save_as_logged(&mut self.keeper.out);
+        let voter = Voter::new(&self.keeper.identity, Some(Term { number, ..Term::default() }));
+        self.change_role(Role::Voter(Box::new(voter)), facts.pending.clone());
+        let keeper = &mut self.keeper;
+        keeper.proposes_end = facts.ending;
+        keeper.votes.on_leading(facts);
+        keeper.countdown.restart();
+        keeper.reads.trust_group();
+        self.incarnation_in(number)
     }
 
     /// Drops its links, and the calls that it has not answered. A decision to close stands only if
     /// it `is_binding`, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_binding: bool) {
-        self.change_role(now, Role::Follower);
-        let is_closed = self.ledger.view().is_some_and(|view| view.shows_close());
-        if self.life.is_closing() && !is_closed && !is_binding {
-            self.life.take_back_close(self.executor.is_loaded());
-            self.duties.take_back_close();
+        self.keeper.out.set_now(now);
+        self.change_role(Role::Follower(Follower::default()), Vec::new());
+        let keeper = &mut self.keeper;
+        let is_closed = keeper.ledger.view().is_some_and(|view| view.shows_close());
+        if keeper.life.is_closing() && !is_closed && !is_binding {
+            keeper.life.take_back_close(keeper.executor.is_loaded());
+            keeper.duties.take_back_close();
         }
     }
 
-    fn change_role(&mut self, now: Now, role: Role) {
-        self.out.set_now(now);
-        self.out.outdate_jobs();
-        self.catch_up.set_nearer_target(None);
-        self.out.poll_again();
-        self.disconnect_all("this node no longer leads its group");
-        self.life.set_role(role);
-        if self.life.is_caught_up() && !self.life.is_settled() {
-            self.life.begin_catching_up();
+    fn change_role(&mut self, role: Role, pending: Vec<Chunk>) {
+        let keeper = &mut self.keeper;
+        if let Role::Voter(mut voter) = std::mem::replace(&mut self.role, role) {
+            voter.disconnect_all("this node no longer leads its group", keeper);
         }
-        self.identity.peers().for_each(|peer| self.votes.on_new_link(peer));
-        self.links = Links::new(self.identity.clone());
-        self.stalls.silence = Silence::new(self.identity.members());
-        self.filling.set_mates(Vec::new());
-        self.lanes = Lanes::new(self.identity.clone());
-        self.renew_intake(Vec::new(), now);
-        self.reads = Reads::new(self.identity.clone());
-    }
-
-    fn renew_intake(&mut self, pending: Vec<Chunk>, now: Now) {
-        let skipped = self.intake.promised().skipped();
-        self.intake = IntakeStage::new(self.identity.clone(), pending, now);
-        self.intake.promised().set_skipped(skipped);
-    }
-
-    /// While it is, it neither seals nor starts a round.
-    pub fn set_winding_down(&mut self, is_winding_down: bool) {
-        self.is_winding_down = is_winding_down;
-    }
-
-    /// Takes in what else its node's log says.
-    pub fn take_facts(&mut self, now: Now, facts: &Summary) {
-        if let Some(first) =
-            facts.first.clone().filter(|_| self.votes.certificates().first().is_none())
-        {
-            self.learn(now, first);
+        keeper.out.outdate_jobs();
+        keeper.out.poll_again();
+        keeper.catch_up.set_nearer_target(None);
+        keeper.filling.set_mates(Vec::new());
+        if keeper.life.is_caught_up() && !keeper.life.is_settled() {
+            keeper.life.begin_catching_up();
         }
-        self.take_best(now, facts);
-        self.votes.copy_from_leader(facts);
-        self.intake.promised().set_skipped(facts.skipped.clone());
-        self.proposes_end = facts.ending;
-        if facts.closing {
-            self.close(CloseReason::Group);
-        }
+        keeper.identity.peers().for_each(|peer| keeper.votes.on_new_link(peer));
+        keeper.links = Links::new(keeper.identity.clone());
+        keeper.reads = Reads::new(keeper.identity.clone());
+        let skipped = keeper.intake.promised().skipped();
+        keeper.intake = IntakeStage::new(keeper.identity.clone(), pending, keeper.out.now());
+        keeper.intake.promised().set_skipped(skipped);
     }
 
-    /// Checking a certificate that a job is about to reach would be wasted, unless a close needs it.
-    pub fn take_best(&mut self, now: Now, facts: &Summary) {
-        let is_near = self.executor.stuck_at_us().is_some_and(|at_us| now.mono_us < at_us);
-        let best =
-            facts.best.as_ref().filter(|_| !is_near || facts.closing || self.life.is_closing());
-        if let Some(best) = best.filter(|it| it.number() > self.votes.certificates().best_number())
-        {
-            self.learn(now, best.clone());
-        }
-    }
-
-    /// Takes in a certificate that another node of the group has.
-    pub fn learn(&mut self, now: Now, certificate: Arc<Certificate>) {
-        self.out.set_now(now);
-        self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
-    }
-
-    /// Has a follower fetch up to its leader's newest certified round.
-    pub fn catch_up_with(&mut self, target: Target) {
-        self.catch_up.set_nearer_target(Some(target));
-    }
-
-    /// Those on this node's disk. Each is of a certified round.
-    pub fn checkpoints(&self) -> &[CheckpointRef] {
-        self.executor.checkpoints()
-    }
-
-    /// The log has dropped its rounds above `last`, which this member may have run as the leader.
-    pub fn on_rewound(&mut self, now: Now, last: u64) {
-        if self.executor.last_logged() > last {
-            self.load_again(now);
+    /// News that is not for its present role is dropped.
+    pub fn tell(&mut self, now: Now, news: GroupNews) {
+        let keeper = &mut self.keeper;
+        keeper.out.set_now(now);
+        match (news, &mut self.role) {
+            (GroupNews::Logged, Role::Follower(follower)) => follower.has_new_facts = true,
+            (GroupNews::Rewound { last }, _) if keeper.executor.last_logged() > last => {
+                self.load_again();
+            }
+            (GroupNews::Certificate(certificate), _) => keeper.learn(certificate),
+            (GroupNews::Behind(target), _) => keeper.catch_up.set_nearer_target(Some(target)),
+            (GroupNews::Source(link), _) => keeper.links.set_source(link, now.mono_us),
+            (GroupNews::Mates(mates), _) => keeper.filling.set_mates(mates),
+            (GroupNews::FromMate { link, message: Message::Fetch(asked) }, _) => {
+                // One that asks for too much at once gets no reply, and asks again.
+                _ = keeper.serving.on_fetch(keeper.identity.me, link, asked, &mut keeper.out);
+            }
+            (GroupNews::FromMate { link, message: Message::Fetched { asked, found } }, role) => {
+                match (role, keeper.links.peer_on(link)) {
+                    (Role::Voter(_), _) => {
+                        keeper.filling.on_fetched(link, asked, found, &mut keeper.out)
+                    }
+                    (_, Some(peer)) => keeper.on_fetched(peer, link, asked, found),
+                    _ => {}
+                }
+            }
+            (GroupNews::Postponed { blocks }, _) => {
+                keeper.countdown.postpone(blocks, &keeper.ledger);
+            }
+            (GroupNews::Knocked, Role::Voter(voter)) => {
+                for peer in keeper.identity.peers() {
+                    voter.stalls.silence.ask(peer, &keeper.links, &mut keeper.out);
+                }
+            }
+            (GroupNews::HandingOver(is_ending), Role::Voter(voter)) => {
+                voter.term.iter_mut().for_each(|term| term.is_ending = is_ending);
+            }
+            _ => {}
         }
     }
 
-    pub fn load_again(&mut self, now: Now) {
-        self.out.set_now(now);
-        if !self.life.is_settled() {
-            self.reload(self.ledger.last_snapshot());
-        }
-    }
-
-    /// The link to the node from which a follower fetches what its log lacks.
-    pub fn set_source(&mut self, now: Now, link: Option<LinkId>) {
-        self.links.set_source(link, now.mono_us);
-    }
-
-    /// A leader's link to each other node of its group. They may have history that it lacks.
-    pub fn set_mates(&mut self, mates: Vec<Option<LinkId>>) {
-        self.filling.set_mates(mates);
-    }
-
-    /// A mate's reply to its leader.
-    pub fn take_from_mate(&mut self, now: Now, link: LinkId, asked: Fetch, found: Found) {
-        self.out.set_now(now);
-        self.filling.on_fetched(link, asked, found, &mut self.out);
-    }
-
-    pub fn serve_mate(&mut self, now: Now, link: LinkId, asked: Fetch) {
-        self.out.set_now(now);
-        // One that asks for too much at once gets no reply, and asks again.
-        let _ = self.serving.on_fetch(self.identity.me, link, asked, &mut self.out);
-    }
-
-    pub fn postpone(&mut self, blocks: u64) {
-        self.countdown.postpone(blocks, &self.ledger);
-    }
-
-    /// The newest certified round that the state has run. None while it is being loaded.
-    pub fn certified(&self) -> Option<u64> {
-        self.executor.is_loaded().then(|| self.votes.certificates().certified())
-    }
-
-    pub fn best(&self) -> Option<&Arc<Certificate>> {
-        self.votes.certificates().best()
-    }
-
-    /// Whether the state has run every round that the head will ever count.
-    pub fn is_over(&self) -> bool {
-        self.certified().is_some_and(|certified| certified >= self.ledger.last_snapshot())
-    }
-
-    pub fn is_settled(&self) -> bool {
-        self.life.is_settled()
-    }
-
-    /// The head has settled, and this member waits no longer for what it lacks.
-    pub fn has_given_up(&self) -> bool {
-        self.report().has_given_up()
-    }
-
-    /// When the round that is running will have taken too long.
-    pub fn stuck_at_us(&self) -> Option<u64> {
-        self.executor.stuck_at_us()
-    }
-
-    pub fn trouble(&self) -> Option<NodeTrouble> {
-        let is_stuck = self.stuck_at_us().is_some_and(|at_us| at_us <= self.out.now_us());
+    pub fn outlook(&self) -> Outlook<'_> {
+        let Keeper { executor, votes, ledger, life, out, .. } = &self.keeper;
+        let certified = executor.is_loaded().then(|| votes.certificates().certified());
+        let is_stuck = executor.stuck_at_us().is_some_and(|at_us| at_us <= out.now_us());
         let troubles = [
-            (self.life.halted().is_some(), NodeTrouble::Halted),
-            (!self.executor.is_loaded() || is_stuck, NodeTrouble::CatchingUp),
-            (!self.ledger.is_leased(&self.out), NodeTrouble::NoLedger),
+            (life.halted().is_some(), NodeTrouble::Halted),
+            (!executor.is_loaded() || is_stuck, NodeTrouble::CatchingUp),
+            (!ledger.is_leased(out), NodeTrouble::NoLedger),
         ];
-        troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
+        let voter = self.role.voter();
+        Outlook {
+            certified,
+            best: votes.certificates().best(),
+            checkpoints: executor.checkpoints(),
+            is_busy: match &self.role {
+                Role::Voter(_) => executor.has_job(),
+                Role::Follower(follower) => follower.is_busy(&self.keeper),
+            },
+            stuck_at_us: executor.stuck_at_us(),
+            is_over: certified.is_some_and(|certified| certified >= ledger.last_snapshot()),
+            is_settled: life.is_settled(),
+            has_given_up: self.report().has_given_up(),
+            trouble: troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble)),
+            silent_peers: voter.map_or(0, |voter| voter.stalls.silence.silent()),
+            outranked_by: voter.and_then(|voter| voter.term.as_ref()?.outranked_by),
+        }
     }
 
     pub fn condition(&self) -> Condition {
@@ -220,29 +241,9 @@ impl Member {
         self.report().status()
     }
 
-    /// By bit: the peers to which this leader's path may be cut.
-    pub fn silent_peers(&self) -> u16 {
-        self.stalls.silence.silent()
-    }
-
-    /// Some peer may be waiting for this leader in vain.
-    pub fn doubt_paths(&mut self, now: Now) {
-        self.out.set_now(now);
-        self.identity
-            .peers()
-            .for_each(|it| self.stalls.silence.ask(it, &self.links, &mut self.out));
-    }
-
-    /// A term of this member's, at or above its own, for which a peer has refused it.
-    pub fn take_outranking_term(&mut self) -> Option<u64> {
-        self.life.take_outranking_term()
-    }
-
-    pub fn probing_incarnation(&self) -> Incarnation {
-        self.incarnation_in(0)
-    }
-
-    fn incarnation_in(&self, term: u64) -> Incarnation {
-        self.identity.incarnation.in_term(term, self.identity.head, &self.identity.key)
+    /// Who its leader is to peers in that term. They refuse term 0, which serves to try a path.
+    pub fn incarnation_in(&self, term: u64) -> Incarnation {
+        let identity = &self.keeper.identity;
+        identity.incarnation.in_term(term, identity.head, &identity.key)
     }
 }

@@ -1,11 +1,14 @@
 //! Release 0.5 gave version 1 to a round with a single such seal. Those rounds still open.
 
+use std::sync::Arc;
+
 use headwater_format::{Manifest, Round, SecretKey, decode};
 use headwater_state::State;
 use headwater_store::{FakeDisk, Record, StoreConfig};
 
 use super::*;
 use crate::config::tests::two_members;
+use crate::interface::Event;
 
 /// Run by that release: nine random rounds in which the first member's seals have version 1, and
 /// then three with no such seal.
@@ -44,8 +47,8 @@ fn logged_and_fetched_rounds_keep_their_version() {
     let (manifest, rounds) = stored();
     for logged in [1, 5, rounds.len()] {
         let mut member = started_on(manifest.clone(), &rounds[..logged]);
-        assert_eq!(member.executor.header(), Some(&rounds[logged - 1].header));
-        member.start_logged(NOW, rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
-        assert_eq!(member.executor.header(), rounds.last().map(|last| &last.header));
+        assert_eq!(member.keeper.executor.header(), Some(&rounds[logged - 1].header));
+        member.start_logged(rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
+        assert_eq!(member.keeper.executor.header(), rounds.last().map(|last| &last.header));
     }
 }

@@ -1,5 +1,7 @@
 //! One member, with the test as its peers: what the simulator does not see.
 
+use std::sync::Arc;
+
 use headwater_follower::Sighting;
 use headwater_format::{
     Certificate, Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Proposals, Seal,
@@ -11,11 +13,16 @@ use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;
 use crate::JobKind;
-use crate::config::LinkId;
 use crate::config::tests::{process, two_members};
+use crate::config::{Identity, LinkId};
 use crate::incarnation::Incarnation;
+use crate::interface::Event;
 use crate::jobs::load::LogEnd;
+use crate::links::Links;
 use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::phase::Lifecycle;
+use crate::votes::Votes;
 
 const LINK: LinkId = 1;
 const SECOND_US: u64 = 1_000_000;
@@ -72,8 +79,8 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
         }
     }
     member.poll(at(0));
-    assert_eq!(member.lanes.parts().backlog(), 0);
-    assert!((1..1_000).all(|round| !member.votes.signing().has_signature(round, 1)));
+    assert_eq!(member.role.voter().unwrap().lanes.parts().backlog(), 0);
+    assert!((1..1_000).all(|round| !member.keeper.votes.signing().has_signature(round, 1)));
 }
 
 #[test]
@@ -190,16 +197,16 @@ fn a_watchtower_cannot_make_a_member_seal_rounds_without_end() {
     let memory = decode(&encode(&(certificate, marks, Some((1u64, u64::MAX))))).unwrap();
     let reply = headwater_marks::Reply { memory, obstacle: None, asked_us: None };
     member.handle(at(0), Event::Tower(Box::new(reply)));
-    assert!(!member.votes.needs_round(1_000));
+    assert!(!member.keeper.votes.needs_round(1_000));
 }
 
 #[test]
 fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let (config, head) = two_members();
     let mut member = Member::follower(config, Summary::default(), at(0));
-    member.lead(at(0), 1, &Summary::default());
+    member.begin_term(1, &Summary::default());
     let ledger = Ledger::new(testkit::LEDGER_ID, Default::default()).unwrap();
-    let mut view = ledger.view(&member.ledger.query(&member.identity));
+    let mut view = ledger.view(&member.keeper.ledger.query(&member.keeper.identity));
     let certificate = head.sign(Header::first(&head.manifest), Vec::new());
     let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
     view.head = Some(HeadOnLedger { certificate, phase, balance: 0, absorbed: 0 });
@@ -207,7 +214,7 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     member.handle(at(0), Event::Ledger(Box::new(sighting)));
     member.follow(at(0), false);
     // Or it would settle without having closed, which it asserts against.
-    assert!(member.life.is_closing());
+    assert!(member.keeper.life.is_closing());
 }
 
 #[test]
@@ -215,6 +222,6 @@ fn a_leader_is_bound_by_the_doubt_of_the_lone_node_that_its_group_grew_from() {
     let mut memory = headwater_marks::Memory::default();
     [1, 2].into_iter().for_each(|version| _ = memory.mark(3, Hash([version; 32])));
     let mut member = Member::follower(two_members().0, Summary::default(), at(0));
-    member.lead(at(0), 1, &Summary { marks: Some(encode(&memory)), ..Summary::default() });
-    assert_eq!(member.votes.least_to_publish(), Some(3));
+    member.begin_term(1, &Summary { marks: Some(encode(&memory)), ..Summary::default() });
+    assert_eq!(member.keeper.votes.least_to_publish(), Some(3));
 }

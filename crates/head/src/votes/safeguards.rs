@@ -62,11 +62,8 @@ impl Votes {
     }
 
     /// This member has signed, or may have signed, what its log lacks.
-    pub fn on_data_lost(&mut self, life: &Lifecycle, out: &mut Outbox) {
-        // What a follower lacks, the rest of its group has.
-        if !life.is_follower() {
-            self.loss.on_noticed(self.certificates.best_number(), out);
-        }
+    pub fn on_data_lost(&mut self, out: &mut Outbox) {
+        self.loss.on_noticed(self.certificates.best_number(), out);
     }
 
     pub fn on_caught_up(&mut self, out: &mut Outbox) {
@@ -103,11 +100,7 @@ impl Votes {
     }
 
     /// The number of a certified header that is not on this member's chain, once.
-    pub fn find_rival(&mut self, life: &Lifecycle, out: &mut Outbox) -> Option<u64> {
-        // In a group, only the leader decides to close.
-        if life.is_follower() {
-            return None;
-        }
+    pub fn find_rival(&mut self, out: &mut Outbox) -> Option<u64> {
         self.rivals.check(&self.certificates, out);
         self.rivals.take_found()
     }

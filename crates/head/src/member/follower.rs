@@ -1,0 +1,208 @@
+//! A member whose node does not lead its group. It never hears from a peer, and so never votes. It
+//! runs the certified rounds of its node's log, fetches from a mate what that lacks, and guards.
+
+use std::io;
+use std::sync::Arc;
+
+use headwater_format::{Certificate, Chunk};
+use headwater_mutants::mutant;
+use headwater_state::recall_checks;
+use headwater_store::Summary;
+
+use super::grouped::{GroupLog, Logged};
+use super::keeper::Keeper;
+use super::{Member, Role};
+use crate::config::Now;
+use crate::jobs::Task;
+use crate::jobs::replay::Replayed;
+use crate::message::{FetchedRound, Found};
+use crate::notice::CloseReason;
+use crate::sync::Verified;
+
+/// A job ends with the round that brings it this far, so that a long replay shows its progress.
+const JOB_TRANSFERS: usize = 30_000;
+/// A member that is far behind its log catches up in steps, so that its node keeps answering.
+const ROUNDS_PER_POLL: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    log_reading: LogReading,
+    pub has_new_facts: bool,
+}
+
+/// How it goes with reading back rounds that the group no longer has in memory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum LogReading {
+    #[default]
+    Idle,
+    Busy,
+    Lacks {
+        round: u64,
+    },
+}
+
+impl Follower {
+    pub fn end_poll(&self, keeper: &mut Keeper) {
+        // It first runs what its own log has.
+        if !self.is_busy(keeper) {
+            keeper.fetch_missing();
+        }
+        keeper.fill_history(true);
+        keeper.run_intake(None);
+        keeper.answer_reads(None);
+        keeper.write_in_background();
+        // Routine work is the leader's: three guards would only outbid each other.
+        if keeper.life.is_closing() && !mutant("only-the-leader-guards") {
+            keeper.guard();
+        }
+    }
+
+    pub fn is_busy(&self, keeper: &Keeper) -> bool {
+        keeper.executor.has_job() || self.log_reading == LogReading::Busy
+    }
+
+    /// Starts on the next certified rounds of this node's disk. False if it lacks them.
+    fn read_log(&mut self, keeper: &mut Keeper) -> bool {
+        let from = keeper.votes.certificates().certified() + 1;
+        let may_have = self.log_reading != LogReading::Lacks { round: from };
+        if may_have {
+            self.log_reading = LogReading::Busy;
+            keeper.out.run(Task::ReadLog { from });
+        }
+        may_have
+    }
+}
+
+impl Member {
+    /// Has a follower take the next step toward the end of its node's `log`. Only certified rounds
+    /// are run, so a change of leader never makes it load again. It `may_load` them all at once, if
+    /// the disk cannot give them one by one. Returns whether to call it again at once.
+    pub fn keep_up(&mut self, now: Now, log: &impl GroupLog, may_load: bool) -> bool {
+        self.keeper.out.set_now(now);
+        let outlook = self.outlook();
+        let reached = outlook.certified.filter(|_| !outlook.is_over && !outlook.is_busy);
+        let Role::Follower(follower) = &mut self.role else { return false };
+        if let Some(reached) = reached {
+            let last = log.certified().min(log.next_certified(reached + ROUNDS_PER_POLL));
+            match log.rounds(reached + 1..=last) {
+                Some(rounds) if rounds.is_empty() => {}
+                Some(rounds) => {
+                    self.start_logged(rounds);
+                    if last < log.certified() && !self.outlook().is_busy {
+                        return true;
+                    }
+                }
+                None if !follower.read_log(&mut self.keeper) && may_load => self.load_again(),
+                None => {}
+            }
+        }
+        if let Role::Follower(follower) = &mut self.role
+            && std::mem::take(&mut follower.has_new_facts)
+        {
+            self.keeper.take_facts(log.facts());
+        }
+        self.keeper.take_best(log.facts());
+        false
+    }
+
+    /// If it is not busy afterwards, it has done what it can.
+    pub(super) fn start_logged(&mut self, rounds: Vec<Logged>) {
+        let as_fetched = |(round, certificate): Logged| {
+            let (header, inputs) = (round.header.clone(), round.inputs.clone());
+            FetchedRound { header, inputs, certificate }
+        };
+        self.start_replay(rounds.into_iter().map(as_fetched).collect());
+    }
+
+    pub(super) fn on_log_read(&mut self, from: u64, found: io::Result<Found>) {
+        if let Ok(Found::Rounds(rounds)) = found {
+            self.start_replay(rounds);
+        }
+        let Role::Follower(follower) = &mut self.role else { panic!("a busy member cannot lead") };
+        follower.log_reading = match self.keeper.executor.has_job() {
+            true => LogReading::Idle,
+            // If that got it any further, it asks for another round next.
+            false => LogReading::Lacks { round: from },
+        };
+    }
+
+    fn start_replay(&mut self, mut rounds: Vec<FetchedRound>) {
+        rounds.retain(|round| round.header.number <= self.keeper.ledger.last_snapshot());
+        // What it ran as the leader needs only to be compared.
+        let ran = self.keeper.executor.last_run();
+        let mut new = rounds.split_off(rounds.partition_point(|round| round.header.number <= ran));
+        self.replay_at_once(rounds);
+        let (mut count, mut transfers) = (0, 0);
+        while let Some(round) = new.get(count).filter(|_| transfers < JOB_TRANSFERS) {
+            let chunks = round.inputs.parts.iter().flat_map(|part| &part.chunks);
+            (count, transfers) = (count + 1, transfers + chunks.map(Chunk::count).sum::<usize>());
+        }
+        let Keeper { executor, identity, out, .. } = &mut self.keeper;
+        let newest = executor.header().filter(|_| executor.is_idle());
+        let follows_on =
+            newest.zip(new.first()).is_some_and(|(a, b)| a.hash() == b.header.previous);
+        match follows_on && transfers >= identity.tuning.inline_transfers {
+            true => {
+                new.truncate(count);
+                executor.start_replay(new, out);
+            }
+            false => self.replay_at_once(new),
+        }
+    }
+
+    fn replay_at_once(&mut self, rounds: Vec<FetchedRound>) {
+        let ran = self.keeper.executor.last_run();
+        let with_transfers = |round: FetchedRound| {
+            let checked =
+                if round.header.number > ran { recall_checks(&round.inputs) } else { Vec::new() };
+            (round, checked)
+        };
+        let rounds = rounds.into_iter().map(with_transfers).collect();
+        self.replay(Verified { rounds, turn: u64::MAX });
+    }
+
+    pub(super) fn on_replayed(&mut self, Replayed { rounds, has_diverged }: Replayed) {
+        let Keeper { executor, votes, life, links, out, .. } = &mut self.keeper;
+        for (executed, view, certificate) in rounds {
+            let logged_at = executor.on_ran(&executed, view, out);
+            votes.on_executed(executed, logged_at, out);
+            certificate.into_iter().for_each(|it| votes.adopt(it, life, links, out));
+        }
+        if has_diverged {
+            self.on_diverged(self.keeper.executor.executed() + 1);
+        }
+    }
+}
+
+impl Keeper {
+    /// Takes in what its node's log says besides rounds.
+    pub(super) fn take_facts(&mut self, facts: &Summary) {
+        if let Some(first) =
+            facts.first.clone().filter(|_| self.votes.certificates().first().is_none())
+        {
+            self.learn(first);
+        }
+        self.take_best(facts);
+        self.votes.copy_from_leader(facts);
+        self.intake.promised().set_skipped(facts.skipped.clone());
+        self.proposes_end = facts.ending;
+        if facts.closing {
+            self.close(CloseReason::Group);
+        }
+    }
+
+    /// Checking a certificate that a job is about to reach would be wasted, unless a close needs it.
+    fn take_best(&mut self, facts: &Summary) {
+        let is_near = self.executor.stuck_at_us().is_some_and(|at_us| self.out.now_us() < at_us);
+        let best =
+            facts.best.as_ref().filter(|_| !is_near || facts.closing || self.life.is_closing());
+        if let Some(best) = best.filter(|it| it.number() > self.votes.certificates().best_number())
+        {
+            self.learn(best.clone());
+        }
+    }
+
+    pub(super) fn learn(&mut self, certificate: Arc<Certificate>) {
+        self.votes.learn(certificate, &self.life, &self.links, &mut self.out);
+    }
+}

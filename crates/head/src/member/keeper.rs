@@ -1,0 +1,252 @@
+//! What every node runs, whether or not it votes: the state, the log, catching up, and the guard.
+//!
+//! It also has the intake and the reads, because once a head has settled any node answers from its
+//! own history. A follower's `links` have no peers.
+
+use std::sync::Arc;
+
+use headwater_follower::Stamp;
+use headwater_guard::{Guard, Knowledge};
+use headwater_mutants::mutant;
+use headwater_store::Summary;
+
+use super::voter::Voter;
+use crate::config::{Config, Identity, Now};
+use crate::evidence::Evidence;
+use crate::executor::{DiskTurns, Executor, StoreUpkeep};
+use crate::intake::{IntakeStage, Progress};
+use crate::interface::Effect;
+use crate::lanes::Lanes;
+use crate::ledger::{Countdown, Duties, LedgerView};
+use crate::links::Links;
+use crate::message::Message;
+use crate::notice::{CloseReason, Halt, Notice};
+use crate::outbox::Outbox;
+use crate::phase::{Lifecycle, Phase};
+use crate::reads::{Reads, Sources};
+use crate::report::Report;
+use crate::request::{Failure, Reply};
+use crate::sync::{CatchUp, Filling, Serving, Target};
+use crate::votes::Votes;
+
+pub(super) struct Keeper {
+    pub identity: Arc<Identity>,
+    pub out: Outbox,
+    pub life: Lifecycle,
+    pub links: Links,
+    pub intake: IntakeStage,
+    pub reads: Reads,
+    pub executor: Executor,
+    pub upkeep: StoreUpkeep,
+    pub votes: Votes,
+    pub catch_up: CatchUp,
+    pub filling: Filling,
+    pub serving: Serving,
+    pub ledger: LedgerView,
+    pub duties: Duties,
+    pub countdown: Countdown,
+    pub proposes_end: bool,
+}
+
+impl Keeper {
+    pub fn new(config: Config, mut summary: Summary, now: Now) -> Self {
+        let identity = Arc::new(Identity::new(&config));
+        let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key));
+        let life = Lifecycle::new(summary.closing);
+        let pending = std::mem::take(&mut summary.pending);
+        let pending = if mutant("forget-pending") { Vec::new() } else { pending };
+        let mut keeper = Self {
+            out: Outbox::new(now),
+            links: Links::new(identity.clone()),
+            intake: IntakeStage::new(identity.clone(), pending, now),
+            reads: Reads::new(identity.clone()),
+            executor: Executor::new(identity.clone()),
+            upkeep: StoreUpkeep::default(),
+            votes: Votes::new(identity.clone(), &summary, config.has_tower),
+            catch_up: CatchUp::new(identity.clone()),
+            filling: Filling::new(identity.clone()),
+            serving: Serving::default(),
+            ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
+            duties: Duties::new(guard, life.is_closing()),
+            countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
+            proposes_end: summary.ending,
+            life,
+            identity,
+        };
+        if config.has_tower {
+            keeper.reads.trust_tower();
+        }
+        summary.repairs.into_iter().for_each(|it| keeper.out.notify(Notice::LogRepaired(it)));
+        keeper.intake.promised().set_skipped(summary.skipped);
+        if summary.is_damaged {
+            keeper.votes.on_data_lost(&mut keeper.out);
+        }
+        keeper.follow_ledger();
+        keeper
+    }
+
+    pub fn report<'a>(&'a self, voter: Option<&'a Voter>) -> Report<'a> {
+        Report {
+            identity: &self.identity,
+            out: &self.out,
+            life: &self.life,
+            links: &self.links,
+            intake: &self.intake,
+            lanes: voter.map(|voter| &voter.lanes),
+            executor: &self.executor,
+            filling: &self.filling,
+            votes: &self.votes,
+            ledger: &self.ledger,
+            duties: &self.duties,
+            countdown: &self.countdown,
+            stalls: voter.map(|voter| &voter.stalls),
+            proposes_end: self.proposes_end,
+        }
+    }
+
+    /// From here on this member signs and holds nothing.
+    pub fn close(&mut self, why: CloseReason) {
+        if self.life.is_closing() {
+            return;
+        }
+        self.life.begin_closing();
+        self.votes.on_close();
+        self.out.notify(Notice::Closing(why));
+        self.duties.decide_to_close(&self.ledger, &mut self.out);
+        // Each peer with a higher one replies with it.
+        let best = self.votes.certificates().best().cloned();
+        self.links.broadcast(Message::Certificates(best.into_iter().collect()), &mut self.out);
+    }
+
+    pub fn halt(&mut self, why: Halt) {
+        self.life.halt(why, &mut self.out);
+    }
+
+    pub fn drop_taken_events(&mut self) {
+        if let Some(best) = self.votes.certificates().best() {
+            self.ledger.on_best(&best.header);
+        }
+    }
+
+    pub fn follow_ledger(&mut self) {
+        self.drop_taken_events();
+        self.out.push(Effect::Follow(self.ledger.query(&self.identity)));
+    }
+
+    pub fn has_heard_everyone(&self) -> bool {
+        !self.votes.tower().is_unheard() && self.links.have_all_synced()
+    }
+
+    pub fn feed_tower(&mut self) {
+        self.votes.feed_tower(&self.life, &self.ledger, &mut self.out);
+    }
+
+    pub fn save_as_logged(&mut self) {
+        self.votes.save_as_logged(&mut self.out);
+        self.votes.save(&mut self.out);
+    }
+
+    pub fn fetch_missing(&mut self) {
+        let certificates = self.votes.certificates();
+        let target = (self.ledger.final_certificate().map(Target::of))
+            .or(self.catch_up.nearer_target(self.executor.executed()))
+            .or(certificates.best().map(Target::of));
+        if let Some(target) = target {
+            let Self { catch_up, executor, links, out, .. } = self;
+            catch_up.fetch_missing(target, certificates.certified(), executor, links, out);
+        }
+    }
+
+    pub fn fill_history(&mut self, is_follower: bool) {
+        if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
+            let ends_at_us = self.ledger.history_ends_at_us();
+            let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
+            self.filling.advance(is_follower, has_ended, &self.links, &mut self.out);
+        }
+    }
+
+    /// With no `lanes` it takes no transfer, and only answers from history.
+    pub fn run_intake(&mut self, lanes: Option<&mut Lanes>) {
+        let evidence = Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger);
+        let out = &mut self.out;
+        let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
+        let saved_us = self.votes.holds().saved_us();
+        let progress = Progress { horizon: evidence.horizon, saved_us, gives_up };
+        self.intake.run(progress, evidence, self.executor.is_running(), lanes, out);
+    }
+
+    /// The reads, with all that they are answered from.
+    pub fn reads(&mut self) -> (&mut Reads, Sources<'_>, &mut Outbox) {
+        let sources = Sources {
+            evidence: Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger),
+            executed: self.executor.executed(),
+            holds: self.votes.holds().full_set(),
+            promised: self.intake.promised(),
+        };
+        (&mut self.reads, sources, &mut self.out)
+    }
+
+    pub fn answer_reads(&mut self, voter: Option<&Voter>) {
+        let is_caught_up = self.life.is_caught_up();
+        let (reads, sources, out) = self.reads();
+        reads.answer(is_caught_up, sources, out);
+        for ticket in reads.take_overdue(out) {
+            let mut waiting_for = self.report(voter).waiting_for();
+            if waiting_for.is_empty() {
+                waiting_for.extend(self.identity.peers());
+            }
+            self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
+        }
+        self.reads.confirm(&self.links, &mut self.out);
+        self.votes.ask_tower(self.reads.asked_us(), &mut self.out);
+    }
+
+    pub fn write_in_background(&mut self) {
+        let is_lull = self.out.is_all_durable() && self.votes.signing().oldest().is_none();
+        let turns = DiskTurns::new(&self.identity, is_lull);
+        let is_blocked = self.catch_up.is_downloading() || self.life.halted().is_some();
+        // Waiting for the certificate to be logged means that every checkpoint on disk is true.
+        let may_write = |number, out: &Outbox| {
+            !is_blocked && self.votes.certificates().is_durably_certified(number, out)
+        };
+        let is_over_limit = self.upkeep.is_log_over_limit();
+        self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
+        if self.executor.is_loaded() {
+            self.upkeep.run_if_wanted(turns, &mut self.out);
+        }
+    }
+
+    pub fn guard(&mut self) {
+        let certificates = self.votes.certificates();
+        let head = self.ledger.view().and_then(|view| view.head.as_ref());
+        self.executor.with_pages(head.map(|head| &head.certificate.header), |page| {
+            let knows = Knowledge {
+                best: certificates.best().map(Arc::as_ref),
+                own: certificates.own(&self.life).map(Arc::as_ref),
+                publish: self.votes.least_to_publish(),
+                first: certificates.first(),
+                approved: certificates.approved(),
+                closing: false,
+                page,
+            };
+            self.duties.run(&self.ledger, knows, &mut self.out);
+        });
+    }
+
+    /// A member in a state that it cannot account for must stop, and recover from its disk.
+    pub fn check_invariants(&self) {
+        self.out.check_invariants();
+        self.links.check_invariants();
+        self.votes.check_invariants();
+        self.ledger.check_invariants();
+        match self.life.phase() {
+            Phase::Loading => assert!(!self.executor.is_loaded(), "a loaded state is put to use"),
+            Phase::Closing { is_caught_up: false } => {}
+            _ => assert!(self.executor.is_loaded(), "only a loading member lacks its state"),
+        }
+        if self.executor.is_loaded() {
+            let certified = self.votes.certificates().certified();
+            assert!(certified <= self.executor.executed(), "the state has run all that is logged");
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Brings the state to where the head is: by loading it, by replaying, and by going back.
+//!
+//! Going back also ends all that the voter had under way.
+
+use headwater_store::Record;
+
+use super::keeper::Keeper;
+use super::{Member, Role};
+use crate::intake::Mail;
+use crate::jobs::load::Loaded;
+use crate::notice::{Halt, Notice};
+use crate::sync::{Conflict, Verified, replay};
+use crate::votes::Outranked;
+
+impl Member {
+    /// A member votes only once it has loaded its state, heard from every peer on a fresh link, and
+    /// reached the highest certificate that anyone showed it.
+    pub(super) fn recover(&mut self) {
+        let keeper = &mut self.keeper;
+        // In a close, this member's own state matters more than helping a peer.
+        let best = keeper.votes.certificates().best().filter(|_| !keeper.life.is_closing());
+        let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
+        let checkpoint = checkpoint.max(keeper.catch_up.groups_checkpoint());
+        // A follower's uncertified rounds may be replaced at any moment, also while they are read.
+        let only_certified = self.role.voter().is_none();
+        keeper.executor.load_if_wanted(checkpoint, only_certified, &mut keeper.out);
+        if keeper.votes.certificates().best_number() > keeper.executor.executed() {
+            return self.on_behind();
+        }
+        if !keeper.life.is_caught_up() && keeper.has_heard_everyone() {
+            self.certify();
+            self.finish_if_level();
+        }
+    }
+
+    fn on_behind(&mut self) {
+        if self.keeper.executor.is_loaded() {
+            self.on_data_lost();
+        }
+        if self.keeper.life.is_caught_up() && self.keeper.ledger.final_certificate().is_none() {
+            self.keeper.out.notify(Notice::FellBehind);
+            self.keeper.life.begin_catching_up();
+            self.start_afresh();
+        }
+    }
+
+    fn finish_if_level(&mut self) {
+        let (keeper, Role::Voter(voter)) = (&mut self.keeper, &self.role) else { return };
+        let certificates = keeper.votes.certificates();
+        let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
+        let Some(newest) = keeper.executor.header().filter(|_| is_level) else { return };
+        keeper.life.finish_catching_up();
+        keeper.votes.on_caught_up(&mut keeper.out);
+        keeper.votes.log_missing_certificate(newest, &keeper.life, &keeper.links, &mut keeper.out);
+        keeper.out.notify(Notice::Recovered { round: newest.number });
+        voter.on_caught_up(keeper);
+    }
+
+    /// What a follower lacks, the rest of its group has.
+    fn on_data_lost(&mut self) {
+        if let Role::Voter(_) = self.role {
+            self.keeper.votes.on_data_lost(&mut self.keeper.out);
+        }
+    }
+
+    pub(super) fn on_loaded(&mut self, loaded: Loaded) {
+        if !self.keeper.executor.on_load_ended() {
+            return;
+        }
+        if !loaded.troubles.is_empty() {
+            self.on_data_lost();
+        }
+        let keeper = &mut self.keeper;
+        loaded.troubles.into_iter().for_each(|trouble| keeper.out.notify(trouble));
+        let number = loaded.state.header().number;
+        if loaded.needs_rebase {
+            let last = keeper.ledger.final_certificate().map_or(0, |last| last.number());
+            if number < last.min(keeper.votes.certificates().certified()) {
+                keeper.halt(Halt::FinalStateLost);
+            }
+            keeper.out.append(Record::Rebase(number));
+        }
+        keeper.executor.install(loaded.state, loaded.checkpoints);
+        keeper.upkeep.on_loaded();
+        keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
+        keeper.life.begin_catching_up();
+    }
+
+    pub(super) fn replay_fetched(&mut self) {
+        if let Some(verified) = self.keeper.catch_up.take_verified(&mut self.keeper.out) {
+            self.replay(verified);
+        }
+    }
+
+    pub(super) fn replay(&mut self, Verified { rounds, turn }: Verified) {
+        let Keeper { executor, votes, life, links, ledger, out, .. } = &mut self.keeper;
+        let (certified, last) = (votes.certificates().certified(), ledger.last_snapshot());
+        let rounds = rounds.into_iter().filter(|(round, _)| round.header.number <= last);
+        match replay(rounds, executor, votes, life, links, out) {
+            Ok(()) => {}
+            Err(Conflict::Outranked { number }) => self.give_way(Outranked { number }),
+            Err(Conflict::Replaced) => self.reload(last),
+            Err(Conflict::Diverged { round }) => self.on_diverged(round),
+        }
+        let has_progressed = self.keeper.votes.certificates().certified() > certified;
+        self.keeper.catch_up.on_replayed(turn, has_progressed, &mut self.keeper.out);
+    }
+
+    pub(super) fn certify(&mut self) {
+        let keeper = &mut self.keeper;
+        let may_skip = keeper.has_heard_everyone() || keeper.ledger.final_certificate().is_some();
+        if let Err(by) =
+            keeper.votes.certify(may_skip, &keeper.life, &keeper.links, &mut keeper.out)
+        {
+            self.give_way(by);
+        }
+        self.keeper.drop_taken_events();
+    }
+
+    /// Brings state and history to the snapshot that the head finally settled on.
+    pub(super) fn settle(&mut self) {
+        let Keeper { executor, votes, life, ledger, reads, out, .. } = &mut self.keeper;
+        let (Some(last), Some(own)) = (ledger.final_certificate(), executor.header()) else {
+            return;
+        };
+        let snapshot = last.number();
+        if life.is_settled() || life.has_lost_final_state() || executor.has_job() {
+            return;
+        }
+        if executor.unlogged().unwrap_or(own).number > snapshot {
+            return self.reload(snapshot);
+        }
+        // Outcomes are read from the log, so it must have caught up, if it ever will.
+        if *own == last.header && out.is_done_writing() {
+            life.settle();
+            out.notify(Notice::Settled { snapshot });
+            reads.forget_values();
+            votes.mark_saved(snapshot, out);
+        }
+    }
+
+    /// Forgets all that is not on disk, as a restart would, but keeps the clients' transfers.
+    fn start_afresh(&mut self) {
+        let keeper = &mut self.keeper;
+        if let Role::Voter(voter) = &mut self.role {
+            voter.disconnect_all("this member is recovering again", keeper);
+            voter.lanes.clear();
+        }
+        keeper.links.forget_synced();
+        keeper.intake.post(Mail::LaneCleared);
+        keeper.reads.forget_values();
+        keeper.out.poll_again();
+    }
+
+    /// Builds the state anew from the disk, leaving out the rounds above `through`.
+    pub(super) fn reload(&mut self, through: u64) {
+        if self.keeper.life.is_caught_up() || self.keeper.votes.signing().oldest().is_some() {
+            self.start_afresh();
+        }
+        let keeper = &mut self.keeper;
+        keeper.out.notify(Notice::Reloading);
+        keeper.life.begin_loading();
+        keeper.executor.unload(through);
+        keeper.votes.on_unloaded();
+        keeper.out.poll_again();
+    }
+
+    /// With all that the log has, and the head will count.
+    pub(super) fn load_again(&mut self) {
+        if !self.keeper.life.is_settled() {
+            self.reload(self.keeper.ledger.last_snapshot());
+        }
+    }
+
+    fn give_way(&mut self, Outranked { number }: Outranked) {
+        self.keeper.out.notify(Notice::Outranked { number });
+        self.on_data_lost();
+        self.reload(self.keeper.votes.certificates().certified());
+    }
+
+    pub(super) fn on_diverged(&mut self, round: u64) {
+        self.keeper.halt(Halt::Diverged { round });
+        self.reload(self.keeper.votes.certificates().certified());
+    }
+
+    /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
+    /// afresh, so it waits for a moment when every round that this member signed is certified.
+    pub(super) fn repair_log(&mut self) {
+        let keeper = &mut self.keeper;
+        if keeper.upkeep.is_fresh(&keeper.out)
+            && keeper.links.unreachable().next().is_none()
+            && keeper.life.may_vote()
+            && keeper.votes.signing().oldest().is_none()
+        {
+            keeper.out.notify(Notice::LogCutOff);
+            self.reload(u64::MAX);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! What only a lone node or a leader does: it talks to peers, seals, runs new rounds, signs, holds,
+//! and decides to close. A leader's voter lasts for one term.
+
+use std::sync::Arc;
+
+use headwater_format::Proposals;
+use headwater_mutants::mutant;
+
+use super::keeper::Keeper;
+use crate::config::{Identity, LinkId};
+use crate::incarnation::Incarnation;
+use crate::intake::Mail;
+use crate::interface::Effect;
+use crate::jobs::Task;
+use crate::jobs::state::Ran;
+use crate::lanes::{HEAVY_ROUND_TRANSFERS, Lanes, Statement};
+use crate::message::{Message, Offence};
+use crate::notice::{CloseReason, Halt, Notice};
+use crate::report::STALL_US;
+use crate::stall::{QUIET_US, Stalls};
+use crate::sync::greeting;
+
+pub(super) struct Voter {
+    pub lanes: Lanes,
+    pub stalls: Stalls,
+    /// None at a lone node.
+    pub term: Option<Term>,
+}
+
+#[derive(Default)]
+pub(super) struct Term {
+    pub number: u64,
+    /// A term of this member's, at or above this one, for which a peer has refused it.
+    pub outranked_by: Option<u64>,
+    /// Its node is handing over, and could not log another round for its group.
+    pub is_ending: bool,
+}
+
+impl Voter {
+    pub fn new(identity: &Arc<Identity>, term: Option<Term>) -> Self {
+        Self { lanes: Lanes::new(identity.clone()), stalls: Stalls::new(identity.members()), term }
+    }
+
+    pub fn on_link_up(
+        &mut self,
+        link: LinkId,
+        peer: usize,
+        incarnation: Incarnation,
+        keeper: &mut Keeper,
+    ) {
+        let accepted = match keeper.life.is_fenced() {
+            true => Err("another process has taken this member's place"),
+            false => keeper.links.accept(link, peer, incarnation, &mut keeper.out),
+        };
+        if let Err(why) = accepted {
+            return keeper.out.push(Effect::Disconnect { link, why: why.to_owned() });
+        }
+        self.lanes.on_new_link(peer);
+        keeper.votes.on_new_link(peer);
+        keeper.filling.on_new_link(peer);
+    }
+
+    pub fn on_message(
+        &mut self,
+        peer: usize,
+        link: LinkId,
+        message: Message,
+        keeper: &mut Keeper,
+    ) -> Result<(), Offence> {
+        let Self { lanes, stalls, .. } = self;
+        let Keeper { out, life, links, votes, .. } = keeper;
+        match message {
+            Message::Certificates(all) => votes.on_certificates(peer, all, life, links, out)?,
+            Message::Chunk(chunk) => lanes.on_chunk(peer, chunk, out.now_us())?,
+            Message::Announce { first, chunks } => {
+                lanes.on_announce(peer, first, &chunks, out.now_us())?
+            }
+            Message::Slice(slice) => lanes.on_slice(peer, slice, links, out)?,
+            Message::Want(numbers) => lanes.on_want(peer, numbers, links, out),
+            Message::Seal { seal, signature } => {
+                lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
+            }
+            Message::Part { member, part } => {
+                let (from, executed) = ((peer, member.into()), keeper.executor.executed());
+                let taken_back =
+                    lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
+                taken_back.into_iter().for_each(|round| keeper.reads.raise_floor(round));
+            }
+            Message::Synced => links.on_synced(peer),
+            Message::Signature { number, signature } => {
+                votes.on_signature(peer, number, signature)?
+            }
+            Message::Hold(hold) => votes.on_hold(peer, hold),
+            Message::Ping(sent_us) => links.send(peer, Message::Pong(sent_us), out),
+            Message::Pong(sent_us) => {
+                let round_trip_us = out.now_us().checked_sub(sent_us);
+                lanes.on_round_trip(peer, round_trip_us.ok_or("it answered no ping")?);
+                keeper.reads.on_pong(peer, sent_us);
+                stalls.silence.on_pong(peer, sent_us, out.now_us());
+            }
+            Message::Superseded(by) => self.on_superseded(peer, by, keeper)?,
+            Message::Standing(standing) => stalls.standings.on_heard(peer, link, standing)?,
+            Message::Fetch(asked) => keeper.serving.on_fetch(peer, link, asked, out)?,
+            Message::Fetched { asked, found } => keeper.on_fetched(peer, link, asked, found),
+        }
+        Ok(())
+    }
+
+    fn on_superseded(
+        &mut self,
+        peer: usize,
+        by: Incarnation,
+        keeper: &mut Keeper,
+    ) -> Result<(), Offence> {
+        if !by.is_signed_by(keeper.identity.head, keeper.identity.key.public()) {
+            return Err("it named a process that this member's key never started");
+        }
+        if let Some((own, remembered)) = self.term.as_mut().zip(by.term) {
+            own.outranked_by =
+                own.outranked_by.max(Some(remembered).filter(|&it| it >= own.number));
+        } else if by > keeper.identity.incarnation {
+            keeper.halt(Halt::Superseded { peer });
+            self.disconnect_all("this process is fenced off", keeper);
+        }
+        Ok(())
+    }
+
+    pub fn blame(&mut self, peer: usize, offence: Offence, keeper: &mut Keeper) {
+        keeper.out.notify(Notice::ProtocolBroken { peer, offence });
+        self.disconnect(peer, offence, keeper);
+    }
+
+    fn disconnect(&mut self, peer: usize, why: &str, keeper: &mut Keeper) {
+        keeper.links.disconnect(peer, why, &mut keeper.out);
+        self.lanes.on_link_lost(peer);
+    }
+
+    pub fn disconnect_all(&mut self, why: &str, keeper: &mut Keeper) {
+        keeper.identity.peers().for_each(|peer| self.disconnect(peer, why, keeper));
+    }
+
+    pub fn on_view(&mut self, keeper: &Keeper) {
+        let parts = (&self.lanes, &keeper.duties, &keeper.executor);
+        let block_us = keeper.ledger.block_us().unwrap_or(0);
+        self.stalls.proposals.on_view(&keeper.identity, parts, block_us, keeper.out.now_us());
+    }
+
+    pub fn tend_links(&mut self, keeper: &mut Keeper) {
+        let is_stalled = keeper.report(Some(self)).is_stalled();
+        let awaited = keeper.catch_up.awaited_link();
+        for peer in keeper.identity.peers() {
+            let Keeper { identity, links, votes, out, .. } = keeper;
+            if links.awaits_greeting(peer) && keeper.executor.is_loaded() {
+                links.greet(peer, greeting(identity.me, peer, votes, self.lanes.parts()), out);
+            }
+            let is_excused = links.link_to(peer) == awaited || self.lanes.is_reading_paused(peer);
+            if links.ping_or_give_up(peer, is_stalled, is_excused, out) {
+                self.disconnect(peer, "it has gone silent", keeper);
+            }
+        }
+    }
+
+    /// Only one peer may have had each part that was taken back.
+    pub fn on_caught_up(&self, keeper: &mut Keeper) {
+        let me = keeper.identity.me;
+        for part in self.lanes.parts().parts_of(me) {
+            keeper.links.broadcast(Message::Part { member: me as u8, part }, &mut keeper.out);
+        }
+    }
+
+    fn may_start_rounds(&self, keeper: &Keeper) -> bool {
+        let is_ending = self.term.as_ref().is_some_and(|term| term.is_ending);
+        keeper.life.may_vote() && (!is_ending || mutant("run-while-handing-over"))
+    }
+
+    pub fn seal(&mut self, keeper: &mut Keeper) {
+        let (executed, certificates) = (keeper.executor.executed(), keeper.votes.certificates());
+        self.lanes.drop_past_rounds(executed, certificates.best_number());
+        let has_ended = keeper.executor.header().is_some_and(|header| header.last);
+        if !self.may_start_rounds(keeper) || has_ended || certificates.best().is_none() {
+            return;
+        }
+        let checkpoint = keeper.executor.checkpoint_to_propose();
+        let deposits = keeper.duties.approvable().to_vec();
+        let proposals = Proposals { deposits, checkpoint, end: keeper.proposes_end };
+        let statement = Statement { final_height: keeper.ledger.final_height(), proposals };
+        loop {
+            let round = self.lanes.next_to_seal(executed);
+            let has_news = keeper.intake.wants_round()
+                || self.lanes.is_news(&statement, &keeper.ledger)
+                || self.stalls.heights.wants_round(statement.final_height);
+            if !self.lanes.should_seal(round, has_news, &keeper.votes, &mut keeper.out) {
+                return;
+            }
+            self.lanes.seal(round, statement.clone(), &keeper.links, &mut keeper.out);
+            keeper.intake.post(Mail::Sealed { round });
+            self.stalls.heights.on_sealed(statement.final_height);
+        }
+    }
+
+    pub fn execute(&mut self, keeper: &mut Keeper) {
+        self.lanes.stream_if_due(&keeper.links, &mut keeper.out);
+        self.lanes.check_chunks(keeper.executor.executed(), &mut keeper.out);
+        let may_run = self.may_start_rounds(keeper) && keeper.executor.is_idle();
+        let Some(previous) = keeper.executor.header().filter(|_| may_run) else { return };
+        match self.lanes.next_round(previous, &keeper.ledger) {
+            Ok(Some(round)) => {
+                let certified = keeper.votes.certificates().certified();
+                if let Some(ran) = keeper.executor.start(round, certified, &mut keeper.out) {
+                    self.on_ran(ran, keeper);
+                    if self.lanes.parts().lowest_round().is_some() {
+                        // What this round brought about leaves before the next one runs.
+                        keeper.out.poll_again();
+                    }
+                }
+            }
+            Ok(None) => {}
+            Err(liar) => self.blame(liar, "its chunks are not those that it sealed", keeper),
+        }
+    }
+
+    pub fn on_ran(&mut self, Ran { executed, view, checked }: Ran, keeper: &mut Keeper) {
+        let (round, out) = (&executed.round, &mut keeper.out);
+        let logged_at = keeper.executor.on_ran(&executed, view, out);
+        keeper.intake.post(Mail::Executed(self.lanes.on_executed(round)));
+        self.stalls.heights.on_executed(round, keeper.identity.me, out.now_us());
+        if round.results.ids.len() > HEAVY_ROUND_TRANSFERS {
+            out.run(Task::Free(checked));
+        }
+        keeper.votes.on_executed(executed, logged_at, out);
+    }
+
+    pub fn sign(&mut self, keeper: &mut Keeper) {
+        if let Some(number) = keeper.votes.find_rival(&mut keeper.out) {
+            keeper.halt(Halt::Rival { number });
+            keeper.close(CloseReason::Rival);
+        }
+        let may_sign = keeper.life.may_vote() && keeper.duties.has_reserve();
+        if may_sign && keeper.votes.sign(&keeper.links, &mut keeper.out) {
+            // They share the signature's write, and peers check them while its certificate syncs.
+            self.lanes.stream(&keeper.links, &mut keeper.out);
+        }
+    }
+
+    pub fn hold(&mut self, keeper: &mut Keeper) {
+        if keeper.life.may_vote() && (keeper.ledger.is_leased(&keeper.out) || mutant("no-lease")) {
+            keeper.votes.hold(&keeper.links, &mut keeper.out);
+        }
+        // The window has moved, which may let the next round start.
+        if keeper.votes.save(&mut keeper.out) {
+            self.seal(keeper);
+        }
+    }
+
+    /// All that no vote waits for.
+    pub fn end_poll(&mut self, keeper: &mut Keeper) {
+        keeper.votes.check_votes(self.lanes.round_size().is_tiny(), &mut keeper.out);
+        keeper.fetch_missing();
+        keeper.fill_history(false);
+        keeper.run_intake(Some(&mut self.lanes));
+        keeper.answer_reads(Some(self));
+        keeper.write_in_background();
+        self.watch_peers(keeper);
+        self.watch_silence(keeper);
+        keeper.guard();
+        self.lanes.parts().check_invariants();
+    }
+
+    fn watch_peers(&mut self, keeper: &mut Keeper) {
+        let Keeper { identity, votes, links, out, .. } = keeper;
+        self.lanes.watch(links, out);
+        let delay_us = self.lanes.pacer().save_delay_us();
+        self.stalls.reminders.remind(identity, votes, delay_us, links, out);
+        let report = keeper.report(Some(self));
+        let (standing, oldest_us) = (report.standing(), report.oldest_work_us());
+        self.stalls.standings.tell(standing, &keeper.links, &mut keeper.out);
+        if let Some(since_us) = oldest_us {
+            _ = keeper.out.reached_or_wake(since_us + STALL_US);
+        }
+    }
+
+    fn watch_silence(&mut self, keeper: &mut Keeper) {
+        let is_watched = |peer: &usize| self.term.is_some() || keeper.links.is_group(*peer);
+        let mut watched = keeper.identity.peers().filter(is_watched).peekable();
+        let since_us = watched.peek().and_then(|_| keeper.report(Some(self)).round_work_us());
+        let has_waited = !keeper.life.is_closing()
+            && since_us.is_some_and(|it| keeper.out.reached_or_wake(it + QUIET_US));
+        for peer in watched {
+            let waited = has_waited && keeper.report(Some(self)).round_debt(peer).is_some();
+            self.stalls.silence.watch(peer, waited, &keeper.links, &mut keeper.out);
+        }
+    }
+}
