@@ -68,9 +68,10 @@ def parse() -> argparse.Namespace:
     running.add_argument("--dust-entries", type=int, default=DUST_ENTRIES, help="idle entries, for larger checkpoints")
     running.add_argument("--groups", type=int, default=0, help="how many members are groups of three")
     running.add_argument("--object-store", action="store_true", help="members move their history to a folder")
+    running.add_argument("--relay", action="store_true", help="peers pass every lane on; needs 4 members or more")
     running.add_argument("--tower", action="store_true", help="member 0 has a watchtower, whatever the seed")
     running.add_argument("--wallets", choices=["one", "partners", "rivals"], default="one", help="on the same accounts")
-    running.add_argument("--lose-journals", action="store_true", help="damage, restore and delete wallets' journals")
+    running.add_argument("--lose-journals", action="store_true", help="mishandle wallets' journals, and change keys")
     running.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
@@ -84,12 +85,8 @@ def parse() -> argparse.Namespace:
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or set HEADWATER_BIN")
     if arguments.command == "run" and arguments.upgrade_from and not arguments.upgrade_from.is_file():
         parser.error(f"{arguments.upgrade_from} is missing: build the release to upgrade from")
-    if (
-        arguments.command == "run"
-        and arguments.upgrade_from
-        and (arguments.groups or arguments.object_store or arguments.wallets != "one")
-    ):
-        parser.error("with the last release, leave out --groups, --object-store and --wallets")
+    if arguments.command == "run" and arguments.relay and (arguments.upgrade_from or (arguments.members or 0) < 4):
+        parser.error("--relay needs --members 4 or more, and no older release")
     if arguments.command == "run" and arguments.ending == GROUP_ENDING and not arguments.groups:
         parser.error(f"the ending {GROUP_ENDING} needs --groups")
     return arguments
@@ -107,6 +104,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         crowd_per_s=arguments.crowd_per_s,
         dust_entries=arguments.dust_entries,
         object_store=arguments.object_store,
+        relays=arguments.relay,
         wallets=arguments.wallets,
         loses_journals=arguments.lose_journals,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),

@@ -40,6 +40,8 @@ def coverage(record: Record) -> Json:
         "most_saved_in_a_second": max(per_second.values(), default=0),
         "faults": dict(Counter(fault["name"] for fault in record["fault"])),
         "answers": dict(Counter(_outcome(event["answer"]) for event in record["answer"])),
+        "commands": dict(Counter(event["status"] for event in record["command"])),
+        "new_keys": sum(event["name"] == "new_key" for event in record["wallet_fault"]),
         "wallet": dict(Counter(_outcome(event["reply"].get("error", event["reply"])) for event in record["wallet"])),
     }
 

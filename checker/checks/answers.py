@@ -12,6 +12,8 @@ from .replay import Truth, flaws_of, is_valid_at
 
 LEASE_BLOCKS = 5
 GROUP_DEADLINE_MS = 2500
+LEADERLESS_S = 30
+ADVICE_MS = range(50, 1001)
 NOT_NOW = ("busy", "stalled", "catching_up", "closing", "not_here_yet")
 
 
@@ -88,6 +90,13 @@ def refused_has_no_effect(truth: Truth) -> Iterator[str]:
             yield f"{refused[sends[0]['tag']]}; every copy was refused, yet it is saved in {truth.saved_in[transfer]}"
 
 
+def refusals_say_when(truth: Truth) -> Iterator[str]:
+    """Older releases give no advice, so an upgrade's clients ask for none."""
+    for told in () if truth.record["upgrade"] else _told(truth, "refused"):
+        if told.sent and told.answer["code"] in NOT_NOW and told.answer.get("retry_after_ms") not in ADVICE_MS:
+            yield f"{told}, with no advice of 50 to 1,000 ms"
+
+
 def bad_witness_harms_no_other(truth: Truth) -> Iterator[str]:
     for told in _told(truth, "refused"):
         if told.sent and told.sent["good_witness"] and told.answer["code"] == "bad_witness":
@@ -133,6 +142,16 @@ def none_is_dropped(truth: Truth) -> Iterator[str]:
             is_owed = any(sent["t"] < t < destroyed.get(sent["node"], inf) for t in drains[sent["stream"]])
             if "pending" in after_pending or len(after_pending) > 1 or (is_owed and not after_pending):
                 yield f"{sent} got the answers {outcomes[tag]} on its connection"
+
+
+def pending_is_followed_up(truth: Truth) -> Iterator[str]:
+    """On a WebSocket, only a group's node may give up: after long with no leader, or once the head has ended."""
+    pending = {told.sent["tag"] for told in _told(truth, "pending") if told.sent}
+    for told in _told(truth, "unknown"):
+        if told.sent and told.sent["tag"] in pending:
+            has_ended = any(ending["t"] < told.answered for ending in truth.record["ending"])
+            if told.node not in truth.grouped or not (has_ended or told.answered - told.asked >= LEADERLESS_S):
+                yield f"{told}, after it had said pending"
 
 
 def _wait_ran_out(truth: Truth, told: Told, wait_ms: int | None) -> bool:

@@ -1,4 +1,4 @@
-"""The wallet service. Each payment's reference is its id, so the chain shows how often it was made."""
+"""The wallet service and `pay --id`. Each payment's reference is its id, so the chain shows how often it was made."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,7 +8,7 @@ from .replay import Movement, Truth
 
 
 def _made(truth: Truth) -> dict[str, list[Movement]]:
-    made, own = defaultdict(list), truth.record["wallet_setup"][0]["accounts"]
+    made, own = defaultdict(list), {each for event in truth.record["wallet_accounts"] for each in event["accounts"]}
     for move in truth.movements:
         if move.id not in truth.built and move.kind in ("received", "withdrawal") and move.address not in own:
             made[bytes.fromhex(move.reference).decode(errors="replace")].append(move)
@@ -28,6 +28,31 @@ def wallet_pays_once(truth: Truth) -> Iterator[str]:
     for payment, moves in _made(truth).items():
         if len(moves) > 1 or payment not in orders or not _is_as_ordered(moves[0], orders[payment]):
             yield f"the order {orders.get(payment)} led to {moves}"
+
+
+def payments_show_no_change(truth: Truth) -> Iterator[str]:
+    made = _made(truth)
+    for order in truth.record["wallet_order"]:
+        if any(new["t"] < order["t"] for new in truth.record["wallets_are_new"]):
+            for move in made[order["id"]]:
+                if len(outputs := truth.bodies[move.id]["outputs"]) > 1:
+                    yield f"the receipt of {order['id']} shows the outputs {outputs}"
+
+
+def commands_keep_to_their_scope(truth: Truth) -> Iterator[str]:
+    made = _made(truth)
+    for order in truth.record["wallet_order"]:
+        if order.get("is_out_of_scope") and made[order["id"]]:
+            yield f"a command paid {order['id']} from an account that the service had used"
+
+
+def commands_report_truly(truth: Truth) -> Iterator[str]:
+    made = _made(truth)
+    for event in truth.record["command"]:
+        order = event["order"]
+        is_paid = any(_is_as_ordered(move, order) for move in made[order["id"]])
+        if event["status"] not in (0, 1) or (event["status"] == 0 and truth.ledger and not is_paid):
+            yield f"`pay` of {order} exited with {event['status']}, and the chain has {made[order['id']]}"
 
 
 def wallet_reports_are_true(truth: Truth) -> Iterator[str]:

@@ -54,6 +54,12 @@ def _items(frame: bytes, kind: int) -> tuple[Reader, int]:
     return reader, reader.number(4)
 
 
+def advice_in(frame: bytes) -> int | None:
+    """When to resend what the next frame refuses, if this frame says that."""
+    reader = Reader(frame)
+    return reader.number(4) if reader.number(1) == 2 else None
+
+
 def answers_in(frame: bytes) -> list[tuple[int, Json]]:
     reader, count = _items(frame, 0)
     return [(reader.number(8), _answer(reader)) for _ in range(count)]

@@ -42,6 +42,7 @@ class Plan:
     dust_entries: int = DUST_ENTRIES
     groups: int = 0
     object_store: bool = False
+    relays: bool = False
     wallets: str = "one"
     loses_journals: bool = False
     old_binary: str | None = None
@@ -105,7 +106,8 @@ class Cluster:
         self.manifest: Json = {}
         self.head = ""
         self.deposits: dict[str, Key] = {}
-        # An older release may have pruned what came before.
+        self.is_on_0_4 = False
+        # Release 0.4 may have pruned what came before.
         self.kept_from = 1
 
     def nodes(self) -> list[Node]:
@@ -154,6 +156,7 @@ class Cluster:
         await self.ledger.request("POST", "/v1/offer", data=transfer.encode())
 
     async def start(self) -> None:
+        self.is_on_0_4 = " 0.4." in (await self.try_cli(self.folder, "--version"))[1]
         self.servers = [await proxy.start() for proxy in [*self.links.values(), *self.ledger_links.values()]]
         await self.start_ledger()
         await self.make_head()
@@ -219,7 +222,7 @@ class Cluster:
 
     def node_settings(self) -> list[str]:
         """They follow those of the API."""
-        return ["[testing]", 'sync_delay_file = "sync-delay"']
+        return ["[testing]", 'sync_delay_file = "sync-delay"', *["always_relay = true"] * self.plan.relays]
 
     def _address(self, source: Node, target: Node) -> str:
         if link := self.links.get((source.index, target.index)):

@@ -38,6 +38,7 @@ class Share:
     members: list[tuple[int, str, str]]
     secrets: list[bytes]
     coins: list[Coin]
+    asks_advice: bool
 
 
 class Worker:
@@ -47,7 +48,7 @@ class Worker:
         self.members = [Api(url, http, token, index) for index, url, token in share.members]
         self.keys = {key.address: key for key in map(Key, share.secrets)}
         self.addresses = list(self.keys)
-        self.submitter = Submitter(recorder, self.rng, (share.number + 1) * TAGS_PER_WORKER)
+        self.submitter = Submitter(recorder, self.rng, share.asks_advice, (share.number + 1) * TAGS_PER_WORKER)
         self.active = False
         self._deliveries: set[asyncio.Task[None]] = set()
 
@@ -137,6 +138,7 @@ class Crowd:
             members,
             secrets,
             coins,
+            not plan.old_binary,
         )
         context = multiprocessing.get_context("spawn")
         near, far = context.Pipe()

@@ -21,13 +21,15 @@ MILD = (*BRIEF, "full_disk", "tower_kill")
 OF_ENDPOINTS = ("ledger_stuck", "ledger_behind", "ledger_wrong")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_history", "rot_while_running")
 TWINS = ("twin", "twin_from_copy", "twin_while_paused")
-OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders", "replace_node")
+OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders", "replace_node", "go_on_with_two")
 ALONE = (
     *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
     *("tower_old_disk", *TWINS, *OF_GROUPS),
 )
 ALL_FAULTS = [*MILD, *OF_ENDPOINTS, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
+# Four times as long as two nodes may take to become a pair.
+PAIRING_S = 2
 
 
 class Faults:
@@ -276,6 +278,26 @@ class Faults:
             self.cluster.configure(each, node.group[0])
             each.signal(signal.SIGHUP)
         await node.start()
+
+    async def go_on_with_two(self, node: Node) -> None:
+        """While it is dead, its mates restart in turn with no operator. Its return may be cut short by a kill."""
+        await node.stop()
+        await self._group_goes_on(node)
+        await asyncio.sleep(PAIRING_S)
+        for _ in range(self.rng.randint(1, 3)):
+            await self._group_goes_on(node)
+            mate = self.rng.choice(node.mates)
+            await mate.stop(self.rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
+            await mate.start()
+        await self._group_goes_on(node)
+        if self.rng.random() < 0.5:
+            self._damage(node)
+        await node.start()
+        if self.rng.random() < 0.5:
+            await asyncio.sleep(self.rng.uniform(0, 1))
+            struck = self.rng.choice(node.group)
+            await struck.stop()
+            await struck.start()
 
     async def kill_group(self, node: Node, loses_data: bool = False) -> None:
         await asyncio.gather(*(each.stop() for each in node.group))

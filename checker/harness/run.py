@@ -15,6 +15,7 @@ from ..record import Recorder
 from .aftermath import finish_payouts, question_survivor, record_deposits, record_ledger
 from .audit import audit, audit_all
 from .cluster import BLOCK_MS, Cluster, Plan
+from .commands import Commands
 from .crowd import Crowd
 from .depositors import make_like_deposits
 from .endings import ENDINGS, Ending
@@ -48,6 +49,9 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     def spawn(*jobs: Coroutine[Any, Any, None]) -> list[asyncio.Task[None]]:
         return [group.create_task(job) for job in jobs]
 
+    def follow(address: str) -> None:
+        reading.extend(spawn(readers.follow_feed("addresses", address)))
+
     def start_load() -> list[asyncio.Task[None]]:
         traders.active = True
         trading = (traders.trade() for _ in range(plan.traders))
@@ -57,6 +61,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
             traders.keep_depositing(),
             make_like_deposits(traders, rng(f"depositors/{len(cluster.deposits)}")),
             crowd.pace(traders),
+            commands.call(),
             *(wallet.call() for _ in range(8)),
         )
 
@@ -67,27 +72,32 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     await cluster.start()
     grouped = [node.index for node in cluster.machines if not node.is_lone]
     recorder.write("setup", plan=asdict(plan), manifest=cluster.manifest, block_ms=BLOCK_MS, grouped=grouped)
-    if not plan.old_binary:
+    if not cluster.is_on_0_4:
         recorder.write("history_kept", first=1)
+    if not plan.old_binary:
+        recorder.write("wallets_are_new")
     readers = Readers(cluster, rng("readers"))
     traders = Traders(cluster, readers, rng("traders"))
     wallet = WalletCallers(traders, rng("wallet"))
-    await wallet.set_up()
+    commands = Commands(wallet, rng("commands"))
+    await asyncio.gather(wallet.set_up(), commands.set_up())
+    payers = [*wallet.accounts.values(), commands.address]
     reading = spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
-    reading += spawn(*(readers.follow_feed("addresses", address) for address in wallet.accounts.values()))
+    reading += spawn(*(readers.follow_feed("addresses", address) for address in payers))
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
     for node in [*cluster.machines, cluster.twin]:
         reading += spawn(readers.probe(node, traders.addresses), readers.probe(node, None))
     reading += spawn(*map(readers.follow_snapshots, cluster.machines))
-    await asyncio.gather(traders.start(), traders.fund(list(wallet.accounts.values())), crowd.start(traders))
+    await asyncio.gather(traders.start(), traders.fund(payers), crowd.start(traders))
     load = start_load()
     await asyncio.sleep(1)
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
     calm = asyncio.Event()
-    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), WalletFaults(wallet, rng("wallet faults"), calm).run())
+    wallet_faults = WalletFaults(wallet, rng("wallet faults"), calm, follow)
+    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet_faults.run())
     if plan.hosts:
         print(f"The head is under load. Break its machines for the next {plan.seconds:.0f} s.", flush=True)
         await asyncio.sleep(plan.seconds)

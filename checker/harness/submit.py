@@ -9,7 +9,7 @@ from collections import defaultdict
 import aiohttp
 
 from ..client.codec import Json
-from ..client.stream import answers_in, submit_frame
+from ..client.stream import advice_in, answers_in, submit_frame
 from ..client.transfers import Transfer
 from ..record import Recorder
 from .service import NETWORK_ERRORS, Api
@@ -26,8 +26,9 @@ class Stream:
 
 
 class Submitter:
-    def __init__(self, recorder: Recorder, rng: random.Random, first_tag: int = 0) -> None:
+    def __init__(self, recorder: Recorder, rng: random.Random, asks_advice: bool, first_tag: int = 0) -> None:
         self.recorder, self.rng = recorder, rng
+        self._stream_path = "/v1/stream?retry_after=true" if asks_advice else "/v1/stream"
         self._numbers = itertools.count(first_tag)
         self._streams: dict[int, Stream] = {}
         self._dialling = defaultdict[int, asyncio.Lock](asyncio.Lock)
@@ -73,16 +74,20 @@ class Submitter:
             async with asyncio.timeout(1), self._dialling[node.index]:
                 stream = self._streams.get(node.index)
                 if stream is None or not stream.open:
-                    socket = await node.http.ws_connect(node.url + "/v1/stream", headers=node.authorization)
+                    socket = await node.http.ws_connect(node.url + self._stream_path, headers=node.authorization)
                     stream = self._streams[node.index] = Stream(next(self._numbers), socket)
                     stream.reader = asyncio.create_task(self._read(stream))
                 return stream
         return None
 
     async def _read(self, stream: Stream) -> None:
+        advice_ms: int | None = None
         async for message in stream.socket:
             if message.type is aiohttp.WSMsgType.BINARY:
-                for tag, answer in answers_in(message.data):
+                given_ms, advice_ms = advice_ms, advice_in(message.data)
+                for tag, answer in answers_in(message.data) if advice_ms is None else []:
+                    if given_ms is not None and answer["outcome"] == "refused":
+                        answer["retry_after_ms"] = given_ms
                     self.recorder.write("answer", tag=tag, answer=answer)
                     if answer["outcome"] != "pending" and (future := stream.unanswered.pop(tag, None)):
                         future.set_result(answer)

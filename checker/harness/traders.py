@@ -30,7 +30,7 @@ class Coin:
 class Traders:
     def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random) -> None:
         self.cluster, self.readers, self.rng, self.recorder = cluster, readers, rng, cluster.recorder
-        self.submitter = Submitter(cluster.recorder, rng)
+        self.submitter = Submitter(cluster.recorder, rng, asks_advice=not cluster.plan.old_binary)
         self.active = True
         self.coins: deque[Coin] = deque()
         self.spenders: dict[str, list[Key]] = {}

@@ -1,4 +1,4 @@
-"""Moves a head from the last release to the new binary, and notes what each process holds before and after."""
+"""Moves a head from an older release to the new binary, and notes what each process holds before and after."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,9 @@ class Upgrade:
     def __init__(self, cluster: Cluster, rng: random.Random) -> None:
         self.cluster, self.rng = cluster, rng
         self.waiting: list[Callable[[], Awaitable[None]]] = []
-        if cluster.plan.old_binary:
+        if cluster.is_on_0_4:
+            self.waiting = [self._ledger_and_its_followers, self._wallet]
+        elif cluster.plan.old_binary:
             self.waiting = [self._ledger, *[self._tower] * cluster.plan.tower, self._members, self._wallet]
 
     async def next_step(self) -> None:
@@ -44,15 +46,23 @@ class Upgrade:
             await until("it had loaded its data", has_loaded, 20)
         self.cluster.recorder.write("upgrade", process=service.folder.name, before=before, after=after)
 
+    async def _ledger_and_its_followers(self) -> None:
+        """Nodes and watchtowers of 0.4 cannot follow the new ledger."""
+        await self._ledger()
+        if self.cluster.plan.tower:
+            await self._tower()
+        await self._members()
+
     async def _members(self) -> None:
         cluster = self.cluster
-        firsts = [await self._member(member) for member in self.rng.sample(cluster.members, len(cluster.members))]
+        members = self.rng.sample(cluster.members, len(cluster.members))
+        firsts = [await self._node(node) for member in members for node in member.group]
         cluster.binary, cluster.kept_from = cluster.new_binary, max(1, min(firsts))
         cluster.recorder.write("history_kept", first=cluster.kept_from)
 
-    async def _member(self, member: Node) -> int:
-        """Its peers are paused, so all that it shows comes from its own disk. Gives the start of its history."""
-        peers = [peer for peer in self.cluster.members if peer is not member]
+    async def _node(self, member: Node) -> int:
+        """All others are paused, so all that it shows comes from its own disk. Gives the start of its history."""
+        peers = [peer for peer in self.cluster.machines if peer is not member]
         for peer in peers:
             peer.signal(signal.SIGSTOP)
         await asyncio.sleep(1)
@@ -79,6 +89,7 @@ class Upgrade:
                 service.command = [self.cluster.new_binary, *service.command[1:]]
                 await service.start()
         self.cluster.recorder.write("upgrade", process="wallet", before={}, after={})
+        self.cluster.recorder.write("wallets_are_new")
 
     async def _ledger(self) -> None:
         ledger = self.cluster.ledger
@@ -88,8 +99,11 @@ class Upgrade:
             blocks: list[Json] = []
             while len(blocks) < final and (page := await ledger.insist(f"/v1/blocks?from={len(blocks) + 1}")):
                 blocks += page
-            # The ledger's API may gain fields.
-            kept = [[block[field] for field in ("height", "hash", "transactions")] for block in blocks[:final]]
+            # The ledger's API may gain fields. Before 0.6.0 no transaction was void, and none said so.
+            kept = [
+                [block["height"], block["hash"], [{"is_void": False} | each for each in block["transactions"]]]
+                for block in blocks[:final]
+            ]
             digest = hashlib.sha256(json.dumps(kept, sort_keys=True).encode()).hexdigest()
             return {"ledger": (await ledger.insist("/v1/info"))["ledger"], "blocks": digest}
 
@@ -103,6 +117,8 @@ class Upgrade:
         async def holdings() -> Json:
             return {"certificate": (await tower.insist("/v1/exit-kit"))["certificate"]["header"]["number"]}
 
-        member.signal(signal.SIGSTOP)
+        for node in member.group:
+            node.signal(signal.SIGSTOP)
         await self._restart(tower, holdings)
-        member.signal(signal.SIGCONT)
+        for node in member.group:
+            node.signal(signal.SIGCONT)

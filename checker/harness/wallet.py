@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import json
 import random
+from pathlib import Path
 
 from ..client.codec import Json, address_of
 from .service import Service, until
@@ -16,6 +18,9 @@ class WalletCallers:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.services = self.cluster.wallets
         self.accounts: dict[str, str] = {}
+        self.key_files: dict[str, Path] = {}
+        self.formers: dict[str, list[str]] = {name: [] for name in ACCOUNTS}
+        self.paid: list[Json] = []
         self.holds_back = False
         self._numbers = itertools.count()
         self._open: set[str] = set()
@@ -23,25 +28,31 @@ class WalletCallers:
 
     async def set_up(self) -> None:
         cluster, home = self.cluster, self.services[0].folder
-        owner = cluster.members[0].keys["funds"].public
         for name in ACCOUNTS:
-            self.accounts[name] = address_of(owner, (await cluster.keygen(home / f"{name}.key")).public)
-        self.recorder.write("wallet_setup", accounts=list(self.accounts.values()), wallets=len(self.services))
+            self.key_files[name], self.accounts[name] = await self.new_key(name)
         (home / "token").touch(0o600)
         (home / "token").write_text(self.rng.randbytes(24).hex())
         for service in self.services:
             service.token = (home / "token").read_text()
-            self._configure(service)
+            self.configure(service)
             service.command = [cluster.binary, "wallet", "serve"]
             await self.make_journal(service)
             await service.start()
 
-    def _configure(self, service: Service) -> None:
+    async def new_key(self, account: str) -> tuple[Path, str]:
+        """Its file and its address."""
+        file = self.services[0].folder / f"{account}-{next(self._numbers)}.key"
+        address = address_of(self.cluster.members[0].keys["funds"].public, (await self.cluster.keygen(file)).public)
+        self.recorder.write("wallet_accounts", accounts=[address])
+        return file, address
+
+    def configure(self, service: Service) -> None:
         cluster, home = self.cluster, self.services[0].folder
         lines = ['journal = "journal"', 'manifest = "../manifest.json"', "[api]", f'listen = "{service.port.address}"']
         lines += [f'tokens = [{{ file = "{home}/token", scope = "pay" }}]']
         for name in ACCOUNTS:
-            lines += [f"[accounts.{name}]", f'key = "{home}/{name}.key"']
+            lines += [f"[accounts.{name}]", f'key = "{self.key_files[name]}"']
+            lines += [f"former = {json.dumps(self.formers[name])}"] if self.formers[name] else []
             lines += [f'owner = "{cluster.members[0].keys["funds"].public}"']
         for node in self.rng.sample(cluster.machines, len(cluster.machines)):
             lines += ["[[members]]", f'url = "{node.url}"', f'token_file = "{node.token_file.parent}/pay.token"']
@@ -67,6 +78,8 @@ class WalletCallers:
         self.recorder.write("wallet", t0=t0, wallet=service.folder.name, id=payment, action=action, reply=reply)
         if reply.get("final"):
             self._open.discard(payment)
+        if action == "pay" and reply.get("status") == "saved":
+            self.paid.append(order)
         return reply
 
     async def _until_final(self, action: str, order: Json, delay_s: float = 0) -> None:

@@ -1,31 +1,75 @@
-"""What befalls the wallet services: kills, freezes, full disks, and journals that are damaged, restored or lost."""
+"""What befalls the wallet services: kills, freezes, full disks, new keys, and damaged, restored or lost journals."""
 
 import asyncio
+import contextlib
 import random
 import shutil
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 from .disks import flip_a_bit
-from .service import Service, passes
+from .service import Service, passes, until
 from .wallet import ACCOUNTS, WalletCallers
+
+# The head's faults go on meanwhile.
+SWEEP_PATIENCE_S = 300
 
 
 class WalletFaults:
-    def __init__(self, callers: WalletCallers, rng: random.Random, calm: asyncio.Event) -> None:
-        self.callers, self.cluster, self.rng, self.calm = callers, callers.cluster, rng, calm
+    def __init__(
+        self, callers: WalletCallers, rng: random.Random, calm: asyncio.Event, follow: Callable[[str], None]
+    ) -> None:
+        """`follow` has an address's feed recorded."""
+        self.callers, self.cluster, self.rng, self.calm, self.follow = callers, callers.cluster, rng, calm, follow
         self._backups: list[Path] = []
 
     async def run(self) -> None:
         """Leaves every wallet running."""
-        await asyncio.gather(self._empty_and_refill(), *map(self._strike, self.cluster.wallets))
+        await asyncio.gather(self._empty_and_refill(), self._change_keys(), *map(self._strike, self.cluster.wallets))
 
     async def _strike(self, service: Service) -> None:
         while not await passes(self.calm, self.rng.uniform(2, 10)):
             async with service.turn:
                 await (self._freeze(service) if self.rng.random() < 0.25 else self._crash(service))
         # One that finds damage while it runs exits.
-        await service.start()
+        async with service.turn:
+            await service.start()
+
+    async def _change_keys(self) -> None:
+        while self.cluster.plan.loses_journals and not await passes(self.calm, self.rng.uniform(20, 70)):
+            if all(service.command[0] == self.cluster.new_binary for service in self.cluster.wallets):
+                async with contextlib.AsyncExitStack() as turns:
+                    for service in self.cluster.wallets:
+                        await turns.enter_async_context(service.turn)
+                    await self._change_key(self.rng.choice(ACCOUNTS))
+                await asyncio.sleep(0.5)
+                await self.callers.send_again()
+
+    async def _change_key(self, account: str) -> None:
+        """By the runbook for a stolen key. Payments are open, and half of the wallets then lose their journals."""
+        callers, cluster = self.callers, self.cluster
+        await asyncio.gather(*(service.stop() for service in cluster.wallets))
+        old, (file, new) = callers.accounts[account], await callers.new_key(account)
+        self.follow(new)
+
+        async def swept() -> bool:
+            node = self.rng.choice(cluster.machines)
+            options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
+            options += ["--url", node.url, "--token-file", node.token_file]
+            return (await cluster.try_cli(file.parent, "sweep", *options))[0] == 0
+
+        await until("an account was swept to its new key", swept, SWEEP_PATIENCE_S)
+        callers.formers[account].append(old)
+        callers.key_files[account], callers.accounts[account] = file, new
+        cluster.recorder.write("wallet_fault", name="new_key")
+        for service in cluster.wallets:
+            callers.configure(service)
+            if self.rng.random() < 0.5:
+                shutil.rmtree(service.folder / "journal")
+                await callers.make_journal(service)
+                cluster.recorder.write("journal_lost", wallet=service.folder.name, how="deleted")
+            await service.start()
 
     async def _freeze(self, service: Service) -> None:
         service.signal(signal.SIGSTOP)

@@ -139,7 +139,8 @@ def sample() -> Record:
     second, final = chain[1]["certificate"], chain[2]["certificate"]
     add("setup", 0, manifest=MANIFEST, block_ms=100, grouped=[])
     add("history_kept", 0, first=1)
-    add("wallet_setup", 0, accounts=[ACME])
+    add("wallet_accounts", 0, accounts=[ACME])
+    add("wallets_are_new", 0)
     add("deposit", 0, id=DEPOSIT, entries=[{"amount": "100", "address": ACME}] * 3, refund=DEPOSITOR)
     add("deposit", 0, id=LATE_DEPOSIT, entries=[{"amount": "7", "address": BOLT}], refund=LATE_DEPOSITOR)
     for each in BODIES:
@@ -149,7 +150,7 @@ def sample() -> Record:
     submit(2, PAYMENT, {"outcome": "saved", "snapshot": 2})
     submit(2, WITHDRAWAL, {"outcome": "saved", "snapshot": 2})
     submit(2, RIVAL, {"outcome": "rejected", "code": "input_spent", "spent_by": PAYMENT})
-    submit(2, REFUSED, {"outcome": "refused", "code": "busy"}, stream=None)
+    submit(2, REFUSED, {"outcome": "refused", "code": "busy", "retry_after_ms": 50}, stream=None)
     for t in (4, 6):
         add("status", t, reply={"signed": 2, "saved": 2})
     add("lookup", 5, subject=PAYMENT, reply={"outcome": "saved", "snapshot": 2})
@@ -176,6 +177,7 @@ def sample() -> Record:
             action="pay",
             reply={"status": "saved", "final": True, "transfer": BY_WALLET, "amount": "100"},
         )
+    add("command", 8, order=record["wallet_order"][0], status=0)
     add("followed", 8, after=0, snapshots=[[r["header"]["number"], header_hash(r["header"])] for r in chain])
     add("feed", 8, reader="acme", scope="addresses", subject=ACME, cursor="0", reply=feed_of_acme())
     lines = [{"snapshot": 2, "amount": "-100", "balance": "200"}]

@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from ..checks import CHECKS, judge
+from ..client.transfers import output
 from ..record import Record
 from .sample import (
     ACME,
@@ -68,6 +69,13 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         for code in ("expired", "unbalanced", "head_settled", "zero_amount")
     ),
     ("refused_has_no_effect", "saved after all", {"answer/0/answer": {"outcome": "refused", "code": "busy"}}),
+    ("refusals_say_when", "no advice", {"upgrade": [], "answer/3/answer/retry_after_ms": REMOVE}),
+    ("refusals_say_when", "at once", {"upgrade": [], "answer/3/answer/retry_after_ms": 0}),
+    (
+        "pending_is_followed_up",
+        "given up",
+        {"answer/2/answer": {"outcome": "pending"}, "answer/+": {"t": 8, "tag": 2, "answer": {"outcome": "unknown"}}},
+    ),
     ("bad_witness_harms_no_other", "a good copy blamed", {"answer/3/answer/code": "bad_witness"}),
     ("pending_comes_true", "forgotten", {"answer/3/answer": {"outcome": "pending"}}),
     ("none_is_dropped", "no answer", {"answer/2": REMOVE}),
@@ -144,6 +152,14 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
             "wallet_order/0/amount": "50",
         },
     ),
+    (
+        "payments_show_no_change",
+        "change",
+        {"feed/0/reply/payments/4/outputs": [output(60, BOLT, b"order-0"), output(40, ACME)]},
+    ),
+    ("commands_keep_to_their_scope", "a service's account", {"wallet_order/0/is_out_of_scope": True}),
+    ("commands_report_truly", "not paid", {"round/2/transfers": []}),
+    ("commands_report_truly", "other details", {"command/0/order/amount": "99"}),
     ("wallet_reports_are_true", "cancelled yet paid", {f"wallet/{at}/reply/status": "cancelled" for at in (0, 1)}),
     ("wallet_reports_are_true", "saved yet not paid", {"round/2/transfers": []}),
     (

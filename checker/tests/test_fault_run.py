@@ -11,7 +11,7 @@ from ..record import load
 from ..summary import coverage
 
 FAULTS = ["kill_all", "pause", "partition", "ledger_cut", "old_disk", "empty_disk", "rot_log", "full_disk", "twin"]
-FAULTS += ["kill_leaders", "lose_each_in_turn", "lose_group"]
+FAULTS += ["kill_leaders", "lose_each_in_turn", "lose_group", "go_on_with_two"]
 
 
 def test_promises_hold_under_faults(tmp_path: Path) -> None:
