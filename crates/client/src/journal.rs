@@ -11,6 +11,8 @@ use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, re
 use headwater_format::{Transfer, hash_of};
 use serde::{Deserialize, Serialize};
 
+const NAMED_FOLDER: &str = "named";
+
 /// One payment's place in a journal folder, locked against other processes while this lives.
 ///
 /// A payment with an id is remembered for good. One without is known by its details, and only
@@ -19,6 +21,7 @@ pub struct Journal {
     path: PathBuf,
     id: Option<String>,
     details: String,
+    lock_path: PathBuf,
     _lock: File,
 }
 
@@ -54,12 +57,14 @@ impl Journal {
         details: String,
         retry_time: Duration,
     ) -> Result<Self> {
-        let path = path_in(folder, id.as_deref().ok_or(details.as_str()));
+        let name = file_name(id.as_deref().ok_or(details.as_str()));
         let unusable = || format!("cannot keep a journal in {}: choose another", folder.display());
         create_folder(folder, Readers::OwnerOnly).with_context(unusable)?;
-        let Some(_lock) = lock(&path.with_extension("lock")).with_context(unusable)? else {
+        let lock_path = folder.join(&name).with_extension("lock");
+        let Some(_lock) = lock(&lock_path).with_context(unusable)? else {
             bail!("another process is making this very payment: wait for its result");
         };
+        let path = id.as_ref().map_or(Ok(folder.join(name)), |id| path_of_id(folder, id))?;
         let left_at =
             fs::metadata(&path).and_then(|it| it.modified()).ok().filter(|_| id.is_none());
         if let Some(age) = left_at.and_then(|it| it.elapsed().ok()).filter(|age| *age > retry_time)
@@ -71,7 +76,7 @@ impl Journal {
                 age.as_secs() / 60
             );
         }
-        let journal = Self { path, id, details, _lock };
+        let journal = Self { path, id, details, lock_path, _lock };
         journal.note_try();
         Ok(journal)
     }
@@ -83,7 +88,7 @@ impl Journal {
 
     /// Whether a run with this id has left a transfer in `folder`.
     pub fn has(folder: &Path, id: &str) -> Result<bool> {
-        let path = path_in(folder, Ok(id));
+        let path = path_of_id(folder, id)?;
         path.try_exists().with_context(|| path.display().to_string())
     }
 
@@ -133,13 +138,22 @@ impl Journal {
 impl Drop for Journal {
     fn drop(&mut self) {
         self.note_try();
-        let _ = fs::remove_file(self.path.with_extension("lock"));
+        let _ = fs::remove_file(&self.lock_path);
     }
 }
 
 /// By a payment's id, or else by its details.
-fn path_in(folder: &Path, name: Result<&str, &str>) -> PathBuf {
-    folder.join(format!("{}.json", hash_of("journal", &name)))
+fn file_name(name: Result<&str, &str>) -> String {
+    format!("{}.json", hash_of("journal", &name))
+}
+
+/// These stay for good, so they are kept out of the folder that commands list. Releases before
+/// 0.6.0 put them there.
+fn path_of_id(folder: &Path, id: &str) -> Result<PathBuf> {
+    let name = file_name(Ok(id));
+    let old = folder.join(&name);
+    let is_old = old.try_exists().with_context(|| old.display().to_string())?;
+    Ok(if is_old { old } else { folder.join(NAMED_FOLDER).join(name) })
 }
 
 /// None if another process holds it.

@@ -1,9 +1,10 @@
 //! What history has shown of each id, over a store that is not trusted to keep it.
 //!
 //! A lost row would pay its id again, and no store's own checks cover all of its files. So one row
-//! holds the sum of the hashes of all others, and a cache opens only if they add up to it.
+//! holds the sum of the hashes of all others, and a cache opens only if they add up to it. That sum
+//! is also kept by bucket, so that whoever needs only a few ids reads only their buckets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,14 @@ const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
+/// Rows with one bucket's part of the sum. They are not in it themselves.
+const BUCKET: u8 = b'b';
+
+/// A record's bucket is the first bits of its key.
+const BUCKET_BITS: u32 = 10;
+const PLACES_BUCKET: usize = 1 << BUCKET_BITS;
+const MEMORY_BUCKET: usize = PLACES_BUCKET + 1;
+const BUCKETS: usize = MEMORY_BUCKET + 1;
 
 /// A sorted store of bytes.
 pub trait Rows {
@@ -63,24 +72,73 @@ impl Place {
 pub struct Cache<R> {
     rows: R,
     unwritten: BTreeMap<Vec<u8>, Vec<u8>>,
-    sum: u128,
+    /// By bucket.
+    sums: Vec<u128>,
+    /// The buckets whose rows lack their present sum. They are written only with a durable write.
+    changed: BTreeSet<usize>,
 }
 
 impl<R: Rows> Cache<R> {
     /// Reads every row. It fails with `InvalidData` if one is lost, changed or out of date.
     pub fn open(rows: R) -> io::Result<Self> {
-        let (mut sum, mut written) = (0u128, Ok(0));
-        rows.scan(&[], |key, value| {
-            match key {
-                SUM_KEY => written = parse(value),
-                _ => sum = sum.wrapping_add(row_hash(key, value)),
+        let (mut cache, sum) = Self::unchecked(rows)?;
+        cache.check_all(sum).map(|()| cache)
+    }
+
+    /// As [`Self::open`], but it may read only what the memory and the records of `keys` rest on.
+    /// Nothing else in it must then be believed.
+    pub fn open_for(rows: R, keys: &[IdHash]) -> io::Result<Self> {
+        let (mut cache, sum) = Self::unchecked(rows)?;
+        // The buckets' sums lag after a crash, and a cache of release 0.5.0 has none.
+        if cache.sum() != sum {
+            return cache.check_all(sum).map(|()| cache);
+        }
+        let buckets = keys.iter().map(|key| bucket_of(&encode(&(RECORD, key))));
+        for bucket in BTreeSet::from_iter(buckets.chain([MEMORY_BUCKET])) {
+            check(cache.add_up(bucket)? == cache.sums[bucket])?;
+        }
+        Ok(cache)
+    }
+
+    /// With the sum that its rows should have.
+    fn unchecked(rows: R) -> io::Result<(Self, u128)> {
+        let mut sums = vec![0; BUCKETS];
+        rows.scan(&[BUCKET], |key, value| {
+            let Ok((BUCKET, bucket)) = decode::<(u8, u16)>(key) else { return false };
+            if let Some(sum) = sums.get_mut(usize::from(bucket)) {
+                *sum = decode(value).unwrap_or(0);
             }
             true
         })?;
-        if written? != sum && !mutant("wallet-trusts-its-cache") {
-            return Err(damaged("its rows do not add up to their checksum"));
-        }
-        Ok(Self { rows, unwritten: BTreeMap::new(), sum })
+        let sum = rows.get(SUM_KEY)?.as_deref().map_or(Ok(0), parse)?;
+        Ok((Self { rows, unwritten: BTreeMap::new(), sums, changed: BTreeSet::new() }, sum))
+    }
+
+    fn check_all(&mut self, sum: u128) -> io::Result<()> {
+        let written = std::mem::replace(&mut self.sums, vec![0; BUCKETS]);
+        self.rows.scan(&[], |key, value| {
+            if key != SUM_KEY && !key.starts_with(&[BUCKET]) {
+                let sum = &mut self.sums[bucket_of(key)];
+                *sum = sum.wrapping_add(row_hash(key, value));
+            }
+            true
+        })?;
+        self.changed.extend((0..BUCKETS).filter(|it| written[*it] != self.sums[*it]));
+        check(self.sum() == sum)
+    }
+
+    fn add_up(&self, bucket: usize) -> io::Result<u128> {
+        let first = match bucket {
+            MEMORY_BUCKET => LINEAGES_KEY.into(),
+            _ => encode(&(RECORD, ((bucket as u16) << (u16::BITS - BUCKET_BITS)).to_be_bytes())),
+        };
+        let mut sum = 0u128;
+        self.rows.scan(&first, |key, value| {
+            let is_in_it = key != SUM_KEY && bucket_of(key) == bucket;
+            sum = sum.wrapping_add(if is_in_it { row_hash(key, value) } else { 0 });
+            is_in_it
+        })?;
+        Ok(sum)
     }
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
@@ -89,7 +147,8 @@ impl<R: Rows> Cache<R> {
 
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.
     pub fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
-        let known = self.record(key)?;
+        // Only a bucket that was not checked can have a bad row.
+        let known = self.get(&encode(&(RECORD, key)))?.and_then(|row| parse::<Record>(&row).ok());
         let record = known.clone().into_iter().fold(record, |new, old| old.joined_with(new));
         if known.as_ref() != Some(&record) {
             self.put(encode(&(RECORD, key)), &record)?;
@@ -128,14 +187,18 @@ impl<R: Rows> Cache<R> {
 
     /// Tells this content from any other, such as what is left when the newest writes are lost.
     pub fn sum(&self) -> u128 {
-        self.sum
+        self.sums.iter().fold(0, |sum, part| sum.wrapping_add(*part))
     }
 
     pub fn write(&mut self, is_durable: bool) -> io::Result<()> {
         if self.unwritten.is_empty() && !is_durable {
             return Ok(());
         }
-        self.unwritten.insert(SUM_KEY.into(), encode(&self.sum));
+        if is_durable {
+            let row = |bucket| (encode(&(BUCKET, bucket as u16)), encode(&self.sums[bucket]));
+            self.unwritten.extend(std::mem::take(&mut self.changed).into_iter().map(row));
+        }
+        self.unwritten.insert(SUM_KEY.into(), encode(&self.sum()));
         self.rows.write(std::mem::take(&mut self.unwritten), is_durable)
     }
 
@@ -145,9 +208,30 @@ impl<R: Rows> Cache<R> {
 
     fn put(&mut self, key: Vec<u8>, value: &impl BorshSerialize) -> io::Result<()> {
         let (old, value) = (self.get(&key)?.map_or(0, |old| row_hash(&key, &old)), encode(value));
-        self.sum = self.sum.wrapping_sub(old).wrapping_add(row_hash(&key, &value));
+        // Only the difference is added, so damage in a bucket that was not checked stays visible.
+        let bucket = bucket_of(&key);
+        let sum = &mut self.sums[bucket];
+        *sum = sum.wrapping_sub(old).wrapping_add(row_hash(&key, &value));
+        self.changed.insert(bucket);
         self.unwritten.insert(key, value);
         Ok(())
+    }
+}
+
+fn bucket_of(key: &[u8]) -> usize {
+    match *key {
+        [RECORD, high, low, ..] => {
+            usize::from(u16::from_be_bytes([high, low]) >> (u16::BITS - BUCKET_BITS))
+        }
+        [PLACE, ..] => PLACES_BUCKET,
+        _ => MEMORY_BUCKET,
+    }
+}
+
+fn check(adds_up: bool) -> io::Result<()> {
+    match adds_up || mutant("wallet-trusts-its-cache") {
+        true => Ok(()),
+        false => Err(damaged("its rows do not add up to their checksum")),
     }
 }
 
@@ -161,4 +245,74 @@ fn parse<T: BorshDeserialize>(value: &[u8]) -> io::Result<T> {
 
 fn damaged(how: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, how)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use headwater_format::{HeadId, TransferId};
+
+    use super::*;
+    use crate::Ending;
+
+    #[derive(Default)]
+    struct Counted {
+        rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
+        visits: Cell<usize>,
+    }
+
+    impl Rows for &Counted {
+        fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+            Ok(self.rows.borrow().get(key).cloned())
+        }
+
+        fn scan(&self, from: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+            let rows = self.rows.borrow();
+            let rows = rows.range(from.to_vec()..).inspect(|_| self.visits.update(|it| it + 1));
+            { rows }.all(|(key, value)| visit(key, value));
+            Ok(())
+        }
+
+        fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, _: bool) -> io::Result<()> {
+            self.rows.borrow_mut().extend(rows);
+            Ok(())
+        }
+    }
+
+    fn key(number: u64) -> IdHash {
+        IdHash::of(&number.to_string())
+    }
+
+    fn pay(mut cache: Cache<&Counted>, numbers: std::ops::Range<u64>, is_durable: bool) {
+        for number in numbers {
+            let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(number));
+            cache.add(key(number), record).unwrap();
+        }
+        cache.set_memory(&Memory::new(HeadId([1; 32]))).unwrap();
+        cache.write(is_durable).unwrap();
+    }
+
+    #[test]
+    fn one_id_costs_its_bucket_and_a_crash_costs_one_whole_check() {
+        let rows = Counted::default();
+        pay(Cache::open(&rows).unwrap(), 0..20_000, false);
+        pay(Cache::open_for(&rows, &[key(7)]).unwrap(), 0..0, true);
+        assert!(rows.visits.take() > 40_000);
+        assert!(Cache::open_for(&rows, &[key(7)]).unwrap().record(key(7)).unwrap().is_some());
+        assert!(rows.visits.take() < BUCKETS + 100);
+    }
+
+    #[test]
+    fn a_lost_row_is_found_by_the_first_that_needs_it_however_much_was_written_since() {
+        for lost in [encode(&(RECORD, key(7))), MEMORY_KEY.into(), LINEAGES_KEY.into()] {
+            let rows = Counted::default();
+            pay(Cache::open(&rows).unwrap(), 0..100, true);
+            let cache = Cache::open_for(&rows, &[]).unwrap();
+            rows.rows.borrow_mut().remove(&lost).unwrap();
+            pay(cache, 100..5_000, true);
+            let error = Cache::open_for(&rows, &[key(7)]).err().unwrap();
+            assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        }
+    }
 }

@@ -203,11 +203,13 @@ pub enum Event {
         account: usize,
         page: Page,
     },
-    /// History starts at the snapshot `first`, and no header before it is later than `until_ms`.
+    /// History starts at the snapshot `first`, and no header before it is later than `until_ms`,
+    /// which is `ago_ms` ago.
     Gone {
         account: usize,
         first: u64,
         until_ms: u64,
+        ago_ms: u64,
     },
     /// The highest time of a saved header.
     Clock {
@@ -315,6 +317,8 @@ pub struct Counts {
     /// Times that another spender took the wallet's entries.
     pub conflicts: u64,
     pub merges: u64,
+    /// Pages of a feed that got further, but not to its end.
+    pub old_pages: u64,
 }
 
 #[derive(Debug, Clone)]
@@ -323,6 +327,8 @@ pub struct Summary {
     pub pending: usize,
     pub counts: Counts,
     pub gone_until_ms: Option<u64>,
+    /// The last snapshot that has been read whole, for every account.
+    pub read_through: u64,
     pub accounts: Vec<AccountSummary>,
 }
 

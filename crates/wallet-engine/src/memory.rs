@@ -7,7 +7,7 @@ use headwater_format::{Address, EntryId, HeadId, Output};
 use headwater_mutants::mutant;
 
 use crate::mark::Earmarks;
-use crate::{IdHash, Payout, Record, read_through};
+use crate::{IdHash, Payout, Record};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
@@ -28,16 +28,19 @@ impl Memory {
         Self { head, bookmarks, gone_until_ms: None, payouts, lineages }
     }
 
-    /// Has every feed read again that was read with no eye for its lineage. History that has gone
-    /// since is not missed.
+    /// Has every feed read again that a command of release 0.5.0 read. It looked for no service and
+    /// no change of key, and stepped over what 0.4.0 had pruned without a note.
     pub fn rewind_for_lineages(&mut self) {
         for (address, bookmark) in &mut self.bookmarks {
-            if !self.lineages.contains_key(address)
-                && let Some(through) = bookmark.cursor.take().as_deref().and_then(read_through)
-            {
-                bookmark.known_through = bookmark.known_through.max(through);
+            if !self.lineages.contains_key(address) && !mutant("wallet-believes-old-commands") {
+                bookmark.rewind();
             }
         }
+    }
+
+    /// For a service that history may not show.
+    pub fn note_service(&mut self, address: Address) {
+        self.lineages.entry(address).or_default().is_served = true;
     }
 
     /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
@@ -62,6 +65,10 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
+    pub(crate) fn rewind(&mut self) {
+        (self.cursor, self.known_through, self.held) = (None, 0, None);
+    }
+
     /// Says that spending `entry` into `output` alone pays `id`.
     pub fn earmark(&mut self, entry: EntryId, id: IdHash, output: &Output) {
         self.earmarks.insert(entry, id, output);

@@ -1,23 +1,20 @@
 //! Keeps each of a command's ids to one head and one account, as history elsewhere cannot show it.
 //!
-//! A command's journal has a folder for each scope. A file there lists the ids that may have been
+//! A command's journal has a folder for each scope. A list there has the ids that may have been
 //! signed in it.
+
+mod list;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, replace};
-use headwater_format::{Address, decode, encode, hash_of};
+use anyhow::{Context, Result};
+use headwater_format::{Address, hash_of};
 use headwater_wallet_engine::{Cache, IdHash, Place, Refusal, Scope};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::journal::{CACHE_FOLDER, Store};
-
-const FILE: &str = "ids";
-
-type Listed = (Scope, BTreeSet<IdHash>);
+use list::List;
 
 pub struct Claims {
     journal: PathBuf,
@@ -26,7 +23,6 @@ pub struct Claims {
     pub formers: Vec<Address>,
 }
 
-#[derive(Default)]
 pub struct Claimed {
     /// This scope had no claim to these before.
     pub new: BTreeSet<IdHash>,
@@ -48,7 +44,7 @@ impl Claims {
     pub fn open(journal: &Path, scope: Scope) -> Result<Self> {
         let claims = Self { journal: journal.into(), scope, formers: Vec::new() };
         let _lock = claims.lock()?;
-        for folder in claims.folders()?.iter().filter(|it| !it.join(FILE).exists()) {
+        for folder in claims.folders()?.iter().filter(|it| !List::is_in(it)) {
             let listed = match paid_in_cache(folder) {
                 // Its own cache is filled again from history.
                 Ok(None) | Err(_) if *folder == claims.own_folder() => {
@@ -56,7 +52,7 @@ impl Claims {
                 }
                 listed => listed.with_context(|| damaged(folder))?,
             };
-            listed.iter().try_for_each(|listed| write(folder, listed))?;
+            listed.into_iter().try_for_each(|(scope, ids)| List::create(folder, scope, ids))?;
         }
         Ok(claims)
     }
@@ -64,36 +60,29 @@ impl Claims {
     /// Takes each id that no other scope has. Durable on return.
     pub fn claim(&self, keys: &[IdHash]) -> Result<Claimed> {
         let _lock = self.lock()?;
-        let ((scope, mut own), claimed) = (read(&self.own_folder())?, self.look(keys)?);
-        if claimed.new.len() > claimed.elsewhere.len() {
-            own.extend(claimed.new.iter().filter(|key| !claimed.elsewhere.contains_key(key)));
-            write(&self.own_folder(), &(scope, own))?;
-        }
+        let claimed = self.look(keys)?;
+        let free = claimed.new.iter().filter(|key| !claimed.elsewhere.contains_key(key));
+        List::open(&self.own_folder())?.add(&free.copied().collect())?;
         Ok(claimed)
     }
 
     /// What a claim would find now.
     pub fn look(&self, keys: &[IdHash]) -> Result<Claimed> {
-        let (own_folder, mut claimed) = (self.own_folder(), Claimed::default());
-        claimed.new = &BTreeSet::from_iter(keys.iter().copied()) - &read(&own_folder)?.1;
-        let is_other = |it: &&PathBuf| **it != own_folder && it.join(FILE).exists();
-        for folder in self.folders()?.iter().filter(is_other) {
-            let (scope, ids) = read(folder)?;
-            if scope.head != self.scope.head || !self.formers.contains(&scope.account) {
-                claimed.elsewhere.extend(ids.intersection(&claimed.new).map(|key| (*key, scope)));
+        let (own_folder, keys) = (self.own_folder(), BTreeSet::from_iter(keys.iter().copied()));
+        let new = &keys - &List::open(&own_folder)?.find(&keys)?;
+        let mut elsewhere = HashMap::new();
+        for folder in self.folders()?.iter().filter(|it| **it != own_folder && List::is_in(it)) {
+            let list = List::open(folder)?;
+            if list.scope.head != self.scope.head || !self.formers.contains(&list.scope.account) {
+                elsewhere.extend(list.find(&new)?.into_iter().map(|key| (key, list.scope)));
             }
         }
-        Ok(claimed)
+        Ok(Claimed { new, elsewhere })
     }
 
     /// Frees ids that nothing signed in this scope can pay.
     pub fn release(&self, keys: &BTreeSet<IdHash>) -> Result<()> {
-        let (scope, ids) = read(&self.own_folder())?;
-        if ids.is_disjoint(keys) {
-            Ok(())
-        } else {
-            write(&self.own_folder(), &(scope, &ids - keys))
-        }
+        List::open(&self.own_folder())?.remove(keys)
     }
 
     fn own_folder(&self) -> PathBuf {
@@ -101,8 +90,14 @@ impl Claims {
     }
 
     fn folders(&self) -> Result<Vec<PathBuf>> {
-        let paths = fs::read_dir(&self.journal)?.map(|entry| Ok(entry?.path()));
-        Ok(paths.collect::<Result<Vec<_>>>()?.into_iter().filter(|it| it.is_dir()).collect())
+        let mut folders = Vec::new();
+        for entry in fs::read_dir(&self.journal)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_file() && entry.path().is_dir() {
+                folders.push(entry.path());
+            }
+        }
+        Ok(folders)
     }
 
     fn lock(&self) -> Result<File> {
@@ -112,7 +107,7 @@ impl Claims {
 }
 
 /// Release 0.5.0 kept only a cache.
-fn paid_in_cache(folder: &Path) -> Result<Option<Listed>> {
+fn paid_in_cache(folder: &Path) -> Result<Option<(Scope, BTreeSet<IdHash>)>> {
     if !folder.join(CACHE_FOLDER).exists() {
         return Ok(None);
     }
@@ -123,24 +118,6 @@ fn paid_in_cache(folder: &Path) -> Result<Option<Listed>> {
     let paid = records.into_iter().filter(|(_, it)| it.is_paid()).map(|(place, _)| place.key);
     let journal = folder.parent().context("it is in no journal")?;
     Ok({ scopes }.find(|it| Claims::folder(journal, *it) == folder).map(|it| (it, paid.collect())))
-}
-
-/// The list stands twice, so that a flipped bit loses nothing.
-fn write(folder: &Path, listed: &Listed) -> Result<()> {
-    let body = encode(listed);
-    let copy = [&xxh3_64(&body).to_le_bytes()[..], &body].concat();
-    replace(&folder.join(FILE), copy.repeat(2), Readers::OwnerOnly)
-}
-
-fn read(folder: &Path) -> Result<Listed> {
-    let parse = |copy: &[u8]| {
-        let (checksum, body) = copy.split_first_chunk().context("its list of ids is cut short")?;
-        ensure!(xxh3_64(body).to_le_bytes() == *checksum, "its list of ids fails its checksum");
-        Ok(decode(body)?)
-    };
-    let bytes = fs::read(folder.join(FILE)).with_context(|| damaged(folder))?;
-    let (first, second) = bytes.split_at(bytes.len() / 2);
-    parse(first).or_else(|_| parse(second)).with_context(|| damaged(folder))
 }
 
 fn damaged(folder: &Path) -> String {
@@ -176,7 +153,7 @@ mod tests {
         let journal = tempfile::tempdir().unwrap();
         let (first, second) = (new_scope(journal.path()), new_scope(journal.path()));
         assert_eq!(holder(journal.path(), first, "a"), None);
-        let file = Claims::folder(journal.path(), first).join(FILE);
+        let file = Claims::folder(journal.path(), first).join("ids");
         let whole = fs::read(&file).unwrap();
         for at in (0..whole.len()).step_by(7) {
             let mut flipped = whole.clone();

@@ -1,10 +1,12 @@
 //! The engine for one run of a command, which pays named payments from one account.
 
+mod progress;
 mod survey;
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,16 +21,23 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
-use crate::journal::{Contents, try_lock};
+use crate::journal::{Contents, Store, try_lock};
+use crate::served::is_noted;
+use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
+
+/// Takes a line for the user.
+type Say = Box<dyn Fn(String) + Send + Sync>;
 
 pub struct Command {
     client: Client,
     head: HeadId,
     signer: Signer,
-    contents: Contents,
+    is_served: bool,
+    folder: PathBuf,
     claims: Claims,
+    say: Say,
     _lock: File,
 }
 
@@ -37,9 +46,10 @@ impl Command {
     pub async fn open(
         client: Client,
         head: HeadId,
-        signer: Signer,
+        (signer, key_file): (Signer, &Path),
         journal: &Path,
         deadline: Instant,
+        say: Say,
     ) -> Result<Self> {
         let scope = Scope { head, account: signer.address };
         let folder = Claims::folder(journal, scope);
@@ -55,30 +65,38 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        let mut claims = Claims::open(journal, scope)?;
-        let mut contents = Contents::of_cache(&folder, head)?;
+        let (claims, is_served) = (Claims::open(journal, scope)?, is_noted(key_file, scope));
+        Ok(Self { client, head, signer, is_served, folder, claims, say, _lock })
+    }
+
+    fn open_cache(
+        &mut self,
+        check: impl Fn(Store) -> io::Result<Cache<Store>>,
+    ) -> Result<Contents> {
+        let mut contents = Contents::of_cache_with(&self.folder, self.head, check)?;
+        for what in &contents.damage {
+            (self.say)(format!("the journal was damaged: {what}"));
+        }
         contents.memory.rewind_for_lineages();
+        if self.is_served {
+            contents.memory.note_service(self.signer.address);
+        }
         let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
-        claims.formers = known.chain(signer.formers.iter().flatten()).copied().collect();
-        Ok(Self { client, head, signer, contents, claims, _lock })
+        self.claims.formers = known.chain(self.signer.formers.iter().flatten()).copied().collect();
+        Ok(contents)
     }
 
-    /// What was wrong with the cache.
-    pub fn damage(&self) -> &[String] {
-        &self.contents.damage
-    }
-
-    /// Gives each request's last reply. It stops once none has been decided for `patience`.
+    /// Gives each request's last reply. It stops once nothing has moved for `patience`.
     ///
-    /// `signed` gets each payment's transfer before it leaves, and `decided` the count so far.
+    /// `signed` gets each payment's transfer before it leaves.
     pub async fn run(
-        self,
+        mut self,
         requests: Vec<Request>,
         patience: Duration,
         mut signed: impl FnMut(&Transfer) + Send + 'static,
-        decided: impl FnMut(usize),
     ) -> Result<Vec<Reply>> {
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
+        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys))?;
         let claimed = self.claims.claim(&keys)?;
         let mut replies: Vec<_> = keys
             .iter()
@@ -91,13 +109,14 @@ impl Command {
             effects.signed.iter().for_each(&mut signed);
             Ok(())
         });
-        let core = Core::new(Role::Command, vec![self.signer], self.contents, keeper)?;
+        let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
+        let progress = Progress::new(patience, &self.say);
         let work = async |core: Handle| {
             let mut link = core.members.link.clone();
             let is_hopeless =
                 |it: &crate::link::LinkState| matches!(it.complaint, Some((_, false)));
             tokio::select! {
-                done = decide_all(&core, &requests, &mut replies, patience, decided) => done,
+                done = decide_all(&core, &requests, &mut replies, progress) => done,
                 Ok(state) = link.wait_for(is_hopeless) => {
                     bail!(state.complaint.clone().unwrap_or_default().0)
                 }
@@ -130,14 +149,13 @@ async fn decide_all(
     core: &Handle,
     requests: &[Request],
     replies: &mut [Reply],
-    patience: Duration,
-    mut decided: impl FnMut(usize),
+    mut progress: Progress<'_>,
 ) -> Result<()> {
     let mut untaken: Vec<_> =
         (0..requests.len()).filter(|index| replies[*index] == Err(Refusal::CatchingUp)).collect();
-    let (mut waiting, mut moved_at) = (FuturesUnordered::new(), Instant::now());
+    let mut waiting = FuturesUnordered::new();
     let mut count = requests.len() - untaken.len();
-    while count < requests.len() && moved_at.elapsed() <= patience {
+    while count < requests.len() && progress.goes_on(core).await {
         let before = count;
         let batch = untaken.iter().map(|index| requests[*index].clone()).collect();
         let tickets = core.request(batch).await.context("the wallet stopped")?;
@@ -161,9 +179,8 @@ async fn decide_all(
             }
         };
         let _ = timeout(5 * PAUSE, collecting).await;
-        if count > before {
-            moved_at = Instant::now();
-            decided(count);
+        if before < count && count < requests.len() {
+            progress.note(format_args!("{count} of {} done", requests.len()));
         }
     }
     Ok(())

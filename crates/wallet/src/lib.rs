@@ -16,6 +16,7 @@ mod questions;
 mod remote;
 mod report;
 mod routes;
+mod served;
 mod service;
 mod state;
 mod time;

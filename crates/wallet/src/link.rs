@@ -28,6 +28,7 @@ pub struct LinkState {
     /// The index of the member in use.
     pub member: Option<usize>,
     pub condition: Option<Condition>,
+    pub saved: u64,
     /// Why the last member was left, and whether waiting could help.
     pub complaint: Option<(String, bool)>,
 }
@@ -107,6 +108,7 @@ async fn use_member(
             state.send_replace(LinkState {
                 member: Some(index),
                 condition: Some(condition),
+                saved: status.saved,
                 complaint: None,
             });
             let is_settled = condition == Condition::Settled;

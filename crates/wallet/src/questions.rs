@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::Time;
 use crate::core::Handle;
 use crate::link::LinkState;
 
@@ -135,7 +136,8 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
             };
             let until_ms = history_from_ms
                 .context("the member does not say how late the history that is gone reaches")?;
-            Ok(Event::Gone { account, first, until_ms })
+            let ago_ms = Time::now().0.saturating_sub(until_ms);
+            Ok(Event::Gone { account, first, until_ms, ago_ms })
         }
         Question::Clock => Ok(Event::Clock { time_ms: members.ask(clock).await? }),
         Question::Payouts => members.ask(payouts).await,

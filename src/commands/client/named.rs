@@ -25,12 +25,9 @@ impl PayerArgs {
         let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
         let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
         let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
-        let signer = Signer { key, address, formers };
-        let command = Command::open(client.clone(), head, signer, &folder, deadline).await?;
-        for what in command.damage() {
-            out.progress(format_args!("the journal was damaged: {what}"));
-        }
-        Ok(command)
+        let signer = (Signer { key, address, formers }, self.key_file()?);
+        let say = Box::new(move |line| out.progress(line));
+        Command::open(client.clone(), head, signer, &folder, deadline, say).await
     }
 
     pub fn request(&self, id: &str, from: Address, output: format::Output) -> Request {
@@ -54,7 +51,7 @@ pub async fn pay_once(
         *latest.lock().expect("nothing panics under the lock") = Some(transfer.clone());
     };
     let id = request.id.clone();
-    let outcome = command.run(vec![request], patience, signed, |_| {}).await;
+    let outcome = command.run(vec![request], patience, signed).await;
     let last = last.lock().expect("nothing panics under the lock").take();
     let reply = outcome.map_err(|cause| anyhow!("{cause:#}. {RUN_AGAIN}"))?.remove(0);
     if let Some((saved, snapshot)) = saved_by(&reply) {

@@ -88,7 +88,7 @@ impl PayerArgs {
         self.key.is_some()
     }
 
-    fn key_file(&self) -> Result<&Path> {
+    pub(super) fn key_file(&self) -> Result<&Path> {
         self.key.as_deref().context("this needs a key: set --key or HEADWATER_KEY_FILE")
     }
 

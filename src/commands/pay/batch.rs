@@ -1,7 +1,6 @@
 //! Paying every row of a file, once.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::{Client, Journal};
@@ -18,7 +17,6 @@ use crate::commands::client::{PayerArgs, saved_by, why_unpaid};
 use crate::output::Output;
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MOST_ERRORS_SHOWN: usize = 20;
 
 #[skip_serializing_none]
@@ -132,15 +130,8 @@ impl<'a> Batch<'a> {
             let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
             outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
         }
-        let (mut shown_at, done) = (Instant::now(), outcomes.len());
-        let progress = |count| {
-            if shown_at.elapsed() >= PROGRESS_INTERVAL {
-                shown_at = Instant::now();
-                out.progress(format_args!("{} of {} done", done + count, rows.len()));
-            }
-        };
         let command = self.engine(out).await?;
-        let replies = command.run(self.requests, payer.head_patience(), |_| {}, progress).await;
+        let replies = command.run(self.requests, payer.head_patience(), |_| {}).await;
         for (row, reply) in self.fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
             outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
         }

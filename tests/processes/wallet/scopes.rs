@@ -162,6 +162,23 @@ async fn a_command_leaves_a_service_its_accounts() {
 }
 
 #[tokio::test]
+async fn a_command_leaves_a_service_an_account_that_was_always_empty() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let side = Desk::new(&firm.net, firm.folder.path()).account("side", 0).await;
+    firm.config["accounts"]["side"] = json!({ "key": "../side.key" });
+    let firm = firm.started().await;
+    let mut order = firm.order("invoice", 5);
+    order["account"] = json!("desk");
+    firm.until(reqwest::Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
+    firm.process.stop().await.unwrap();
+    firm.net.pay(member(0), Output::new(100, side)).await.unwrap();
+
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    desk.fails(&format!("pay {} 5 --id invoice --key side.key", firm.payee), "through the service");
+    assert_eq!(desk.paid().await, 5);
+}
+
+#[tokio::test]
 async fn a_receipt_shows_the_payment_and_no_change() {
     let firm = Firm::start(FUNDS).await;
     let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.payee);

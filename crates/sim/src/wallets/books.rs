@@ -30,6 +30,8 @@ pub struct Books {
     pub invoices: BTreeMap<String, Invoice>,
     /// For each later address of an account, its first.
     pub origins: BTreeMap<Address, Address>,
+    /// How far past history that is gone an id may be doubted. Seeds are too short for any.
+    pub margin_ms: u64,
 }
 
 impl Books {
@@ -98,7 +100,7 @@ impl Books {
             Err(Refusal::HistoryGone { until_ms }) => {
                 paths.reach("wallet: an order is refused, as history is gone");
                 let is_due = invoice.created_at_ms <= Some(*until_ms)
-                    && head.gone().is_some_and(|it| it.1 >= *until_ms);
+                    && head.gone().is_some_and(|it| it.1 + self.margin_ms >= *until_ms);
                 require!(W3, is_due, "{id} is refused for history that cannot hold it");
                 return Ok(());
             }

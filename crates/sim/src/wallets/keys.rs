@@ -78,14 +78,17 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use headwater_wallet_engine::{Action, Order, Request};
+    use headwater_mutants::with_mutant;
+    use headwater_wallet_engine::{Action, Cache, Memory, Order, Request};
 
     use super::*;
+    use crate::{Promise, Verdict};
 
     const SECOND_US: u64 = 1_000_000;
 
-    #[test]
-    fn a_command_sees_a_service_whose_start_is_in_history_that_is_gone() {
+    /// A service pays an id `paid_after_s` after its start, which is in history that is gone. A
+    /// command gets that id for the other account `asked_after_s` later. Returns both balances.
+    fn pay_from_both(paid_after_s: u64, asked_after_s: u64) -> Verdict<[u64; 2]> {
         let mut world = World::new(0);
         world.signers = (0..2).map(|number| account(&world.owner, number)).collect();
         (world.is_calm, world.skew_ms) = (true, 0);
@@ -94,9 +97,9 @@ mod tests {
         for address in [busy.address, idle.address] {
             world.deposit(Entry { amount: 1000, address });
         }
-        world.run_us(SECOND_US).unwrap();
+        world.run_us(SECOND_US)?;
         world.start(0, Role::Service);
-        world.run_us(3_700 * SECOND_US).unwrap();
+        world.run_us(paid_after_s * SECOND_US)?;
         world.head.forget_through(world.head.saved());
 
         let output =
@@ -106,15 +109,73 @@ mod tests {
             [busy.address, idle.address].map(|from| Order { from, output: output.clone() });
         world.books.open("rent".into(), orders[0].clone(), created_at_ms);
         world.books.invoices.get_mut("rent").unwrap().orders = orders.to_vec();
-        for (wallet, order) in orders.into_iter().enumerate() {
-            if wallet == 1 {
-                world.wallets[0].engine = None;
-                world.start_with(1, Role::Command, vec![idle.clone()]);
-            }
-            let request = Request { id: "rent".into(), action: Action::Pay(order), created_at_ms };
-            world.request(wallet, request).unwrap();
-            world.run_us(10 * SECOND_US).unwrap();
-        }
-        assert_eq!([busy, idle].map(|it| world.head.balance(it.address)), [995, 1000]);
+        let [first, second] = orders.map(|order| Request {
+            id: "rent".into(),
+            action: Action::Pay(order),
+            created_at_ms,
+        });
+        world.request(0, first)?;
+        world.run_us(10 * SECOND_US)?;
+        world.wallets[0].engine = None;
+        world.run_us(asked_after_s * SECOND_US)?;
+        world.books.margin_ms = 3_600_000;
+        world.start_with(1, Role::Command, vec![idle.clone()]);
+        world.request(1, second)?;
+        world.run_us(10 * SECOND_US)?;
+        Ok([busy, idle].map(|it| world.head.balance(it.address)))
+    }
+
+    /// Release 0.5.0 left such a cache: past history that is gone, with no note of that.
+    fn pay_with_a_cache_that_skipped_history() -> Verdict<u64> {
+        let mut world = World::new(0);
+        (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
+        let (from, payee) = (world.signers[0].address, account(&world.owner, 1).address);
+        world.deposit(Entry { amount: 1000, address: from });
+        let order =
+            Order { from, output: Output { reference: "rent".into(), ..Output::new(5, payee) } };
+        world.books.open("rent".into(), order.clone(), None);
+        let request =
+            Request { id: "rent".into(), action: Action::Pay(order), created_at_ms: None };
+        world.start(0, Role::Service);
+        world.request(0, request.clone())?;
+        world.run_us(10 * SECOND_US)?;
+        world.head.forget_through(world.head.saved());
+
+        world.replace_journal(0, Disk::default());
+        world.start(0, Role::Command);
+        world.run_us(10 * SECOND_US)?;
+        let mut cache = Cache::open(world.wallets[0].disk.clone()).unwrap();
+        let Memory { head, bookmarks, .. } = cache.memory().unwrap().unwrap();
+        let mut memory = Memory::new(head);
+        memory.bookmarks = bookmarks;
+        cache.set_memory(&memory).unwrap();
+        cache.write(true).unwrap();
+        world.wallets[0].disk.0.borrow_mut().seal = None;
+
+        world.start(0, Role::Command);
+        world.request(0, request)?;
+        world.run_us(10 * SECOND_US)?;
+        Ok(world.head.balance(payee))
+    }
+
+    #[test]
+    fn a_command_does_not_believe_what_the_last_release_read() {
+        assert_eq!(pay_with_a_cache_that_skipped_history().unwrap(), 5);
+        let careless =
+            with_mutant("wallet-believes-old-commands", pay_with_a_cache_that_skipped_history);
+        assert_eq!(careless.unwrap().unwrap_err().promise, Promise::W1);
+    }
+
+    #[test]
+    fn a_command_sees_a_service_whose_start_is_in_history_that_is_gone() {
+        assert_eq!(pay_from_both(3_700, 0).unwrap(), [995, 1000]);
+    }
+
+    #[test]
+    fn a_command_leaves_an_id_that_a_service_may_have_paid_soon_after_a_sweep_that_is_gone() {
+        let run = || pay_from_both(3_500, 86_400);
+        assert_eq!(run().unwrap(), [995, 1000]);
+        let careless = with_mutant("wallet-command-trusts-the-edge", run).unwrap();
+        assert_eq!(careless.unwrap_err().promise, Promise::W1);
     }
 }

@@ -17,6 +17,7 @@ use crate::findings::Fingerprint;
 use crate::{Paths, Verdict, cast};
 
 const HEAD: HeadId = HeadId([3; 32]);
+const START_MS: u64 = 1_800_000_000_000;
 const TICK_US: u64 = 100_000;
 pub const VALID_BLOCKS: u64 = 180;
 const ENGINE_WORKS: &str = "a cache that has opened can be read";
@@ -126,7 +127,7 @@ impl World {
 
     /// The callers' clock.
     pub fn wall_ms(&self) -> u64 {
-        1_800_000_000_000 + self.now_us() / 1000
+        START_MS + self.now_us() / 1000
     }
 
     pub fn run_us(&mut self, duration_us: u64) -> Verdict {
@@ -150,12 +151,20 @@ impl World {
     /// Ends the wallet's process, if it has one, and opens its journal as the shell does.
     pub fn start_with(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
         let wallet = &mut self.wallets[index];
-        let cache = Cache::open(wallet.disk.clone()).unwrap_or_else(|_| {
+        let keys: Vec<_> = self.books.invoices.keys().map(|id| IdHash::of(id)).collect();
+        let opened = match role {
+            Role::Command => Cache::open_for(wallet.disk.clone(), &keys),
+            _ => Cache::open(wallet.disk.clone()),
+        };
+        let cache = opened.unwrap_or_else(|_| {
             self.paths.reach("wallet: a damaged cache is set aside");
             wallet.disk.0.borrow_mut().forget_rows();
             Cache::open(wallet.disk.clone()).expect("an empty cache opens")
         });
-        let memory = cache.memory().expect(ENGINE_WORKS).unwrap_or_else(|| Memory::new(HEAD));
+        let mut memory = cache.memory().expect(ENGINE_WORKS).unwrap_or_else(|| Memory::new(HEAD));
+        if role == Role::Command {
+            memory.rewind_for_lineages();
+        }
         let tasks = order_log::read(&wallet.disk.0.borrow().orders).tasks;
         wallet.disk.0.borrow_mut().orders = order_log::commit(HEAD, 0, &tasks);
         let seed = u128::from(self.dice.any()).to_le_bytes();
@@ -337,6 +346,7 @@ impl World {
                         account,
                         first,
                         until_ms: ms,
+                        ago_ms: self.wall_ms().saturating_sub(ms.max(START_MS)),
                     })?,
                 }
             }

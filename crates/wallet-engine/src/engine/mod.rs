@@ -165,11 +165,14 @@ impl<R: Rows> Engine<R> {
                 self.on_entries(account, sweep, snapshot, coins)
             }
             Event::Feed { .. } if self.gap_check == GapCheck::Asked => self.on_gap_checked(None),
-            Event::Gone { until_ms, .. } if self.gap_check == GapCheck::Asked => {
-                self.on_gap_checked(Some(until_ms))
-            }
             Event::Feed { account, page } => self.on_page(account, page)?,
-            Event::Gone { account, first, until_ms } => self.on_gone(account, first, until_ms),
+            Event::Gone { account, first, until_ms, ago_ms } => {
+                let until_ms = self.in_doubt_until(until_ms, ago_ms);
+                match self.gap_check {
+                    GapCheck::Asked => self.on_gap_checked(Some(until_ms)),
+                    _ => self.on_gone(account, first, until_ms),
+                }
+            }
             Event::Clock { time_ms } => self.on_clock(time_ms),
             Event::Payouts { snapshot, count, final_below } => {
                 self.memory.payouts.advance(snapshot, count, final_below);
@@ -233,8 +236,14 @@ impl<R: Rows> Engine<R> {
         for open in self.open.values().filter(|open| open.flight.is_none()) {
             self.account_of(&open.task).inspect(|index| accounts[*index].queued += 1);
         }
-        let (pending, gone_until_ms) = (self.open.len(), self.memory.gone_until_ms);
-        Summary { standing: self.standing(), pending, counts: self.counts, gone_until_ms, accounts }
+        Summary {
+            standing: self.standing(),
+            pending: self.open.len(),
+            counts: self.counts,
+            gone_until_ms: self.memory.gone_until_ms,
+            read_through: self.read_through(),
+            accounts,
+        }
     }
 
     fn account_of(&self, task: &Task) -> Option<usize> {

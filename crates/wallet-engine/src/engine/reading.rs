@@ -132,6 +132,8 @@ impl<R: Rows> Engine<R> {
             self.rest(index, read);
         } else if is_stuck {
             feed.not_before_ms = self.now_ms + STUCK_PAUSE_MS;
+        } else {
+            self.counts.old_pages += 1;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ const FIRST_PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 1000;
 /// A service pays only this soon after a sweep. Commands know it by that mark, so the mark must
 /// stay in history about as long as what it paid from any account.
-const SWEEP_LASTS_MS: u64 = 3_600_000;
+pub const SWEEP_LASTS_MS: u64 = 3_600_000;
 
 pub enum Phase {
     StandingBy {

@@ -3,12 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_format::{Output, TransferId, encode};
 use headwater_wallet_engine::*;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{Command, PAUSE, free_ids};
+use super::{Command, PAUSE, Progress, free_ids};
 use crate::core::{Core, Handle};
 
 const PAGE: usize = 10_000;
@@ -28,17 +28,19 @@ impl Command {
     ///
     /// What was paid under `own_ids` belongs with these orders, so none of them repeats it.
     pub async fn survey(
-        self,
+        mut self,
         orders: &[Request],
         own_ids: impl Iterator<Item = &str>,
         patience: Duration,
     ) -> Result<Survey> {
         let own_ids = own_ids.map(IdHash::of).collect();
         let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
-        let claimed = self.claims.look(&keys)?;
+        // Any earlier payment may be one that an order repeats.
+        let contents = self.open_cache(Cache::open)?;
+        let (claimed, progress) = (self.claims.look(&keys)?, Progress::new(patience, &self.say));
         let work = async |core: Handle| {
             let core = &core;
-            timeout(patience, caught_up(core)).await.context(NOT_CAUGHT_UP)??;
+            caught_up(core, progress).await?;
             let looks = orders.iter().map(|it| Request { action: Action::Look, ..it.clone() });
             let found = core.request(looks.collect()).await.context("the wallet stopped")?;
             let found = (found.into_iter().zip(&keys))
@@ -59,18 +61,19 @@ impl Command {
             Ok(Survey { replies, repeats, available: available.context("the wallet stopped")? })
         };
         let keeper = Box::new(|_: &mut _, _: &Effects| Ok(()));
-        let core = Core::new(Role::Command, vec![self.signer], self.contents, keeper)?;
+        let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
         let survey = core.run(vec![self.client], self.head, work).await?;
         self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;
         Ok(survey)
     }
 }
 
-async fn caught_up(core: &Handle) -> Result<()> {
+async fn caught_up(core: &Handle, mut progress: Progress<'_>) -> Result<()> {
     while core.inspect(|it| it.standing()).await == Some(Standing::CatchingUp) {
         if let Some((complaint, false)) = core.members.link.borrow().complaint.clone() {
             bail!(complaint);
         }
+        ensure!(progress.goes_on(core).await, NOT_CAUGHT_UP);
         sleep(PAUSE).await;
     }
     Ok(())

@@ -133,9 +133,17 @@ impl Journal {
 impl Contents {
     /// A cache that is damaged is set aside, and one that is missing is made.
     pub fn of_cache(folder: &Path, head: HeadId) -> Result<Self> {
+        Self::of_cache_with(folder, head, Cache::open)
+    }
+
+    pub fn of_cache_with(
+        folder: &Path,
+        head: HeadId,
+        check: impl Fn(Store) -> io::Result<Cache<Store>>,
+    ) -> Result<Self> {
         let (path, mut damage) = (folder.join(CACHE_FOLDER), Vec::new());
         let open = || {
-            let cache = Cache::open(Store::open(&path, CACHE_FOLDER)?)?;
+            let cache = check(Store::open(&path, CACHE_FOLDER)?)?;
             io::Result::Ok((cache.memory()?, cache))
         };
         let opened = open().or_else(|error| {

@@ -68,9 +68,9 @@ async fn ready(State(service): Shared) -> Result<&'static str> {
 
 impl ServiceState {
     pub(super) async fn status(&self) -> Result<Status> {
-        let Summary { standing, pending, counts, gone_until_ms, accounts } =
+        let Summary { standing, pending, counts, gone_until_ms, accounts, .. } =
             self.inspect(|wallet| wallet.summary()).await?;
-        let Counts { saved, cancelled, failed, conflicts, merges } = counts;
+        let Counts { saved, cancelled, failed, conflicts, merges, .. } = counts;
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let account = |((name, &address), summary): ((&String, &Address), _)| {
