@@ -14,6 +14,7 @@ use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
 use crate::history::History;
 use crate::segment::{OpenFiles, Reader, Segment};
+use crate::skipped::Filed;
 use crate::spans::{Span, Spans};
 use crate::upkeep::Stock;
 use crate::{Disk, Record, StoreConfig, is_damage};
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     catalog: Mutex<Catalog>,
     pub checkpoints: Checkpoints,
     pub history: History,
+    pub skipped: Filed,
     pub open_logs: OpenFiles,
     pub open_indexes: OpenFiles,
     pub upkeep_due: AtomicBool,
@@ -84,7 +86,8 @@ impl Archive {
         stock: Stock,
         checkpoints: Checkpoints,
         history: History,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        let skipped = Filed::open(&*disk)?;
         // In step with the segments, so that a small store is small in memory too.
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
@@ -107,12 +110,13 @@ impl Archive {
             catalog: Mutex::new(catalog),
             checkpoints,
             history,
+            skipped,
             open_logs: OpenFiles::default(),
             open_indexes: OpenFiles::default(),
             upkeep_due: AtomicBool::new(true),
             upkeeping: Mutex::default(),
         };
-        Self { shared: Arc::new(shared) }
+        Ok(Self { shared: Arc::new(shared) })
     }
 
     /// The logged rounds. `1..1` in a new store.

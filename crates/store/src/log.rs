@@ -93,7 +93,11 @@ impl Log {
         let frame = writer.put(kind, number, record)?;
         writer.staged.push((frame, Some(record.clone())));
         writer.has_records = true;
+        let carried = self.facts.skipped.clone();
         self.facts.apply(record);
+        if let Record::Skipped { transfers, .. } = record {
+            self.archive.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;
+        }
         match kind {
             Kind::Round | Kind::Rewind => self.next_round = number + 1,
             Kind::Certified => self.certified = number,

@@ -50,7 +50,7 @@ pub fn open(
 
     let stock = Stock::new(&ids, written);
     let archive =
-        Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history);
+        Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
     let log = Log::new(archive.clone(), head, facts.clone(), failure);
     Ok((log, archive, Summary { repairs, is_damaged, ..facts }))
 }

@@ -1,12 +1,17 @@
 //! Transfers that were answered `pending`, and that a saved round then skipped.
 //!
-//! History has no skipped transfers, and whoever was told to ask again may have only the id.
+//! History has no skipped transfers, and whoever was told to ask again may have only the id. The log
+//! carries the newest along, and older ones go to files.
+
+mod filed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Invalid, TransferId};
+
+pub(crate) use filed::Filed;
 
 /// Every segment of the log starts with a copy of them all.
 const MAX_BYTES: usize = 1 << 20;
@@ -55,7 +60,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_newest_are_kept() {
+    fn only_the_newest_are_carried() {
         let (id, reason) = (|number| TransferId([number; 32]), Invalid::InputMissing);
         let mut skipped = Skipped::default();
         for number in 0..6 {

@@ -38,6 +38,11 @@ impl Archive {
         skipped: Option<Invalid>,
         at: Horizon,
     ) -> io::Result<Answer> {
+        if bytes.is_none()
+            && let Some(filed) = self.shared.skipped.get(&id)?
+        {
+            return self.verdict(id, Some(&filed.bytes), Some(filed.reason), at);
+        }
         let transfer = match bytes.map(Transfer::decode_with_id) {
             None => None,
             Some(Ok((own_id, transfer))) if own_id == id => Some(transfer),

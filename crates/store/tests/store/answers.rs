@@ -3,10 +3,10 @@
 use headwater_format::Answer::{Rejected, Saved, Unknown};
 use headwater_format::*;
 use headwater_mutants::with_mutant;
-use headwater_store::Horizon;
+use headwater_store::{Horizon, Record, Skipped, SkippedTransfer};
 
 use crate::head::*;
-use crate::model::{key, saved};
+use crate::model::{TINY, key, open_fake, saved};
 
 const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 
@@ -207,4 +207,33 @@ fn every_transfer_of_a_round_of_many_chunks_is_found() {
         archive.upkeep(0).unwrap();
     }
     assert!(headwater_store::Disk::list(&disk).unwrap().iter().any(|it| it.starts_with("index-")));
+}
+
+#[test]
+fn a_pending_transfer_that_was_skipped_keeps_its_verdict_behind_any_number_of_others() {
+    let mut head = Head::busy();
+    let rival = by_alice(pay(&head.coins[..1], 100, BOB));
+    let snapshot = head.save(&[&rival]);
+    let large = |number: u64| {
+        let outputs = vec![Output::new(number + 1, address(BOB)); 100];
+        Transfer { body: Body::new(head.coins[..1].into(), outputs), ..rival.clone() }
+    };
+    let losers: Vec<_> = (0..800).map(large).collect();
+    for chunk in losers.chunks(40) {
+        let (mut transfers, reason) = (Skipped::default(), Invalid::InputMissing);
+        transfers.extend(chunk.iter().map(|it| SkippedTransfer {
+            id: it.id(),
+            reason,
+            bytes: encode(it),
+        }));
+        head.log.append(&[Record::Skipped { replaces: false, transfers }]).unwrap();
+    }
+    head.restart();
+    let carried = open_fake(&head.disk.copy(), TINY).2.skipped;
+    let older: Vec<_> = losers.iter().filter(|it| carried.get(&it.id()).is_none()).collect();
+    assert!(older.len() > losers.len() / 2);
+    for loser in older {
+        let answer = head.archive.verdict(loser.id(), None, None, saved(snapshot)).unwrap();
+        assert_eq!(answer, Rejected(Rejection::Spent { by: rival.id() }));
+    }
 }
