@@ -22,6 +22,7 @@ macro_rules! for_each_release {
 mod books;
 mod closed;
 mod fixture;
+mod forged;
 mod format_2;
 mod open;
 mod pruned;

@@ -8,19 +8,16 @@ use headwater_format::{AppliedRound, Manifest};
 use headwater_mutants::mutant;
 use headwater_store::{check_rounds, decode_part, encode_part};
 
+use crate::notice::Notice;
+
 /// What several sources have offered for the same rounds.
 pub(crate) struct Offers {
     pub wanted: Range<u64>,
     /// The one to take, if the others agree.
     pub first: Vec<u8>,
-    /// Each with its source.
+    pub first_member: usize,
+    /// Each with its member.
     pub others: Vec<(usize, Vec<u8>)>,
-}
-
-/// This source has another record of this round than the first.
-pub(crate) struct Dispute {
-    pub source: usize,
-    pub number: u64,
 }
 
 pub(super) fn needs_comparing(part: &[u8]) -> bool {
@@ -31,7 +28,7 @@ pub(super) fn needs_comparing(part: &[u8]) -> bool {
 impl Offers {
     /// The first offer, cut down to the rounds that were compared. It is still to be tied to this
     /// member's chain. A majority proves nothing, as all members but one may collude.
-    pub(super) fn agreed(self, manifest: &Manifest) -> io::Result<Result<Vec<u8>, Dispute>> {
+    pub(super) fn agreed(self, manifest: &Manifest) -> io::Result<Result<Vec<u8>, Notice>> {
         let plausible = |part: &[u8]| {
             let (_, mut rounds) = decode_part(part).ok()?;
             rounds.retain(|round| self.wanted.contains(&round.header.number));
@@ -41,14 +38,15 @@ impl Offers {
         // An empty part is refused as false.
         let Some(first) = plausible(&self.first) else { return Ok(Ok(Vec::new())) };
         let mut compared = first.len();
-        for (source, part) in &self.others {
+        for (member, part) in &self.others {
             let is_same_chain = |other: &Vec<AppliedRound>| {
                 other.last().map(|it| &it.header) == first.last().map(|it| &it.header)
             };
             let Some(other) = plausible(part).filter(is_same_chain) else { continue };
             let mut pairs = first.iter().rev().zip(other.iter().rev());
             if let Some((round, _)) = pairs.find(|(one, other)| !have_same_record(one, other)) {
-                return Ok(Err(Dispute { source: *source, number: round.header.number }));
+                let (number, peers) = (round.header.number, [self.first_member, *member]);
+                return Ok(Err(Notice::HistoryDisputed { number, peers }));
             }
             // An offer ends after one round only if its source has no more.
             if other.len() > 1 {

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use headwater_format::Manifest;
 use headwater_store::{Archive, Filled};
 
-use super::compare::{Dispute, Offers, needs_comparing};
+use super::compare::{Offers, needs_comparing};
+use crate::notice::Notice;
+
+const TASK: &str = "comparing";
 
 pub(crate) enum FillStep {
     /// Only asks what is missing, which takes no disk.
@@ -33,7 +36,7 @@ pub(crate) enum Taking {
     Done(Filled),
     /// The other sources must be asked for the same rounds.
     Uncompared(Vec<u8>),
-    Disputed(Dispute),
+    Disputed(Notice),
 }
 
 pub(crate) struct FillProgress {
@@ -65,6 +68,15 @@ impl FillStep {
             Self::Pause { end, for_good } => archive.pause_filling(end, for_good).map(|()| None),
         };
         let (wanted, awaits_store) = (archive.wanted_history(), archive.awaits_object_store());
+        // The status shows a dispute until filling in has got past it.
+        match &filled {
+            Ok(Some(Taking::Disputed(dispute))) => {
+                _ = archive.note_trouble(TASK, Some(dispute.to_string()))
+            }
+            Ok(Some(Taking::Done(Filled::Some))) => _ = archive.note_trouble(TASK, None),
+            _ if wanted.is_none() => _ = archive.note_trouble(TASK, None),
+            _ => {}
+        }
         FillProgress { filled, wanted, awaits_store, history_from: archive.history_from() }
     }
 }

@@ -18,7 +18,7 @@ use headwater_store::{Filled, Offer};
 use crate::config::{Identity, LinkId};
 use crate::interface::Effect;
 use crate::jobs::Task;
-use crate::jobs::compare::{Dispute, Offers};
+use crate::jobs::compare::Offers;
 use crate::jobs::fill::{FillProgress, FillStep, Taking};
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message};
@@ -266,7 +266,9 @@ impl Filling {
         {
             let (source, _) = awaited.swap_remove(place);
             return match found {
-                Found::History(Offer::Part(part)) => offers.others.push((source, part)),
+                Found::History(Offer::Part(part)) => {
+                    offers.others.push((member_of(source, &self.identity), part))
+                }
                 Found::History(Offer::Nothing | Offer::Gone) => {}
                 _ => self.try_later(out),
             };
@@ -300,12 +302,13 @@ impl Filling {
             Ok(Some(Taking::Uncompared(first))) => {
                 // The others are asked just what the first was, or not at all.
                 if let Some(wanted) = wanted.clone().filter(|_| wanted == self.wanted) {
-                    next = Stage::Uncompared(Offers { wanted, first, others: Vec::new() });
+                    let (first_member, others) =
+                        (member_of(self.source, &self.identity), Vec::new());
+                    next = Stage::Uncompared(Offers { wanted, first, first_member, others });
                 }
             }
-            Ok(Some(Taking::Disputed(Dispute { source, number }))) => {
-                let peers = [self.source, source].map(|it| self.member_of(it));
-                out.notify(Notice::HistoryDisputed { number, peers });
+            Ok(Some(Taking::Disputed(dispute))) => {
+                out.notify(dispute);
                 self.back_off(out);
             }
             Ok(Some(Taking::Done(Filled::Some))) => {
@@ -318,7 +321,7 @@ impl Filling {
             }
             Ok(Some(Taking::Done(Filled::Nothing))) => self.note_lack(),
             Ok(Some(Taking::Done(Filled::False(_)))) => {
-                let peer = self.member_of(self.source);
+                let peer = member_of(self.source, &self.identity);
                 out.notify(Notice::FalseReply { peer, what: ReplyKind::History });
                 self.note_lack();
             }
@@ -343,10 +346,10 @@ impl Filling {
         (self.wanted, self.awaits_store, self.history_from) = (wanted, awaits_store, history_from);
         self.stage = next;
     }
+}
 
-    fn member_of(&self, source: usize) -> usize {
-        if source < self.identity.members() { source } else { self.identity.me }
-    }
+fn member_of(source: usize, identity: &Identity) -> usize {
+    if source < identity.members() { source } else { identity.me }
 }
 
 fn fetch_of(wanted: &Range<u64>) -> Fetch {
