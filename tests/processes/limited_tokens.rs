@@ -89,10 +89,23 @@ async fn a_limited_tokens_cursors_count_only_its_own_payments() {
     }
     assert!(amounts(&customer, &from).await.is_empty());
 
-    // What it stored under an earlier release still works, but no position beside that.
+    // A right guess at a position gets the same answer as a wrong one, also after a restart.
     let stored = page(&firm, "1", None).await.unwrap().payments.remove(0).cursor;
+    let restart = async || {
+        net.member(member(0)).kill();
+        net.member(member(0)).start().unwrap();
+        net.wait_until_all_saving().await.unwrap();
+    };
+    restart().await;
+    let refusal = async |from| page(&customer, from, None).await.unwrap_err().to_string();
+    let wrong = format!("{snapshot}.999");
+    assert_eq!(refusal(&stored).await, refusal(&wrong).await);
+
+    // What it stored under an earlier release still works, but no position beside that.
+    std::fs::remove_file(net.data_folder(member(0)).join("upgraded-at")).unwrap();
+    restart().await;
     assert_eq!(amounts(&customer, &stored).await, [4, 5]);
-    let guess = page(&customer, &format!("{snapshot}.999"), None).await;
+    let guess = page(&customer, &wrong, None).await;
     assert_eq!(guess.unwrap_err().code(), Some(ErrorCode::BadRequest));
 }
 

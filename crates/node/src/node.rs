@@ -100,6 +100,7 @@ async fn start(
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
     bucket.map(|bucket| use_bucket(&stored.archive, bucket, manifest.clone())).transpose()?;
+    let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
 
@@ -166,6 +167,7 @@ async fn start(
         archive,
         manifest,
         ledger,
+        plain_cursors_until,
         data_dir: config.data,
         link_bytes_sent: &crate::link::SENT_BYTES,
     };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
+use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
 use headwater_store::{
@@ -18,6 +19,7 @@ use crate::{Config, history};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
+const UPGRADE_FILE: &str = "upgraded-at";
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
 pub struct Stored {
@@ -58,6 +60,19 @@ pub fn open(
         archive,
         summary,
         failure,
+    })
+}
+
+/// The first round that no release before 0.6.0 can have served from this folder.
+pub fn first_round_since_upgrade(data: &Path, stored: &Stored) -> u64 {
+    let path = data.join(UPGRADE_FILE);
+    read_json(&path).unwrap_or_else(|_| {
+        let first = stored.archive.rounds().end;
+        if stored.failure.is_none() {
+            // If this fails, the next start tries again.
+            let _ = replace(&path, format!("{first}\n"), Readers::OwnerOnly);
+        }
+        first
     })
 }
 

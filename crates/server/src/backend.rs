@@ -42,6 +42,8 @@ pub struct Backend {
     pub names: Vec<Option<String>>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
+    /// Only for earlier snapshots was a limited token ever given cursors with positions.
+    pub plain_cursors_until: u64,
     /// For reporting free disk space.
     pub data_dir: PathBuf,
     pub link_bytes_sent: &'static AtomicU64,

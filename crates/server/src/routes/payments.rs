@@ -51,6 +51,12 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         Some(FROM_NOW) => Place::start_of(app.barrier().await? + 1),
         Some(text) => text.parse().map_err(Problem::bad_request)?,
     };
+    if is_limited && from.has_position_from(app.backend.plain_cursors_until) {
+        return Err(Problem::bad_request(
+            "this member never gave such a cursor to a token with `accounts`: go on from its \
+             snapshot, the number before the dot, and skip the items that you have had",
+        ));
+    }
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };

@@ -69,6 +69,7 @@ impl Rig {
             manifest: head.manifest.clone().into(),
             // Never asked here.
             ledger: LedgerClient::new(&url, None).unwrap(),
+            plain_cursors_until: 0,
             data_dir: folder.path().into(),
         };
         let (running, stopped) = oneshot::channel();

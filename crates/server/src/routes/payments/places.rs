@@ -21,6 +21,11 @@ impl Place {
         Self { cursor: Cursor::start_of(snapshot), is_counted: false }
     }
 
+    /// Whether it names a position within the snapshot `first`, or a later one.
+    pub fn has_position_from(self, first: u64) -> bool {
+        !self.is_counted && self.cursor.position > 0 && self.cursor.snapshot >= first
+    }
+
     /// The page from here, with counted cursors. None if no page ever gave this place: trying
     /// positions at will would show where the items stand.
     pub fn counted_page(
