@@ -13,7 +13,7 @@ use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process};
 use crate::support::*;
 
 /// Killed when a test fails.
-pub struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -30,7 +30,7 @@ pub fn rerun_member(net: &Net, prelude: &str, output: impl Fn() -> Stdio) -> Run
     Running(command.spawn().unwrap())
 }
 
-async fn wait_until_saving(net: &Net) {
+pub async fn wait_until_saving(net: &Net) {
     let client = net.client(member(0)).unwrap();
     let probe = || async {
         anyhow::ensure!(client.status().await?.member.condition == Condition::Saving);

@@ -14,6 +14,7 @@ use tokio::net::UnixDatagram;
 use crate::support::*;
 
 const FIRST_TOKEN: &str = "[[api.tokens]]";
+const REPORT: &str = "HEADWATER_RELOAD_REPORT";
 const DAY: Duration = Duration::from_secs(86_400);
 
 fn code<T>(result: Result<T, Error>) -> Option<ErrorCode> {
@@ -157,4 +158,37 @@ async fn a_node_tells_systemd_that_it_has_started_and_feeds_the_watchdog() {
         let length = heard.await.unwrap().unwrap();
         assert_eq!(&message[..length], expected.as_bytes());
     }
+}
+
+/// Runs a unit's `ExecReload` lines as systemd would. An error has what they printed.
+fn systemctl_reload(unit: &str, pid: u32, report: &Path) -> Result<(), String> {
+    let unit = std::fs::read_to_string(format!("deploy/headwater-{unit}@.service")).unwrap();
+    let lines: Vec<_> = unit.lines().filter_map(|it| it.strip_prefix("ExecReload=")).collect();
+    // Not every system that runs the tests has a `kill` beside the shell's.
+    let script = lines.join(" && ").replace("$$", "$").replace("/bin/kill", "kill");
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &script]).env("MAINPID", pid.to_string()).env(REPORT, report);
+    let ran = shell.output().unwrap();
+    ran.status.success().then_some(()).ok_or(String::from_utf8_lossy(&ran.stdout).into())
+}
+
+#[tokio::test]
+async fn systemd_hears_whether_a_reload_worked() {
+    let net = Net::funded(spec(2)).await;
+    let (report, variables) = (net.root().join("reloaded"), format!("export {REPORT}="));
+    let variables = format!("{variables}{}", report.display());
+    let node = crate::hosting::rerun_member(&net, &variables, std::process::Stdio::null);
+    crate::hosting::wait_until_saving(&net).await;
+    let table = format!("{FIRST_TOKEN}\nfile = 'new.token'\nscope = 'read'\n{FIRST_TOKEN}");
+    edit_config(&net, |config| config.replace(FIRST_TOKEN, &table));
+    let reload = |unit| systemctl_reload(unit, node.0.id(), &report);
+    for unit in ["node", "tower", "wallet"] {
+        let said = reload(unit).unwrap_err();
+        assert!(said.contains("api.tokens") && said.contains("new.token"), "{said}");
+    }
+
+    let token = Token::create(&net.folder(member(0)).join("new.token")).unwrap();
+    assert_eq!(["node", "tower", "wallet"].map(reload), [Ok(()), Ok(()), Ok(())]);
+    let url = net.plan().member(member(0)).api_url();
+    Client::new(&url, token.secret(), None).unwrap().manifest().await.unwrap();
 }

@@ -1,32 +1,58 @@
 //! What a service owes whoever runs it: reloading at SIGHUP, and signs of life for systemd.
 
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 use axum::Router;
 use axum::body::Body;
+use headwater_files::{Readers, replace};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use sd_notify::NotifyState;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+/// Names a file that gets each reload's failures, one a line. `systemctl reload` waits for it.
+const REPORT_VARIABLE: &str = "HEADWATER_RELOAD_REPORT";
+
+type Reload = Box<dyn Fn() -> anyhow::Result<()> + Send>;
+
+static RELOADS: Mutex<Vec<(&str, Reload)>> = Mutex::new(Vec::new());
+
 /// Runs `reload` at each SIGHUP. It must change nothing if it fails.
 pub fn on_hangup(
     what: &'static str,
-    reload: impl Fn() -> anyhow::Result<()> + Send + Sync + 'static,
+    reload: impl Fn() -> anyhow::Result<()> + Send + 'static,
 ) -> std::io::Result<()> {
-    let (mut hangups, reload) = (signal(SignalKind::hangup())?, Arc::new(reload));
-    tokio::spawn(async move {
-        while hangups.recv().await.is_some() {
-            let reload = reload.clone();
-            let reloaded = tokio::task::spawn_blocking(move || reload()).await;
-            match reloaded.map_err(anyhow::Error::from).flatten() {
-                Ok(()) => info!("read {what} again"),
-                Err(error) => warn!(why = format!("{error:#}"), "cannot read {what} again"),
+    let mut reloads = RELOADS.lock().unwrap_or_else(PoisonError::into_inner);
+    if reloads.is_empty() {
+        let mut hangups = signal(SignalKind::hangup())?;
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                let _ = tokio::task::spawn_blocking(reload_all).await;
+            }
+        });
+    }
+    reloads.push((what, Box::new(reload)));
+    Ok(())
+}
+
+fn reload_all() {
+    let mut report = String::new();
+    for (what, reload) in RELOADS.lock().unwrap_or_else(PoisonError::into_inner).iter() {
+        match reload().map_err(|error| format!("{error:#}")) {
+            Ok(()) => info!("read {what} again"),
+            Err(why) => {
+                warn!(why, "cannot read {what} again");
+                report += &format!("kept {what} as before: {why}\n");
             }
         }
-    });
-    Ok(())
+    }
+    if let Some(path) = std::env::var_os(REPORT_VARIABLE)
+        && let Err(error) = replace(Path::new(&path), report, Readers::OwnerOnly)
+    {
+        warn!(why = format!("{error:#}"), "cannot report on the reload");
+    }
 }
 
 /// Says that the service has started, and then feeds the watchdog for as long as `/healthz` does

@@ -9,20 +9,19 @@ use anyhow::{Context, Result};
 use headwater_files::fingerprint;
 use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
-use headwater_http::Server;
+use headwater_http::{Server, on_hangup};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Polls, Stamp, start_offering};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
-use tracing::{info, warn};
+use tracing::info;
 
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
-use crate::group::{Beats, MateIdentity, Nodes, link_to_mates};
+use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, use_bucket};
-use crate::link::{Addresses, Identity, Mesh, Peers};
+use crate::link::{Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, TowerConfig, clock, ledger, storage, tower};
 
@@ -69,12 +68,13 @@ async fn start(
     let (new_addresses, addresses) = watch::channel(addresses);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
-    tokio::spawn(reload_addresses(
-        signal(SignalKind::hangup())?,
-        path.clone(),
-        new_addresses,
-        new_nodes,
-    ));
+    let file = path.clone();
+    on_hangup("[peers] and [group.nodes]", move || {
+        let setup = Setup::load(&file)?;
+        new_addresses.send_replace(setup.addresses);
+        setup.config.group.into_iter().for_each(|group| _ = new_nodes.send_replace(group.nodes));
+        Ok(())
+    })?;
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
@@ -197,28 +197,4 @@ async fn start(
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("`{field}`: cannot use {address}"))
-}
-
-async fn reload_addresses(
-    mut hangup: Signal,
-    path: PathBuf,
-    addresses: watch::Sender<Addresses>,
-    nodes: watch::Sender<Nodes>,
-) {
-    while hangup.recv().await.is_some() {
-        let path = path.clone();
-        let setup = tokio::task::spawn_blocking(move || Setup::load(&path)).await;
-        match setup.map_err(anyhow::Error::from).flatten() {
-            Ok(setup) => {
-                addresses.send_replace(setup.addresses);
-                if let Some(group) = setup.config.group {
-                    nodes.send_replace(group.nodes);
-                }
-                info!("read [peers] and [group.nodes] again");
-            }
-            Err(error) => {
-                warn!(why = format!("{error:#}"), "keeping the old [peers] and [group.nodes]")
-            }
-        }
-    }
 }

@@ -1,6 +1,6 @@
 //! One member's place in an object store. Every call ends in time, and none is trusted.
 
-use std::{cell::RefCell, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
@@ -12,7 +12,7 @@ use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
 use super::config::{HistoryConfig, S3Config};
 use crate::Config;
@@ -30,7 +30,7 @@ enum Kind {
 
 pub struct Bucket {
     config: HistoryConfig,
-    kind: RefCell<Kind>,
+    kind: watch::Sender<Kind>,
     /// The member's, which the nodes of a group share.
     shared: Path,
     /// The one that this node writes to, and then any other that it reads.
@@ -104,16 +104,17 @@ impl Bucket {
         if config.keep_days.is_some() {
             folders.reverse();
         }
-        Ok(Some(Self { config, kind: RefCell::new(kind), shared, folders }))
+        Ok(Some(Self { config, kind: watch::Sender::new(kind), shared, folders }))
     }
 
     pub fn keep_ms(&self) -> Option<u64> {
         self.config.keep_ms()
     }
 
-    /// Reads the access key's file again. After an error the old key stays.
-    pub fn reload_key(&self) -> Result<()> {
-        self.config.s3.iter().try_for_each(|config| s3(config).map(|it| _ = self.kind.replace(it)))
+    /// Gives what reads the access key's file again, if there is one. After an error the old key stays.
+    pub fn key_reloader(&self) -> Option<impl Fn() -> Result<()> + use<>> {
+        let (config, kind) = (self.config.s3.clone()?, self.kind.clone());
+        Some(move || s3(&config).map(|new| _ = kind.send_replace(new)))
     }
 
     async fn store(&self) -> Result<Arc<dyn ObjectStore>> {

@@ -10,9 +10,8 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use headwater_format::Manifest;
-use headwater_http::retry::Backoff;
+use headwater_http::{on_hangup, retry::Backoff};
 use headwater_store::{Archive, Download, PartName};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::sleep;
 
@@ -31,7 +30,15 @@ struct Offsite {
 }
 
 pub fn use_bucket(archive: &Archive, bucket: Bucket, manifest: Arc<Manifest>) -> io::Result<()> {
-    let hangups = signal(SignalKind::hangup())?;
+    if let Some(reload) = bucket.key_reloader() {
+        let archive = archive.clone();
+        on_hangup("the object store's key", move || {
+            let reloaded = reload();
+            let error = reloaded.as_ref().err().map(|error| format!("{error:#}"));
+            report(&archive, "key", "the object store's old key stays in use", error);
+            reloaded
+        })?;
+    }
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime
         .enable_all()
@@ -48,7 +55,6 @@ pub fn use_bucket(archive: &Archive, bucket: Bucket, manifest: Arc<Manifest>) ->
             offsite.keep_restoring(),
             offsite.keep_auditing(),
             offsite.serve(&wanted),
-            offsite.reload_key_at(hangups),
         )
     };
     std::thread::Builder::new()
@@ -85,13 +91,6 @@ impl Offsite {
     ) -> Result<T> {
         let archive = self.archive.clone();
         Ok(tokio::task::spawn_blocking(move || work(&archive)).await??)
-    }
-
-    async fn reload_key_at(&self, mut hangups: Signal) {
-        while hangups.recv().await.is_some() {
-            let error = self.bucket.reload_key().err().map(|error| format!("{error:#}"));
-            report(&self.archive, "key", "the object store's old key stays in use", error);
-        }
     }
 
     async fn keep_uploading(&self) {
