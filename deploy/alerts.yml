@@ -1,4 +1,4 @@
-# Sample Prometheus rules for a member that is scraped as the job "headwater".
+# Sample Prometheus rules for the jobs "headwater", "headwater-wallet" and "headwater-tower".
 # They suit any block time. docs/monitoring.md says what to do about each.
 groups:
   - name: headwater
@@ -133,7 +133,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: History cannot be written, or the object store fails. The status says why.
+          summary: History cannot be written, the object store fails, or a peer has forged old history. The status says which.
 
       - alert: HeadwaterSlowSaves
         expr: histogram_quantile(0.99, rate(headwater_save_seconds_bucket[5m])) > 1
@@ -148,3 +148,66 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value | humanizePercentage }} of answers are refusals."
+
+  - name: headwater-wallet
+    interval: 5s
+    rules:
+      - alert: HeadwaterWalletDown
+        expr: up{job="headwater-wallet"} == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: The wallet does not answer.
+
+      # Partners must differ in no label but `instance`, and other wallets of one head in some.
+      - alert: HeadwaterWalletNotPaying
+        expr: max without (instance) (headwater_wallet_paying) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Neither this wallet nor a partner is paying. Its status has its role, and its log the cause.
+
+      - alert: HeadwaterWalletStuck
+        expr: |
+          headwater_wallet_pending > 0
+          and rate(headwater_wallet_saved_total[1m]) + rate(headwater_wallet_cancelled_total[1m]) + rate(headwater_wallet_failed_total[1m]) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} ids are pending, and none has ended for minutes."
+
+      - alert: HeadwaterWalletOtherSpender
+        expr: increase(headwater_wallet_conflicts_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Something other than this wallet has spent from its accounts.
+
+      - alert: HeadwaterWalletJournalDamaged
+        expr: headwater_wallet_journal_damaged == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: The journal was damaged at the start. The status says whether callers must send again.
+
+      - alert: HeadwaterWebhookFailing
+        expr: rate(headwater_wallet_webhook_failures_total[3m]) > 0 and rate(headwater_wallet_webhook_posts_total[3m]) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The webhook takes no posts, so incoming payments are not credited.
+
+  - name: headwater-tower
+    interval: 5s
+    rules:
+      - alert: HeadwaterWatchtowerDown
+        expr: up{job="headwater-tower"} == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: The watchtower does not answer. It guards nothing, and a lone node cannot save without it.
+
+      - alert: HeadwaterWatchtowerNotReady
+        expr: headwater_tower_ready == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The watchtower could not win a dispute. Its status says why.

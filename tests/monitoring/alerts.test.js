@@ -1,75 +1,80 @@
-// Runs deploy/alerts.yml in promtool, on what a real member's /metrics gave.
+// The alerts, on what a real member's, wallet's and watchtower's /metrics gave.
 
 import assert from "node:assert/strict";
-import { execFile, spawnSync } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
+import { createInterface } from "node:readline";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.js";
+import { assertFiring, RULES, scrape } from "./promtool.js";
 
-const RULES = fileURLToPath(new URL("../../deploy/alerts.yml", import.meta.url));
-const STEPS = 12;
 const TARGET = 'job="headwater",head="7"';
 const EXPIRY = "headwater_certificate_expiry_timestamp_seconds";
-const { members, stop } = await startDevnet("--groups");
-after(stop);
+const { members, ledger_url, stop } = await startDevnet("--groups");
+const cwd = mkdtempSync(`${tmpdir()}/headwater-services-`);
+after(() => stop().then(() => rmSync(cwd, { recursive: true })));
 const [me, payee, third] = members;
 
-/** The first scrape that `pattern` matches, as a map from series to value. */
-async function scrape(pattern) {
-  for (let tries = 0; tries < 600; tries++, await sleep(100)) {
-    const headers = { authorization: `Bearer ${me.token}` };
-    const labelled = await (await fetch(`${me.url}/metrics`, { headers })).text();
-    assert.doesNotMatch(labelled, /^headwater_\w+( |\{(?!head="))/m, "each series names its head");
-    const text = labelled.replaceAll(/head="[^"]*",?/g, "").replaceAll("{}", "");
-    const samples = text.match(/^headwater_.*/gm).map((line) => line.split(/ (?=\S+$)/));
-    if (pattern.test(text)) return Object.fromEntries(samples);
+const namesHead = (text) => assert.doesNotMatch(text, /^headwater_\w+( |\{(?!head="))/m);
+const scrapeMe = (pattern) => scrape(me, pattern, namesHead);
+
+/** Runs a service until one of its scrapes matches. */
+async function scrapeService(command, token, pattern) {
+  const stdio = ["ignore", "pipe", "ignore"];
+  const child = spawn(process.env.HEADWATER_BIN, ["--json", ...command], { cwd, stdio });
+  const exited = once(child, "exit");
+  try {
+    const { value: line } = await createInterface(child.stdout)[Symbol.asyncIterator]().next();
+    return await scrape({ url: JSON.parse(line).url, token }, pattern);
+  } finally {
+    child.kill();
+    await exited;
   }
-  assert.fail(`/metrics never matched ${pattern}`);
 }
 
-const healthy = await scrape(/condition="saving"} 1[^]*group_slack\S* 1/);
+writeFileSync(
+  `${cwd}/wallet.toml`,
+  `journal = "journal"
+  manifest = "${me.manifest_file}"
+  api = { listen = "127.0.0.1:0", tokens = [{ file = "${me.token_file}", scope = "pay" }] }
+  members = [{ url = "${me.url}", token_file = "${me.token_file}" }]
+  accounts.desk.key = "${payee.key_file}"`,
+);
+execFileSync(process.env.HEADWATER_BIN, ["wallet", "init"], { cwd });
+execFileSync(process.env.HEADWATER_BIN, ["keygen", "empty.key"], { cwd });
+const wallet = await scrapeService(["wallet", "serve"], me.token, /wallet_paying 1/);
+const watch = ["watch", "--manifest", me.manifest_file, "--data", "tower", "--ledger", ledger_url];
+const watchWith = (key, ready) =>
+  scrapeService([...watch, "--listen", "127.0.0.1:0", "--fuel-key", key], null, ready);
+const tower = await watchWith(me.key_file, /tower_ready 1/);
+const towerWithNoFuel = await watchWith("empty.key", /tower_ready 0/);
+
+const healthy = await scrapeMe(/condition="saving"} 1[^]*group_slack\S* 1/);
 let stalled, paying;
 await whilePaused(third, async () => {
   const payer = ["--url", me.url, "--token-file", me.token_file, "--key", me.key_file];
   paying = promisify(execFile)(process.env.HEADWATER_BIN, ["pay", payee.address, "1", ...payer]);
-  stalled = await scrape(/condition="stalled"} 1[^]*waiting_for{member="2"} 1[^]*closes_in_blocks/);
+  stalled = await scrapeMe(/condition="stalled"} 1[^]*waiting_for{member="2"} 1[^]*closes_in_blocks/);
 });
 await paying;
 
-/** Holds each series still for some minutes. A value such as "0+60" rises by 60 a minute. */
-function assertFiring(context, samples, alerts) {
-  // The machine that runs the test may well have a full disk.
-  const roomy = { up: 1, headwater_disk_free_bytes: 9, headwater_disk_size_bytes: 10 };
-  roomy.headwater_disk_full_in_days = null;
-  const all = Object.entries({ ...healthy, ...roomy, ...samples });
-  const input_series = all
-    .filter(([, value]) => value !== null)
-    .map(([series, value]) => ({
-      series: series.replace(/(\{(.*)\})?$/, (_, __, labels = "") => `{${TARGET},${labels}}`),
-      values: `${value}${`${value}`.includes("+") ? "" : "+0"}x${STEPS}`,
-    }));
-  const exp_samples = alerts.map((name) => ({
-    labels: `{alertname="Headwater${name}"}`,
-    value: 1,
-  }));
-  const expr = 'group by (alertname) (ALERTS{alertstate="firing"})';
-  const promql_expr_test = [{ expr, eval_time: `${STEPS}m`, exp_samples }];
-  const tests = [{ interval: "1m", input_series, promql_expr_test }];
-  const folder = mkdtempSync(`${tmpdir()}/headwater-alerts-`);
-  context.after(() => rmSync(folder, { recursive: true }));
-  const file = `${folder}/test.yml`;
-  writeFileSync(file, JSON.stringify({ rule_files: [RULES], evaluation_interval: "5s", tests }));
-  const { status, stderr } = spawnSync("promtool", ["test", "rules", file], { encoding: "utf8" });
-  assert.equal(status, 0, stderr);
-}
+// The machine that runs the test may well have a full disk.
+const member = {
+  ...healthy,
+  up: 1,
+  headwater_disk_free_bytes: 9,
+  headwater_disk_size_bytes: 10,
+  headwater_disk_full_in_days: null,
+  headwater_ledger_lag_seconds: 0,
+};
 
-test("the rules use only metrics that a member gives", () => {
-  const given = new Set(Object.keys(stalled).map((series) => series.split("{")[0]));
+test("the rules use only metrics that are given", () => {
+  const all = Object.keys({ ...stalled, ...wallet, ...tower });
+  const given = new Set(all.map((series) => series.split("{")[0]));
   const used = readFileSync(RULES, "utf8").match(/headwater_\w+/g);
   // A devnet has no TLS. tests/processes/upkeep.rs reads that one.
   given.add(EXPIRY);
@@ -129,6 +134,34 @@ for (const [name, samples, alerts] of [
   ["refusals", { 'headwater_answers_total{outcome="refused"}': "0+60" }, ["Refusing"]],
 ]) {
   test(`${name} raises ${alerts.join(", ") || "nothing"}`, (context) => {
-    assertFiring(context, { headwater_ledger_lag_seconds: 0, ...samples }, alerts);
+    assertFiring(context, { [TARGET]: { ...member, ...samples } }, alerts);
+  });
+}
+
+const walletWith = (samples, instance = "a") => ({
+  [`job="headwater-wallet",head="7",instance="${instance}"`]: {
+    ...wallet,
+    ...Object.fromEntries(Object.entries(samples).map(([it, is]) => [`headwater_wallet_${it}`, is])),
+    up: 1,
+  },
+});
+const standby = walletWith({ paying: 0 }, "b");
+
+for (const [name, targets, alerts] of [
+  ["a wallet and its standby", { ...walletWith({}), ...standby }, []],
+  ["a dead wallet", { 'job="headwater-wallet"': { up: 0 } }, ["WalletDown"]],
+  ["two wallets that stand by", { ...walletWith({ paying: 0 }), ...standby }, ["WalletNotPaying"]],
+  ["a busy wallet", walletWith({ pending: 900, saved_total: "0+60" }), []],
+  ["a wallet that ends no id", walletWith({ pending: 1 }), ["WalletStuck"]],
+  ["another spender", walletWith({ conflicts_total: "0+1" }), ["WalletOtherSpender"]],
+  ["a damaged journal", walletWith({ journal_damaged: 1 }), ["WalletJournalDamaged"]],
+  ["a dead webhook", walletWith({ webhook_failures_total: "0+1" }), ["WebhookFailing"]],
+  ["a shaky one", walletWith({ webhook_failures_total: "0+1", webhook_posts_total: "0+9" }), []],
+  ["a ready watchtower", { 'job="headwater-tower"': { ...tower, up: 1 } }, []],
+  ["a dead one", { 'job="headwater-tower"': { up: 0 } }, ["WatchtowerDown"]],
+  ["one with no fuel", { 'job="headwater-tower"': towerWithNoFuel }, ["WatchtowerNotReady"]],
+]) {
+  test(`${name} raises ${alerts.join(", ") || "nothing"}`, (context) => {
+    assertFiring(context, { [TARGET]: member, ...targets }, alerts);
   });
 }

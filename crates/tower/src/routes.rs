@@ -37,6 +37,7 @@ pub(crate) fn router(keeper: Arc<Keeper>, token: watch::Receiver<Token>) -> Rout
         .route("/v1/status", get(status))
         .route_layer(middleware::from_fn_with_state(token, authorize))
         .route("/readyz", get(readiness))
+        .route("/metrics", get(metrics))
         .layer(DefaultBodyLimit::max(MAX_MEMORY_BYTES))
         .with_state(keeper)
 }
@@ -136,4 +137,10 @@ async fn status(State(keeper): Shared) -> Json<TowerStatus> {
 async fn readiness(State(keeper): Shared) -> StatusCode {
     let is_ready = keeper.status().obstacle.is_none();
     if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+}
+
+/// It says only what `/readyz` does, so that a scraper need not have the member's token.
+async fn metrics(State(keeper): Shared) -> String {
+    let is_ready = u8::from(keeper.status().obstacle.is_none());
+    format!("# TYPE headwater_tower_ready gauge\nheadwater_tower_ready {is_ready}\n")
 }
