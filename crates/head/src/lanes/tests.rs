@@ -186,3 +186,30 @@ fn new_links_buy_a_peer_no_more_checks() {
     }
     assert!((8 * MEBIBYTE - 20_000..9 * MEBIBYTE).contains(&handed_out), "{handed_out}");
 }
+
+#[test]
+fn small_chunks_that_leave_together_are_joined_in_order() {
+    let mut rig = rig(3);
+    let mut stream = |sizes: &[usize]| {
+        for chunk in sizes.iter().map(|&bytes| chunk(bytes)) {
+            let transfers = headwater_state::check_transfers(chunk.transfers());
+            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
+            rig.lanes.extend_own(chunk, Some(checked));
+        }
+        rig.lanes.stream(&rig.links, &mut rig.out);
+        let chunk_of = |(_, message)| match message {
+            Message::Chunk(chunk) => chunk,
+            _ => panic!("a light lane goes inline"),
+        };
+        rig.sent().into_iter().map(chunk_of).collect::<Vec<_>>()
+    };
+    let sent = [stream(&[300, 301, 302]), stream(&[303]), stream(&[3000, 304, 305])].concat();
+    let sizes = |chunk: &Chunk| chunk.transfers().map(<[u8]>::len).collect::<Vec<_>>();
+    let expected: [&[usize]; 4] = [&[300, 301, 302], &[303], &[3000], &[304, 305]];
+    assert_eq!(sent.iter().map(sizes).collect::<Vec<_>>(), expected);
+    assert_eq!(
+        rig.lanes.parts.next_part_hashes(0),
+        sent.iter().map(Chunk::hash).collect::<Vec<_>>()
+    );
+    rig.lanes.parts.check_invariants();
+}
