@@ -57,4 +57,4 @@ pub use member::{GroupLog, GroupNews, Logged, Member, Outlook};
 pub use message::*;
 pub use notice::*;
 pub use request::*;
-pub use sync::Target;
+pub use sync::{Mate, Target};

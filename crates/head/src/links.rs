@@ -33,8 +33,6 @@ struct Link {
     id: LinkId,
     /// Until the greeting has gone out, nothing may be streamed on it.
     is_greeted: bool,
-    /// It leads to a node of this member's own group, which sends no greeting.
-    is_mate: bool,
     heard_us: u64,
     pinged_us: u64,
     pings: u32,
@@ -46,7 +44,6 @@ impl Link {
         Self {
             id,
             is_greeted: false,
-            is_mate: false,
             heard_us: now_us,
             pinged_us: now_us,
             pings: 0,
@@ -105,19 +102,6 @@ impl Links {
         Ok(())
     }
 
-    /// A follower has no peers. It fetches from a node of its group, which takes one's place.
-    pub fn set_source(&mut self, id: Option<LinkId>, now_us: u64) {
-        let place = (self.identity.me + 1) % self.peers.len();
-        if self.link_to(place) != id {
-            self.peers[place].link = id.map(|id| Link { is_mate: true, ..Link::new(id, now_us) });
-        }
-    }
-
-    /// What another node of this member's group fetches is counted under this member's own place.
-    pub fn is_own_group(&self, peer: usize) -> bool {
-        peer == self.identity.me
-    }
-
     pub fn disconnect(&mut self, peer: usize, why: &str, out: &mut Outbox) {
         if let Some(link) = self.peers[peer].link.take() {
             out.push(Effect::Disconnect { link: link.id, why: why.to_owned() });
@@ -170,12 +154,6 @@ impl Links {
 
     pub fn is_linked(&self, peer: usize) -> bool {
         self.peers[peer].link.is_some()
-    }
-
-    /// Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
-    /// member would then replay the whole log, and not start from the checkpoint.
-    pub fn can_fetch_from(&self, peer: usize) -> bool {
-        self.peers[peer].link.as_ref().is_some_and(|link| link.is_mate || self.has_synced(peer))
     }
 
     pub fn peer_on(&self, link: LinkId) -> Option<usize> {

@@ -65,7 +65,8 @@ impl Member {
     /// the ledger lease is checked against it.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.keeper.out.begin_poll(now);
-        self.replay_fetched();
+        let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
+        self.replay_fetched(fetched);
         self.recover();
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {

@@ -131,18 +131,6 @@ pub enum Found {
     EarlierCheckpoint(Arc<Certificate>),
 }
 
-impl Found {
-    /// Whether another source should be asked.
-    pub fn is_nothing(&self) -> bool {
-        matches!(
-            self,
-            Self::Nothing
-                | Self::EarlierCheckpoint(_)
-                | Self::History(Offer::Later | Offer::Nothing | Offer::Gone)
-        )
-    }
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FetchedRound {
     pub header: Header,

@@ -68,7 +68,7 @@ pub fn message(message: &Message) -> String {
                 rounds.iter().map(|it| it.header.number).collect::<Vec<_>>()
             )
         }
-        Message::Fetched { asked, found: found @ Found::History(_) } if !found.is_nothing() => {
+        Message::Fetched { asked, found: Found::History(headwater_store::Offer::Part(_)) } => {
             format!("Fetched {asked:?}")
         }
         Message::Fetched { found: Found::Pieces(pieces), .. } => {

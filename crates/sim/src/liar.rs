@@ -33,6 +33,10 @@ pub enum Lie {
     InRecovery,
     /// Gives false, partial or no history to a member that is catching up.
     InStateTransfer,
+    /// Gives it one true round or piece at a time, just before that counts as slow, or as no reply.
+    Trickle {
+        is_slow: bool,
+    },
     /// Claims that a newer process has the member's key.
     FalseTwin,
     /// Changes a byte here and there, and repeats messages.
@@ -56,7 +60,7 @@ pub enum Lie {
 
 impl Lie {
     /// Those that can be told to any member, at any time.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::HideCertificates,
         Self::WithholdHolds,
         Self::FalseHolds,
@@ -65,6 +69,8 @@ impl Lie {
         Self::InflatedHeight,
         Self::InRecovery,
         Self::InStateTransfer,
+        Self::Trickle { is_slow: false },
+        Self::Trickle { is_slow: true },
         Self::FalseTwin,
         Self::Babble,
         Self::UnsealedTail,
@@ -84,6 +90,7 @@ impl Lie {
                 | FalseHolds
                 | FrozenHeight
                 | InStateTransfer
+                | Trickle { .. }
                 | WithholdProposals
                 | FalseBlame
                 | Slices(_)
@@ -100,6 +107,7 @@ impl Lie {
             Self::InflatedHeight => "lie: inflated height",
             Self::InRecovery => "lie: in recovery",
             Self::InStateTransfer => "lie: in state transfer",
+            Self::Trickle { .. } => "lie: trickle",
             Self::FalseTwin => "lie: false twin",
             Self::TwoLeaders => "lie: another seal for each machine",
             Self::OldSeals => "lie: version 1 seal",
@@ -277,6 +285,24 @@ impl World {
                 .map(|found| Message::Fetched { asked, found })
                 .into_iter()
                 .collect(),
+            (Lie::Trickle { is_slow }, Message::Fetched { asked, mut found }) => {
+                match &mut found {
+                    Found::Rounds(rounds) => rounds.truncate(
+                        1 + rounds.iter().take_while(|it| it.certificate.is_none()).count(),
+                    ),
+                    Found::Pieces(pieces) => pieces.truncate(1),
+                    _ => return vec![Message::Fetched { asked, found }],
+                }
+                if let Some(link) = self.nodes[to].link_to(node) {
+                    let event = Event::Message { link, message: Message::Fetched { asked, found } };
+                    self.schedule(
+                        to,
+                        if is_slow { 2_800_000 } else { 900_000 },
+                        Task::Event(event),
+                    );
+                }
+                Vec::new()
+            }
             (Lie::UnsealedTail, Message::Synced) => {
                 let chunks = Chunk::pack(std::iter::repeat_n(&[][..], 20_000));
                 chunks.into_iter().map(Message::Chunk).chain([Message::Synced]).collect()

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
-use headwater_head::{self as head, GroupLog, GroupNews, LinkId, NodeRole, Target};
+use headwater_head::{GroupLog, GroupNews, Mate, NodeRole, Target};
 use headwater_store::Record;
 
 use super::Replica;
 use crate::consensus::{Consensus, Position, Seat};
 use crate::content::{Admitted, Batch, Reach};
+use crate::health::Health;
 use crate::interface::Body;
 use crate::notice::Notice;
 
@@ -23,8 +24,6 @@ pub(super) struct Copying {
     /// The term whose leader has yet to answer this node's `Join`.
     joining: Option<u64>,
     join_at_us: u64,
-    /// A follower that had nothing to give.
-    passed_over: Option<LinkId>,
 }
 
 impl Copying {
@@ -117,7 +116,7 @@ impl Replica {
         }
         self.log_batch(batch);
         self.consensus.iter_mut().for_each(|it| it.take_image(seat, position, self.now.mono_us));
-        (self.copying.join_at_us, self.copying.passed_over) = (0, None);
+        self.copying.join_at_us = 0;
         let leader = self.mates.name(seat).unwrap_or_default().to_owned();
         self.out.notify(Notice::Follows { leader, term: position.term });
     }
@@ -145,11 +144,11 @@ impl Replica {
     }
 
     pub(super) fn feed_member(&mut self) {
+        let seated = Seat::BOTH.into_iter().filter(|&seat| self.mates.name(seat).is_some());
+        self.tell(GroupNews::Mates(seated.map(|seat| self.as_source(seat)).collect()));
         if self.stage.is_leading() {
-            let seated = Seat::BOTH.into_iter().filter(|&seat| self.mates.name(seat).is_some());
-            return self.tell(GroupNews::Mates(seated.map(|seat| self.mates.link(seat)).collect()));
+            return;
         }
-        self.tell(GroupNews::Source(self.source()));
         self.log_known_certificate();
         // With no leader, no other node may have what the disk cannot give round by round.
         let may_load = self.mates.leader().is_none() && self.out.durable() == self.out.appended();
@@ -171,24 +170,13 @@ impl Replica {
     }
 
     /// A sound follower is asked first, to spare the leader.
-    fn source(&self) -> Option<LinkId> {
-        let rank = |seat| {
-            let (link, health) = (self.mates.link(seat)?, self.mates.health(seat)?);
-            let is_sound = health.role == NodeRole::Follower && health.trouble.is_none();
-            let is_spare = is_sound && self.copying.passed_over != Some(link);
-            let is_leader = self.consensus.as_ref().is_some_and(|it| it.leader() == Some(seat));
-            Some((is_spare, is_leader, health.certified, link))
+    fn as_source(&self, seat: Seat) -> Mate {
+        let is_spare = |it: Health| it.role == NodeRole::Follower && it.trouble.is_none();
+        let rank = match &self.consensus {
+            _ if self.stage.is_leading() || self.mates.health(seat).is_some_and(is_spare) => 0,
+            Some(consensus) if consensus.leader() == Some(seat) => 1,
+            _ => 2,
         };
-        Seat::BOTH.into_iter().filter_map(rank).max().map(|(.., link)| link)
-    }
-
-    pub(super) fn on_fetch_message(&mut self, link: LinkId, message: head::Message) {
-        if matches!(&message, head::Message::Fetched { found, .. } if found.is_nothing())
-            && !self.stage.is_leading()
-            && self.mates.leader().is_none_or(|(_, seat)| self.mates.link(seat) != Some(link))
-        {
-            self.copying.passed_over = Some(link);
-        }
-        self.tell(GroupNews::FromMate { link, message });
+        Mate { link: self.mates.link(seat), rank }
     }
 }

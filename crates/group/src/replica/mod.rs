@@ -223,7 +223,7 @@ impl Replica {
             Body::Call { term, calling } => self.on_forwarded(link, term, calling),
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
-            Body::Member(message) => self.on_fetch_message(link, message),
+            Body::Member(message) => self.tell(GroupNews::FromMate { link, message }),
         }
     }
 

@@ -11,7 +11,7 @@ use headwater_store::Archive;
 use super::load::anchor;
 use crate::message::{Fetch, FetchedRound, Found};
 
-const REPLY_BYTES: usize = 4 * 1024 * 1024;
+pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
 
 pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
     match asked {

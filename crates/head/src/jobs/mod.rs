@@ -108,7 +108,7 @@ pub(crate) enum Task {
         only_certified: bool,
     },
     Serve {
-        peer: usize,
+        peer: Option<usize>,
         link: LinkId,
         asked: Fetch,
     },
@@ -178,7 +178,7 @@ pub(crate) enum Finished {
     },
     Loaded(Box<Loaded>),
     Served {
-        peer: usize,
+        peer: Option<usize>,
         link: LinkId,
         asked: Fetch,
         found: io::Result<Found>,

@@ -5,14 +5,12 @@ use headwater_format::Certificate;
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
-use super::keeper::Keeper;
 use super::{Member, Role};
-use crate::config::{LinkId, Now};
+use crate::config::Now;
 use crate::intake::Mail;
 use crate::interface::{Effect, Event};
 use crate::jobs::Finished;
 use crate::jobs::checkpoint::Downloaded;
-use crate::message::{Fetch, Found};
 use crate::notice::{CloseReason, Halt};
 use crate::request::{Failure, Reply, Request, Ticket};
 
@@ -180,7 +178,8 @@ impl Member {
                 if rounds.is_some() {
                     keeper.life.on_rounds_found();
                 }
-                keeper.catch_up.on_verified(rounds, out).into_iter().for_each(|it| self.replay(it));
+                let earlier = keeper.catch_up.on_verified(rounds, out);
+                self.replay_fetched(earlier);
             }
             Finished::CheckpointWritten(written) => {
                 let best = keeper.votes.certificates().best();
@@ -209,15 +208,6 @@ impl Member {
                     Err(error) => keeper.halt(Halt::UpkeepFailed(error.to_string())),
                 }
             }
-        }
-    }
-}
-
-impl Keeper {
-    pub(super) fn on_fetched(&mut self, peer: usize, link: LinkId, asked: Fetch, found: Found) {
-        match asked {
-            Fetch::History { .. } => self.filling.on_fetched(link, asked, found, &mut self.out),
-            _ => self.catch_up.on_fetched(peer, asked, found),
         }
     }
 }

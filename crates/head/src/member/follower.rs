@@ -17,7 +17,6 @@ use crate::jobs::Task;
 use crate::jobs::replay::Replayed;
 use crate::message::{FetchedRound, Found};
 use crate::notice::CloseReason;
-use crate::sync::Verified;
 
 /// A job ends with the round that brings it this far, so that a long replay shows its progress.
 const JOB_TRANSFERS: usize = 30_000;
@@ -45,9 +44,9 @@ impl Follower {
     pub fn end_poll(&self, keeper: &mut Keeper) {
         // It first runs what its own log has.
         if !self.is_busy(keeper) {
-            keeper.fetch_missing();
+            keeper.fetch_missing(None);
         }
-        keeper.fill_history(true);
+        keeper.fill_history(None);
         keeper.run_intake(None);
         keeper.answer_reads(None);
         keeper.write_in_background();
@@ -157,8 +156,9 @@ impl Member {
                 if round.header.number > ran { recall_checks(&round.inputs) } else { Vec::new() };
             (round, checked)
         };
-        let rounds = rounds.into_iter().map(with_transfers).collect();
-        self.replay(Verified { rounds, turn: u64::MAX });
+        if self.replay(rounds.into_iter().map(with_transfers).collect()) {
+            self.keeper.catch_up.on_overtaken();
+        }
     }
 
     pub(super) fn on_replayed(&mut self, Replayed { rounds, has_diverged }: Replayed) {

@@ -19,7 +19,7 @@ use crate::intake::IntakeStage;
 use crate::links::Links;
 use crate::message::Message;
 use crate::reads::Reads;
-use crate::sync::Target;
+use crate::sync::{Mate, Target};
 
 /// A round, and its own certificate if the log has that.
 pub type Logged = (Arc<Round>, Option<Arc<Certificate>>);
@@ -50,10 +50,8 @@ pub enum GroupNews {
     Certificate(Arc<Certificate>),
     /// A follower must fetch up to its leader's newest certified round.
     Behind(Target),
-    /// The link to the node from which a follower fetches what its log lacks.
-    Source(Option<LinkId>),
-    /// A leader's link to each other node of its group. They may have history that it lacks.
-    Mates(Vec<Option<LinkId>>),
+    /// The other nodes of its group, which may have what this one lacks.
+    Mates(Vec<Mate>),
     /// A fetch, or its reply.
     FromMate {
         link: LinkId,
@@ -152,7 +150,6 @@ impl Member {
         keeper.out.outdate_jobs();
         keeper.out.poll_again();
         keeper.catch_up.set_nearer_target(None);
-        keeper.filling.set_mates(Vec::new());
         if keeper.life.is_caught_up() && !keeper.life.is_settled() {
             keeper.life.begin_catching_up();
         }
@@ -175,20 +172,13 @@ impl Member {
             }
             (GroupNews::Certificate(certificate), _) => keeper.learn(certificate),
             (GroupNews::Behind(target), _) => keeper.catch_up.set_nearer_target(Some(target)),
-            (GroupNews::Source(link), _) => keeper.links.set_source(link, now.mono_us),
-            (GroupNews::Mates(mates), _) => keeper.filling.set_mates(mates),
+            (GroupNews::Mates(mates), _) => keeper.set_mates(mates),
             (GroupNews::FromMate { link, message: Message::Fetch(asked) }, _) => {
                 // One that asks for too much at once gets no reply, and asks again.
-                _ = keeper.serving.on_fetch(keeper.identity.me, link, asked, &mut keeper.out);
+                _ = keeper.serving.on_fetch(None, link, asked, &mut keeper.out);
             }
-            (GroupNews::FromMate { link, message: Message::Fetched { asked, found } }, role) => {
-                match (role, keeper.links.peer_on(link)) {
-                    (Role::Voter(_), _) => {
-                        keeper.filling.on_fetched(link, asked, found, &mut keeper.out)
-                    }
-                    (_, Some(peer)) => keeper.on_fetched(peer, link, asked, found),
-                    _ => {}
-                }
+            (GroupNews::FromMate { link, message: Message::Fetched { asked, found } }, _) => {
+                keeper.on_fetched(link, asked, found);
             }
             (GroupNews::Postponed { blocks }, _) => {
                 keeper.countdown.postpone(blocks, &keeper.ledger);

@@ -11,7 +11,7 @@ use headwater_mutants::mutant;
 use headwater_store::Summary;
 
 use super::voter::Voter;
-use crate::config::{Config, Identity, Now};
+use crate::config::{Config, Identity, LinkId, Now};
 use crate::evidence::Evidence;
 use crate::executor::{DiskTurns, Executor, StoreUpkeep};
 use crate::intake::{IntakeStage, Progress};
@@ -19,14 +19,14 @@ use crate::interface::Effect;
 use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
-use crate::message::Message;
+use crate::message::{Fetch, Found, Message};
 use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
-use crate::sync::{CatchUp, Filling, Serving, Target};
+use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, Source, Target};
 use crate::votes::Votes;
 
 pub(super) struct Keeper {
@@ -34,6 +34,7 @@ pub(super) struct Keeper {
     pub out: Outbox,
     pub life: Lifecycle,
     pub links: Links,
+    mates: Vec<Mate>,
     pub intake: IntakeStage,
     pub reads: Reads,
     pub executor: Executor,
@@ -58,6 +59,7 @@ impl Keeper {
         let mut keeper = Self {
             out: Outbox::new(now),
             links: Links::new(identity.clone()),
+            mates: Vec::new(),
             intake: IntakeStage::new(identity.clone(), pending, now),
             reads: Reads::new(identity.clone()),
             executor: Executor::new(identity.clone()),
@@ -146,22 +148,42 @@ impl Keeper {
         self.votes.save(&mut self.out);
     }
 
-    pub fn fetch_missing(&mut self) {
+    /// A voter asks its peers, and a follower its mates.
+    pub fn fetch_missing(&mut self, voter: Option<&Voter>) {
         let certificates = self.votes.certificates();
         let target = (self.ledger.final_certificate().map(Target::of))
             .or(self.catch_up.nearer_target(self.executor.executed()))
             .or(certificates.best().map(Target::of));
-        if let Some(target) = target {
-            let Self { catch_up, executor, links, out, .. } = self;
-            catch_up.fetch_missing(target, certificates.certified(), executor, links, out);
-        }
+        let Some(target) = target else { return };
+        let Self { identity, catch_up, executor, out, .. } = self;
+        let candidates = match voter {
+            Some(_) => Candidates { identity, links: Some(&self.links), mates: &[] },
+            None => Candidates { identity, links: None, mates: &self.mates },
+        };
+        catch_up.fetch_missing(target, certificates.certified(), executor, candidates, out);
     }
 
-    pub fn fill_history(&mut self, is_follower: bool) {
+    pub fn fill_history(&mut self, voter: Option<&Voter>) {
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let ends_at_us = self.ledger.history_ends_at_us();
             let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
-            self.filling.advance(is_follower, has_ended, &self.links, &mut self.out);
+            let Self { identity, links, mates, out, .. } = self;
+            let candidates = Candidates { identity, links: voter.and(Some(links)), mates };
+            self.filling.advance(has_ended, candidates, out);
+        }
+    }
+
+    pub fn set_mates(&mut self, mates: Vec<Mate>) {
+        if !self.mates.iter().map(|it| it.link).eq(mates.iter().map(|it| it.link)) {
+            (0..mates.len()).for_each(|mate| self.filling.on_new_link(Source::Mate(mate)));
+        }
+        self.mates = mates;
+    }
+
+    pub fn on_fetched(&mut self, link: LinkId, asked: Fetch, found: Found) {
+        match asked {
+            Fetch::History { .. } => self.filling.on_fetched(link, asked, found, &mut self.out),
+            _ => self.catch_up.on_fetched(link, asked, found, &self.out),
         }
     }
 

@@ -7,6 +7,7 @@ use headwater_store::Record;
 use super::keeper::Keeper;
 use super::{Member, Role};
 use crate::intake::Mail;
+use crate::jobs::fetch::VerifiedRound;
 use crate::jobs::load::Loaded;
 use crate::notice::{Halt, Notice};
 use crate::sync::{Conflict, Verified, replay};
@@ -86,13 +87,15 @@ impl Member {
         keeper.life.begin_catching_up();
     }
 
-    pub(super) fn replay_fetched(&mut self) {
-        if let Some(verified) = self.keeper.catch_up.take_verified(&mut self.keeper.out) {
-            self.replay(verified);
+    pub(super) fn replay_fetched(&mut self, fetched: Option<Verified>) {
+        if let Some(Verified { rounds, delivery }) = fetched {
+            let has_progressed = self.replay(rounds);
+            self.keeper.catch_up.on_replayed(delivery, has_progressed, &mut self.keeper.out);
         }
     }
 
-    pub(super) fn replay(&mut self, Verified { rounds, turn }: Verified) {
+    /// Returns whether more is certified afterwards.
+    pub(super) fn replay(&mut self, rounds: Vec<VerifiedRound>) -> bool {
         let Keeper { executor, votes, life, links, ledger, out, .. } = &mut self.keeper;
         let (certified, last) = (votes.certificates().certified(), ledger.last_snapshot());
         let rounds = rounds.into_iter().filter(|(round, _)| round.header.number <= last);
@@ -102,8 +105,7 @@ impl Member {
             Err(Conflict::Replaced) => self.reload(last),
             Err(Conflict::Diverged { round }) => self.on_diverged(round),
         }
-        let has_progressed = self.keeper.votes.certificates().certified() > certified;
-        self.keeper.catch_up.on_replayed(turn, has_progressed, &mut self.keeper.out);
+        self.keeper.votes.certificates().certified() > certified
     }
 
     pub(super) fn certify(&mut self) {

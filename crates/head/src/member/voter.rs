@@ -18,7 +18,7 @@ use crate::message::{Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
 use crate::report::STALL_US;
 use crate::stall::{QUIET_US, Stalls};
-use crate::sync::greeting;
+use crate::sync::{Source, greeting};
 
 pub(super) struct Voter {
     pub lanes: Lanes,
@@ -57,7 +57,7 @@ impl Voter {
         }
         self.lanes.on_new_link(peer);
         keeper.votes.on_new_link(peer);
-        keeper.filling.on_new_link(peer);
+        keeper.filling.on_new_link(Source::Peer(peer));
     }
 
     pub fn on_message(
@@ -100,8 +100,8 @@ impl Voter {
             }
             Message::Superseded(by) => self.on_superseded(peer, by, keeper)?,
             Message::Standing(standing) => stalls.standings.on_heard(peer, link, standing)?,
-            Message::Fetch(asked) => keeper.serving.on_fetch(peer, link, asked, out)?,
-            Message::Fetched { asked, found } => keeper.on_fetched(peer, link, asked, found),
+            Message::Fetch(asked) => keeper.serving.on_fetch(Some(peer), link, asked, out)?,
+            Message::Fetched { asked, found } => keeper.on_fetched(link, asked, found),
         }
         Ok(())
     }
@@ -255,8 +255,8 @@ impl Voter {
     /// All that no vote waits for.
     pub fn end_poll(&mut self, keeper: &mut Keeper) {
         keeper.votes.check_votes(self.lanes.round_size().is_tiny(), &mut keeper.out);
-        keeper.fetch_missing();
-        keeper.fill_history(false);
+        keeper.fetch_missing(Some(self));
+        keeper.fill_history(Some(self));
         keeper.run_intake(Some(&mut self.lanes));
         keeper.answer_reads(Some(self));
         keeper.write_in_background();

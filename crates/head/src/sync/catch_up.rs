@@ -1,29 +1,31 @@
-//! Fetches certified rounds, or a checkpoint, from one peer after another until one delivers.
+//! Fetches certified rounds, or a checkpoint, from one source after another until one delivers.
 //!
 //! Invariant: nothing fetched is used before it has been tied to a certificate, so a lying source
 //! only costs time. The one exception is a checkpoint that this member's own group vouches for.
+//! A source keeps its turn only while its replies are full and prompt, so that time is bounded.
 //! While one reply is replayed, the next is checked, and a third is on its way.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, CheckpointRef, Hash};
+use headwater_format::{Certificate, CheckpointRef, Hash, encoded_len};
+use headwater_mutants::mutant;
 use headwater_store::checkpoint_digest;
 
+use super::sources::{Asked, Candidates, Chooser, Source};
 use crate::config::{Identity, LinkId};
 use crate::executor::Executor;
 use crate::jobs::Task;
 use crate::jobs::checkpoint::Downloaded;
-use crate::jobs::fetch::VerifiedRound;
-use crate::links::Links;
-use crate::message::{Fetch, Found, Message};
+use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
+use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::{LogPosition, Outbox};
 
 const REPLY_TIMEOUT_US: u64 = 3_000_000;
-/// Each time-out doubles the next, this many times at most. With a fixed one, a slow disk or link
-/// would have every reply thrown away.
-const MAX_DOUBLINGS: u32 = 5;
+/// It doubles once there have been as many time-outs as sources, this many times at most. With a
+/// fixed one, a slow disk or link would have every reply thrown away.
+const MAX_DOUBLINGS: usize = 5;
 const RETRY_US: u64 = 20_000;
 
 /// A certified round, and a checkpoint from which it can be reached.
@@ -39,11 +41,19 @@ impl Target {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Asked {
-    fetch: Fetch,
-    link: LinkId,
-    deadline_us: u64,
+/// How a source did with one reply, if that turns out to be true.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Delivery {
+    turn: u64,
+    /// It has as much as a reply may, or all that was wanted.
+    is_full: bool,
+    is_slow: bool,
+}
+
+impl Delivery {
+    fn keeps_turn(self) -> bool {
+        (self.is_full && !self.is_slow) || mutant("keep-a-slow-source")
+    }
 }
 
 struct Download {
@@ -53,34 +63,36 @@ struct Download {
     pieces_stored: usize,
 }
 
-/// One reply's rounds, and the turn of the source that sent them.
+/// One reply's rounds.
 pub(crate) struct Verified {
     pub rounds: Vec<VerifiedRound>,
-    pub turn: u64,
+    pub delivery: Delivery,
 }
 
 pub(crate) struct CatchUp {
     identity: Arc<Identity>,
-    source: usize,
+    chooser: Chooser,
     /// Counts changes of source, so that a source is not blamed for the replies of the one before.
     turn: u64,
-    /// Sources in a row that had nothing, stayed silent or lied.
+    /// Sources that had nothing, stayed silent or lied, since the last full reply.
     failures: usize,
-    doublings: u32,
+    time_outs: usize,
     retry_at_us: u64,
     asked: Option<Asked>,
+    /// The round that was the target then.
+    asked_up_to: u64,
     /// It waits until the reply before it has been checked.
-    reply: Option<Found>,
+    reply: Option<(Found, Delivery)>,
     appended_at_last_reply: LogPosition,
-    /// The turn whose rounds are being checked.
-    verifying: Option<u64>,
+    /// Of the rounds that are being checked.
+    verifying: Option<Delivery>,
     /// They wait for one poll, so that work on the next reply starts first.
     verified: Option<Verified>,
     has_verified_waited: bool,
     download: Option<Download>,
     /// What a source has offered in place of the certified checkpoint. It is the last resort.
     earlier: Option<CheckpointRef>,
-    is_storing: bool,
+    storing: Option<Delivery>,
     /// How far this member's group has got. The best certificate may name a checkpoint beyond that.
     nearer_target: Option<Target>,
 }
@@ -88,13 +100,14 @@ pub(crate) struct CatchUp {
 impl CatchUp {
     pub fn new(identity: Arc<Identity>) -> Self {
         Self {
+            chooser: Chooser::new(&identity),
             identity,
-            source: 0,
             turn: 0,
             failures: 0,
-            doublings: 0,
+            time_outs: 0,
             retry_at_us: 0,
             asked: None,
+            asked_up_to: 0,
             reply: None,
             appended_at_last_reply: LogPosition::default(),
             verifying: None,
@@ -102,7 +115,7 @@ impl CatchUp {
             has_verified_waited: false,
             download: None,
             earlier: None,
-            is_storing: false,
+            storing: None,
             nearer_target: None,
         }
     }
@@ -128,7 +141,7 @@ impl CatchUp {
 
     /// While it is, nothing else may write a checkpoint.
     pub fn is_downloading(&self) -> bool {
-        self.download.is_some() || self.is_storing
+        self.download.is_some() || self.storing.is_some()
     }
 
     /// Takes the next step toward `target`, from a log that is `certified` so far.
@@ -137,47 +150,62 @@ impl CatchUp {
         target: Target,
         certified: u64,
         executor: &Executor,
-        links: &Links,
+        candidates: Candidates,
         out: &mut Outbox,
     ) {
         let executed = executor.executed();
         if !executor.is_loaded() || target.number <= executed || out.has_log_failed() {
             (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
-                self.doublings = 0;
+                (self.failures, self.time_outs) = (0, 0);
+                self.chooser.forgive_all();
             }
             return;
         }
-        let is_file_busy = self.is_storing || executor.is_writing_checkpoint();
+        let is_file_busy = self.storing.is_some() || executor.is_writing_checkpoint();
         let is_busy = self.verifying.is_some() || (self.download.is_some() && is_file_busy);
         // Waiting for the log keeps fetched rounds from piling up in memory.
         if is_busy || !out.is_durable(self.appended_at_last_reply) {
             return;
         }
-        if let Some(found) = self.reply.take() {
+        if let Some((found, delivery)) = self.reply.take() {
             self.appended_at_last_reply = out.appended();
-            return self.use_reply(found, target.number, links, out);
+            if let Some(next) = self.use_reply(found, delivery, target.number, out) {
+                self.ask(next, target.number, candidates, out);
+            }
+            return;
         }
-        if let Some(Asked { link, deadline_us, .. }) = self.asked {
-            if links.peer_on(link).is_some() {
-                if !out.reached_or_wake(deadline_us) {
+        if let Some(asked) = self.asked {
+            if !asked.is_lost(candidates) {
+                if !out.reached_or_wake(asked.at_us + self.time_out_us(candidates)) {
                     return;
                 }
-                self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+                self.time_outs += 1;
             }
             self.try_next_source(out);
         }
         let is_drained = self.verified.is_none() && out.is_all_durable();
-        if is_drained && out.reached_or_wake(self.retry_at_us) && self.find_source(links) {
-            let fetch = self.first_missing(target.checkpoint, executed, certified);
-            self.ask(fetch, links, out);
+        if is_drained && out.reached_or_wake(self.retry_at_us) && self.find_source(candidates) {
+            let sources = candidates.all().count();
+            let fetch = self.first_missing(target.checkpoint, executed, certified, sources);
+            self.ask(fetch, target.number, candidates, out);
         }
     }
 
+    fn time_out_us(&self, candidates: Candidates) -> u64 {
+        REPLY_TIMEOUT_US << MAX_DOUBLINGS.min(self.time_outs / candidates.all().count().max(1))
+    }
+
     /// Starts or gives up a download of the certified `checkpoint`, as need be.
-    fn first_missing(&mut self, checkpoint: CheckpointRef, executed: u64, certified: u64) -> Fetch {
+    fn first_missing(
+        &mut self,
+        checkpoint: CheckpointRef,
+        executed: u64,
+        certified: u64,
+        sources: usize,
+    ) -> Fetch {
         // The log is preferred to a checkpoint, as it keeps this member's history unbroken.
-        let has_tried_all = self.failures >= self.identity.members() - 1;
+        let has_tried_all = self.failures >= sources;
         let is_blank = executed == 0 && self.failures == 0;
         if has_tried_all || (is_blank && self.download.is_none()) {
             let earlier = self.earlier.take();
@@ -201,66 +229,101 @@ impl CatchUp {
         }
     }
 
-    fn ask(&mut self, fetch: Fetch, links: &Links, out: &mut Outbox) {
-        let Some(link) = links.link_to(self.source) else { return };
-        let deadline_us = out.now_us() + (REPLY_TIMEOUT_US << self.doublings);
-        self.asked = Some(Asked { fetch, link, deadline_us });
-        out.wake_by(deadline_us);
-        links.send(self.source, Message::Fetch(fetch), out);
+    fn ask(&mut self, fetch: Fetch, up_to: u64, candidates: Candidates, out: &mut Outbox) {
+        (self.asked, self.asked_up_to) =
+            (candidates.ask(self.chooser.current(), fetch, out), up_to);
+        out.wake_by(out.now_us() + self.time_out_us(candidates));
     }
 
-    fn find_source(&mut self, links: &Links) -> bool {
-        let members = self.identity.members();
-        let mut candidates = (self.source..self.source + members).map(|member| member % members);
-        candidates
-            .find(|&peer| links.can_fetch_from(peer))
-            .inspect(|&peer| self.source = peer)
-            .is_some()
-    }
-
-    fn try_next_source(&mut self, out: &mut Outbox) {
-        (self.asked, self.reply) = (None, None);
-        self.failures += 1;
-        self.turn += 1;
-        self.source = (self.source + 1) % self.identity.members();
-        self.retry_at_us = out.now_us() + RETRY_US;
-        out.poll_again();
-    }
-
-    fn distrust_source(&mut self, what: ReplyKind, out: &mut Outbox) {
-        out.notify(Notice::FalseReply { peer: self.source, what });
-        self.try_next_source(out);
-    }
-
-    pub fn on_fetched(&mut self, peer: usize, asked: Fetch, found: Found) {
-        if peer == self.source && self.asked.take_if(|it| it.fetch == asked).is_some() {
-            self.reply = Some(found);
+    fn find_source(&mut self, candidates: Candidates) -> bool {
+        // Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
+        // member would then replay the whole log, and not start from the checkpoint.
+        let may_ask = |source| match source {
+            Source::Peer(peer) => candidates.links.is_some_and(|links| links.has_synced(peer)),
+            Source::Mate(_) => true,
+        };
+        self.chooser.choose(candidates, may_ask).is_some() || {
+            self.chooser.forgive_all();
+            self.chooser.choose(candidates, may_ask).is_some()
         }
     }
 
-    /// Has the reply checked, and meanwhile asks for what follows it, up to round `target`.
-    fn use_reply(&mut self, found: Found, target: u64, links: &Links, out: &mut Outbox) {
+    fn end_turn(&mut self, out: &mut Outbox) {
+        (self.asked, self.reply) = (None, None);
+        self.turn += 1;
+        self.chooser.pass_over();
+        out.poll_again();
+    }
+
+    fn try_next_source(&mut self, out: &mut Outbox) {
+        self.failures += 1;
+        self.retry_at_us = out.now_us() + RETRY_US;
+        self.end_turn(out);
+    }
+
+    fn distrust_source(&mut self, what: ReplyKind, out: &mut Outbox) {
+        out.notify(Notice::FalseReply {
+            peer: self.chooser.current().member(&self.identity),
+            what,
+        });
+        self.try_next_source(out);
+    }
+
+    /// A trickle is of use, but must not keep this member from a checkpoint that others have.
+    fn on_delivered(&mut self, delivery: Delivery, out: &mut Outbox) {
+        if delivery.is_full {
+            self.failures = 0;
+        }
+        if !delivery.keeps_turn() && delivery.turn == self.turn {
+            self.end_turn(out);
+        }
+    }
+
+    pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &Outbox) {
+        let Some(asked) = self.asked.take_if(|it| it.is_answered_by(link, fetch)) else { return };
+        let is_full = match (fetch, &found) {
+            (Fetch::Rounds { from }, Found::Rounds(rounds)) => {
+                let new = rounds.iter().filter(|round| round.header.number >= from);
+                rounds.last().is_some_and(|last| last.header.number >= self.asked_up_to)
+                    || new.map(encoded_len).sum::<usize>() >= REPLY_BYTES
+            }
+            (_, Found::Pieces(pieces)) => pieces.iter().map(Vec::len).sum::<usize>() >= REPLY_BYTES,
+            _ => true,
+        };
+        self.reply =
+            Some((found, Delivery { turn: self.turn, is_full, is_slow: asked.is_slow(out) }));
+    }
+
+    /// Has the reply checked. Returns what to ask its source meanwhile, up to round `target`.
+    fn use_reply(
+        &mut self,
+        found: Found,
+        delivery: Delivery,
+        target: u64,
+        out: &mut Outbox,
+    ) -> Option<Fetch> {
+        let mut next = None;
         match (found, &mut self.download) {
             (Found::Rounds(rounds), None) => {
                 let last = rounds.last().map(|round| round.header.number);
-                self.verifying = Some(self.turn);
+                next = last.filter(|&last| last < target).map(|it| Fetch::Rounds { from: it + 1 });
+                self.verifying = Some(delivery);
                 out.run(Task::VerifyRounds { manifest: self.identity.manifest.clone(), rounds });
-                if let Some(last) = last.filter(|&last| last < target) {
-                    self.ask(Fetch::Rounds { from: last + 1 }, links, out);
-                }
             }
             (Found::Index(index), Some(download)) if download.index.is_empty() => {
                 if checkpoint_digest(&index) != download.checkpoint.digest {
-                    return self.distrust_source(ReplyKind::CheckpointIndex, out);
+                    self.distrust_source(ReplyKind::CheckpointIndex, out);
+                    return None;
                 }
                 let number = download.checkpoint.number;
-                (download.index, self.is_storing) = (index.clone(), true);
+                (download.index, self.storing) = (index.clone(), Some(delivery));
                 out.notify(Notice::FetchingCheckpoint { number });
                 out.run(Task::ResumeDownload { number, index });
             }
             (Found::EarlierCheckpoint(certificate), Some(_)) => {
                 if certificate.verify(&self.identity.manifest).is_err() {
-                    return self.distrust_source(ReplyKind::CheckpointIndex, out);
+                    self.distrust_source(ReplyKind::CheckpointIndex, out);
+                    return None;
                 }
                 self.earlier = Some(certificate.header.checkpoint);
                 self.try_next_source(out);
@@ -271,22 +334,21 @@ impl CatchUp {
                 let (number, stored) = (download.checkpoint.number, download.pieces_stored);
                 let wanted = download.index[stored..].to_vec();
                 let from = (pieces.len() < wanted.len()).then(|| (stored + pieces.len()) as u32);
-                self.is_storing = true;
+                next = from.map(|from| Fetch::Pieces { checkpoint: number, from });
+                self.storing = Some(delivery);
                 out.run(Task::StoreDownload { number, stored, wanted, pieces });
-                if let Some(from) = from {
-                    self.ask(Fetch::Pieces { checkpoint: number, from }, links, out);
-                }
             }
             _ => self.try_next_source(out),
         }
+        next.filter(|_| delivery.keeps_turn())
     }
 
     /// `downloaded` is None if the disk failed.
     pub fn on_downloaded(&mut self, downloaded: Option<&Downloaded>, out: &mut Outbox) {
-        self.is_storing = false;
+        let delivery = self.storing.take().expect("pieces were being stored");
         match downloaded {
             Some(&Downloaded::Partly { number, pieces_stored }) => {
-                self.failures = 0;
+                self.on_delivered(delivery, out);
                 let download = self.download.iter_mut().filter(|it| it.checkpoint.number == number);
                 download.for_each(|download| download.pieces_stored = pieces_stored);
             }
@@ -301,12 +363,12 @@ impl CatchUp {
         rounds: Option<Vec<VerifiedRound>>,
         out: &mut Outbox,
     ) -> Option<Verified> {
-        let turn = self.verifying.take().expect("rounds were being checked");
-        if rounds.is_none() && turn == self.turn {
+        let delivery = self.verifying.take().expect("rounds were being checked");
+        if rounds.is_none() && delivery.turn == self.turn {
             self.distrust_source(ReplyKind::Rounds, out);
         }
         self.has_verified_waited = false;
-        std::mem::replace(&mut self.verified, rounds.map(|rounds| Verified { rounds, turn }))
+        std::mem::replace(&mut self.verified, rounds.map(|rounds| Verified { rounds, delivery }))
     }
 
     /// The rounds to replay in this poll.
@@ -318,12 +380,17 @@ impl CatchUp {
         self.verified.take()
     }
 
-    pub fn on_replayed(&mut self, turn: u64, has_progressed: bool, out: &mut Outbox) {
+    pub fn on_replayed(&mut self, delivery: Delivery, has_progressed: bool, out: &mut Outbox) {
         if has_progressed {
-            self.failures = 0;
-        } else if turn == self.turn {
+            self.on_delivered(delivery, out);
+        } else if delivery.turn == self.turn {
             self.try_next_source(out);
         }
+    }
+
+    /// A follower's own log has got it further, so sources may have failed only by coming second.
+    pub fn on_overtaken(&mut self) {
+        self.failures = 0;
     }
 }
 
@@ -339,7 +406,7 @@ mod tests {
         let checkpoint = |number| CheckpointRef { number, digest: checkpoint_digest(&[]) };
         let mut after_a_failure = || {
             (catch_up.failures, catch_up.earlier) = (1, Some(checkpoint(4)));
-            catch_up.first_missing(checkpoint(7), 2, 2)
+            catch_up.first_missing(checkpoint(7), 2, 2, 1)
         };
         assert_eq!(after_a_failure(), Fetch::Index { checkpoint: 7 });
         assert_eq!(after_a_failure(), Fetch::Index { checkpoint: 4 });
@@ -351,7 +418,7 @@ mod tests {
         for was_passed_over in [false, true] {
             let mut catch_up = CatchUp::new(Arc::new(Identity::new(&two_members().0)));
             let out = &mut Outbox::new(Now::default());
-            catch_up.verifying = Some(0);
+            catch_up.verifying = Some(Delivery::default());
             if was_passed_over {
                 catch_up.try_next_source(out);
             }

@@ -2,26 +2,25 @@
 //!
 //! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
-//! said that it lacks it. A follower asks one node of its group instead, and gives up only what that
-//! one has. Once the head has ended, those that are out of reach are not waited for: they may never
+//! said that it lacks it. A follower asks its mates instead, and gives up only what one of
+//! them has. Once the head has ended, those that are out of reach are not waited for: they may never
 //! return. Version 1 history is taken from a peer only if every other that has it agrees.
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_format::limits::MAX_MEMBERS;
 use headwater_store::{Filled, Offer};
 
+use super::sources::{Asked, Candidates, Chooser, Source};
 use crate::config::{Identity, LinkId};
-use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::jobs::compare::Offers;
 use crate::jobs::fill::{FillProgress, FillStep, Taking};
-use crate::links::Links;
-use crate::message::{Fetch, Found, Message};
+use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
 
@@ -31,37 +30,28 @@ const LOOK_GAP_US: u64 = 1_000_000;
 /// twice as long as it took to take the last in.
 const OFFER_GAP_US: u64 = 4_000;
 const REPLY_TIMEOUT_US: u64 = 60_000_000;
-/// A slower source is passed over while there are others.
-const SLOW_REPLY_US: u64 = 2_000_000;
 /// After nobody had anything. It doubles each time.
 const REST_US: Range<u64> = 200_000..60_000_000;
-/// The other nodes of a group.
-const MAX_MATES: usize = 2;
 
 enum Stage {
     Waiting {
         until_us: u64,
     },
-    Asked {
-        fetch: Fetch,
-        link: LinkId,
-        at_us: u64,
-    },
+    Asked(Asked),
     Working,
     /// The other sources are yet to be asked for the same rounds.
     Uncompared(Offers),
     Comparing {
         offers: Offers,
-        awaited: Vec<(usize, LinkId)>,
-        at_us: u64,
+        awaited: Vec<Asked>,
     },
 }
 
-#[derive(Clone, Copy, Default)]
-struct Source {
-    is_passed_over: bool,
-    /// It has said that it lacks the round before this one.
-    lacks_before: Option<u64>,
+/// A source has said that it lacks the round `before` this one.
+#[derive(Clone, Copy)]
+struct Lack {
+    before: u64,
+    is_still_looking: bool,
 }
 
 pub(crate) struct Filling {
@@ -72,12 +62,8 @@ pub(crate) struct Filling {
     is_follower: bool,
     has_ended: bool,
     history_from: u64,
-    /// The members in the manifest's order, and then the mates.
-    sources: [Source; MAX_MEMBERS + MAX_MATES],
-    /// A leader's link to each of its mates, if it has one.
-    mates: Vec<Option<LinkId>>,
-    /// The one asked last.
-    source: usize,
+    chooser: Chooser,
+    lacks: BTreeMap<Source, Lack>,
     /// Since all sources were last given another chance.
     has_progressed: bool,
     job_began_us: u64,
@@ -88,7 +74,7 @@ pub(crate) struct Filling {
 impl Filling {
     pub fn new(identity: Arc<Identity>) -> Self {
         Self {
-            source: identity.me,
+            chooser: Chooser::new(&identity),
             identity,
             stage: Stage::Waiting { until_us: 0 },
             wanted: None,
@@ -96,8 +82,7 @@ impl Filling {
             is_follower: false,
             has_ended: false,
             history_from: 1,
-            sources: Default::default(),
-            mates: Vec::new(),
+            lacks: BTreeMap::new(),
             has_progressed: false,
             job_began_us: 0,
             next_ask_us: 0,
@@ -109,95 +94,66 @@ impl Filling {
         self.history_from
     }
 
-    /// The peer may be back with more, or with another disk.
-    pub fn on_new_link(&mut self, peer: usize) {
-        self.sources[peer] = Source::default();
+    /// The source may be back with more, or with another disk.
+    pub fn on_new_link(&mut self, source: Source) {
+        self.chooser.forgive(source);
+        self.lacks.remove(&source);
         (self.next_ask_us, self.rest_us) = (0, REST_US.start);
     }
 
-    pub fn set_mates(&mut self, mates: Vec<Option<LinkId>>) {
-        assert!(mates.len() <= MAX_MATES, "a group has three nodes");
-        if self.mates != mates {
-            self.mates = mates;
-            self.mate_sources().for_each(|mate| self.on_new_link(mate));
-        }
-    }
-
-    fn mate_sources(&self) -> Range<usize> {
-        self.identity.members()..self.identity.members() + self.mates.len()
-    }
-
-    fn link_to(&self, source: usize, links: &Links) -> Option<LinkId> {
-        match source.checked_sub(self.identity.members()) {
-            Some(mate) => *self.mates.get(mate)?,
-            None => links.link_to(source),
-        }
-    }
-
     fn start_over(&mut self) {
-        (0..self.sources.len()).for_each(|source| self.on_new_link(source));
+        self.chooser.forgive_all();
+        self.lacks.clear();
+        (self.next_ask_us, self.rest_us) = (0, REST_US.start);
     }
 
     /// Don't call it while the member fetches rounds or a checkpoint, as the head comes first.
-    pub fn advance(&mut self, is_follower: bool, has_ended: bool, links: &Links, out: &mut Outbox) {
+    pub fn advance(&mut self, has_ended: bool, candidates: Candidates, out: &mut Outbox) {
+        let is_follower = candidates.links.is_none();
         if (self.is_follower, self.has_ended) != (is_follower, has_ended) {
             (self.is_follower, self.has_ended) = (is_follower, has_ended);
             self.start_over();
         }
         match self.stage {
-            Stage::Asked { link, at_us, .. } => {
-                let is_lost = self.link_to(self.source, links) != Some(link);
-                if is_lost || out.reached_or_wake(at_us + REPLY_TIMEOUT_US) {
+            Stage::Asked(asked) => {
+                if asked.is_lost(candidates) || is_overdue(&asked, out) {
                     self.pass_over(out);
                 }
             }
             Stage::Waiting { until_us } => match self.wanted.clone().filter(|_| !self.awaits_store)
             {
                 Some(wanted) if out.reached_or_wake(self.next_ask_us) => {
-                    self.ask(wanted, links, out)
+                    self.ask(wanted, candidates, out)
                 }
                 _ if until_us <= out.now_us() => self.run(FillStep::Look, out),
                 _ => {}
             },
             Stage::Working => {}
-            Stage::Uncompared(_) | Stage::Comparing { .. } => self.compare(links, out),
+            Stage::Uncompared(_) | Stage::Comparing { .. } => self.compare(candidates, out),
         }
     }
 
-    fn compare(&mut self, links: &Links, out: &mut Outbox) {
-        let (offers, awaited, at_us) = match std::mem::replace(&mut self.stage, Stage::Working) {
-            Stage::Comparing { offers, awaited, at_us } => (offers, awaited, at_us),
-            Stage::Uncompared(offers) if self.has_ended || links.unreachable().next().is_none() => {
-                let awaited = self.ask_the_others(&offers.wanted, links, out);
-                (offers, awaited, out.now_us())
+    fn compare(&mut self, candidates: Candidates, out: &mut Outbox) {
+        let has_all_peers = candidates.links.is_some_and(|it| it.unreachable().next().is_none());
+        let (offers, awaited) = match std::mem::replace(&mut self.stage, Stage::Working) {
+            Stage::Comparing { offers, awaited } => (offers, awaited),
+            Stage::Uncompared(offers) if self.has_ended || has_all_peers => {
+                let others = candidates.all().filter(|&it| it != self.chooser.current());
+                let ask = |other| candidates.ask(other, fetch_of(&offers.wanted), out);
+                let awaited = others.filter_map(ask).collect();
+                (offers, awaited)
             }
             _ => return self.try_later(out),
         };
-        let is_lost = awaited.iter().any(|&(it, link)| self.link_to(it, links) != Some(link));
-        let is_overdue = !awaited.is_empty() && out.reached_or_wake(at_us + REPLY_TIMEOUT_US);
+        let is_overdue = awaited.iter().any(|asked| is_overdue(asked, out));
         if awaited.is_empty() || (is_overdue && self.has_ended) {
             let manifest = self.identity.manifest.clone();
             self.run(FillStep::TakeIfAgreed { manifest, offers }, out);
-        } else if is_lost || is_overdue {
+        } else if is_overdue || awaited.iter().any(|asked| asked.is_lost(candidates)) {
             self.try_later(out);
         } else {
-            self.stage = Stage::Comparing { offers, awaited, at_us };
+            self.stage = Stage::Comparing { offers, awaited };
         }
-    }
-
-    fn ask_the_others(
-        &self,
-        wanted: &Range<u64>,
-        links: &Links,
-        out: &mut Outbox,
-    ) -> Vec<(usize, LinkId)> {
-        let others =
-            self.identity.peers().chain(self.mate_sources()).filter(|&it| it != self.source);
-        let asked: Vec<_> = others.filter_map(|it| Some((it, self.link_to(it, links)?))).collect();
-        for &(_, link) in &asked {
-            out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch_of(wanted)) });
-        }
-        asked
     }
 
     fn try_later(&mut self, out: &mut Outbox) {
@@ -211,47 +167,44 @@ impl Filling {
         self.rest_us = REST_US.end.min(2 * self.rest_us);
     }
 
-    fn ask(&mut self, wanted: Range<u64>, links: &Links, out: &mut Outbox) {
-        let sources = self.mate_sources().end;
-        let turns = (1..=sources).map(|step| (self.source + step) % sources);
-        let mut willing = turns.filter(|&it| !self.sources[it].is_passed_over);
-        let Some((source, link)) = willing.find_map(|it| Some((it, self.link_to(it, links)?)))
-        else {
-            return self.rest(wanted.end, links, out);
+    fn ask(&mut self, wanted: Range<u64>, candidates: Candidates, out: &mut Outbox) {
+        let source = self.chooser.choose(candidates, |_| true);
+        let Some(asked) = source.and_then(|it| candidates.ask(it, fetch_of(&wanted), out)) else {
+            return self.rest(wanted.end, candidates, out);
         };
-        let fetch = fetch_of(&wanted);
-        (self.source, self.stage) = (source, Stage::Asked { fetch, link, at_us: out.now_us() });
-        out.wake_by(out.now_us() + REPLY_TIMEOUT_US);
-        out.push(Effect::Send { links: vec![link], message: Message::Fetch(fetch) });
+        self.stage = Stage::Asked(asked);
+        out.wake_by(asked.at_us + REPLY_TIMEOUT_US);
     }
 
-    fn rest(&mut self, end: u64, links: &Links, out: &mut Outbox) {
-        self.sources.iter_mut().for_each(|source| source.is_passed_over = false);
+    fn rest(&mut self, end: u64, candidates: Candidates, out: &mut Outbox) {
+        self.chooser.forgive_all();
         if std::mem::take(&mut self.has_progressed) {
             return out.poll_again();
         }
-        let lacks = |source: usize| {
-            self.sources[source].lacks_before == Some(end)
-                || (self.has_ended && self.link_to(source, links).is_none())
-        };
+        let lack = |source| self.lacks.get(&source).filter(|lack| lack.before == end);
+        let is_away = |source| candidates.link_to(source).is_none();
         let for_good = if self.is_follower {
-            lacks(self.source)
+            let has_given_up = |mate| lack(mate).is_some_and(|lack| !lack.is_still_looking);
+            candidates.all().all(|mate| lack(mate).is_some() || is_away(mate))
+                && (candidates.all().any(has_given_up)
+                    || (self.has_ended && candidates.all().all(is_away)))
         } else {
-            self.identity.peers().chain(self.mate_sources()).all(lacks)
+            candidates.all().all(|it| lack(it).is_some() || (self.has_ended && is_away(it)))
         };
         self.back_off(out);
         self.run(FillStep::Pause { end, for_good }, out);
     }
 
     fn pass_over(&mut self, out: &mut Outbox) {
-        self.sources[self.source].is_passed_over = true;
+        self.chooser.pass_over();
         self.stage = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         out.poll_again();
     }
 
-    fn note_lack(&mut self) {
-        let lacks_before = self.wanted.as_ref().map(|wanted| wanted.end);
-        self.sources[self.source] = Source { is_passed_over: true, lacks_before };
+    fn note_lack(&mut self, is_still_looking: bool) {
+        self.chooser.pass_over();
+        let lack = self.wanted.as_ref().map(|it| Lack { before: it.end, is_still_looking });
+        self.lacks.extend(lack.map(|lack| (self.chooser.current(), lack)));
     }
 
     fn run(&mut self, step: FillStep, out: &mut Outbox) {
@@ -259,35 +212,33 @@ impl Filling {
         out.run(Task::Fill(step));
     }
 
-    pub fn on_fetched(&mut self, from: LinkId, asked: Fetch, found: Found, out: &mut Outbox) {
-        if let Stage::Comparing { offers, awaited, .. } = &mut self.stage
-            && asked == fetch_of(&offers.wanted)
-            && let Some(place) = awaited.iter().position(|&(_, link)| link == from)
+    pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &mut Outbox) {
+        if let Stage::Comparing { offers, awaited } = &mut self.stage
+            && let Some(place) = awaited.iter().position(|it| it.is_answered_by(link, fetch))
         {
-            let (source, _) = awaited.swap_remove(place);
+            let member = awaited.swap_remove(place).source.member(&self.identity);
             return match found {
-                Found::History(Offer::Part(part)) => {
-                    offers.others.push((member_of(source, &self.identity), part))
-                }
+                Found::History(Offer::Part(part)) => offers.others.push((member, part)),
                 Found::History(Offer::Nothing | Offer::Gone) => {}
                 _ => self.try_later(out),
             };
         }
-        let Stage::Asked { fetch, link, at_us } = self.stage else { return };
-        if (from, asked) != (link, fetch) {
+        let Stage::Asked(asked) = self.stage else { return };
+        if !asked.is_answered_by(link, fetch) {
             return;
         }
-        let is_slow = out.now_us() > at_us + SLOW_REPLY_US;
-        self.sources[self.source] = Source { is_passed_over: is_slow, lacks_before: None };
+        self.lacks.remove(&asked.source);
+        if asked.is_slow(out) {
+            self.chooser.pass_over();
+        }
         match found {
             Found::History(Offer::Part(part)) => {
-                let is_trusted = self.is_follower || self.mate_sources().contains(&self.source);
+                let is_trusted = matches!(asked.source, Source::Mate(_));
                 let manifest = self.identity.manifest.clone();
                 self.run(FillStep::Take { manifest, part, is_trusted }, out);
             }
-            Found::History(Offer::Nothing) if self.is_follower => self.pass_over(out),
-            Found::History(Offer::Nothing | Offer::Gone) => {
-                self.note_lack();
+            Found::History(offer @ (Offer::Nothing | Offer::Gone)) => {
+                self.note_lack(offer == Offer::Nothing);
                 self.pass_over(out);
             }
             _ => self.pass_over(out),
@@ -303,7 +254,7 @@ impl Filling {
                 // The others are asked just what the first was, or not at all.
                 if let Some(wanted) = wanted.clone().filter(|_| wanted == self.wanted) {
                     let (first_member, others) =
-                        (member_of(self.source, &self.identity), Vec::new());
+                        (self.chooser.current().member(&self.identity), Vec::new());
                     next = Stage::Uncompared(Offers { wanted, first, first_member, others });
                 }
             }
@@ -319,11 +270,11 @@ impl Filling {
             Ok(Some(Taking::Done(Filled::Later))) => {
                 self.next_ask_us = out.now_us() + REST_US.start
             }
-            Ok(Some(Taking::Done(Filled::Nothing))) => self.note_lack(),
+            Ok(Some(Taking::Done(Filled::Nothing))) => self.note_lack(false),
             Ok(Some(Taking::Done(Filled::False(_)))) => {
-                let peer = member_of(self.source, &self.identity);
+                let peer = self.chooser.current().member(&self.identity);
                 out.notify(Notice::FalseReply { peer, what: ReplyKind::History });
-                self.note_lack();
+                self.note_lack(false);
             }
             Err(error) => {
                 out.notify(Notice::CannotFillIn(error.to_string()));
@@ -348,8 +299,8 @@ impl Filling {
     }
 }
 
-fn member_of(source: usize, identity: &Identity) -> usize {
-    if source < identity.members() { source } else { identity.me }
+fn is_overdue(asked: &Asked, out: &mut Outbox) -> bool {
+    out.reached_or_wake(asked.at_us + REPLY_TIMEOUT_US)
 }
 
 fn fetch_of(wanted: &Range<u64>) -> Fetch {

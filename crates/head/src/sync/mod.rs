@@ -5,6 +5,7 @@ mod filling;
 mod greeting;
 mod replay;
 mod serving;
+mod sources;
 
 pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
@@ -12,3 +13,5 @@ pub(crate) use filling::Filling;
 pub(crate) use greeting::greeting;
 pub(crate) use replay::{Conflict, replay};
 pub(crate) use serving::Serving;
+pub use sources::Mate;
+pub(crate) use sources::{Candidates, Source};

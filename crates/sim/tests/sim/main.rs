@@ -21,5 +21,6 @@ mod schemes;
 mod script;
 mod seeds;
 mod sole_honest;
+mod sources;
 mod stalls;
 mod transfers;

@@ -9,7 +9,10 @@ use headwater_store::{Archive, FakeDisk, Record, StoreConfig, encode_part};
 use super::*;
 use crate::config::tests::{process, two_members};
 use crate::config::{Config, Now};
+use crate::interface::Effect;
 use crate::jobs::Finished;
+use crate::links::Links;
+use crate::message::Message;
 
 const PAID_IN: u64 = 3;
 const LAST: u64 = 6;
@@ -80,14 +83,15 @@ fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
     let archive = newcomer(&head, &rounds[LAST as usize - 1]);
     let (manifest, head_key) = (head.manifest.clone(), head.members[0].head.clone());
     let identity = Arc::new(Identity::new(&Config { manifest, head_key, ..two_members().0 }));
-    let (mut filling, mut links) = (Filling::new(identity.clone()), Links::new(identity));
+    let (mut filling, mut links) = (Filling::new(identity.clone()), Links::new(identity.clone()));
     let (mut out, mut is_disputed) = (Outbox::new(Now { mono_us: 0, wall_ms: 0 }), false);
     for peer in (1..=2).filter(|&it| !matches!(peers[it - 1], Peer::Unlinked)) {
         links.accept(peer as LinkId, peer, process(&head, peer, 0), &mut out).unwrap();
     }
     for step in 0..200 {
         out.begin_poll(Now { mono_us: step * LOOK_GAP_US / 2, wall_ms: 0 });
-        filling.advance(false, has_ended, &links, &mut out);
+        let candidates = Candidates { identity: &identity, links: Some(&links), mates: &[] };
+        filling.advance(has_ended, candidates, &mut out);
         for effect in out.take_effects() {
             match effect {
                 Effect::Run(job) => match job.run(&archive).0 {
