@@ -1,27 +1,18 @@
 //! Carries each request to the first of a member's nodes that answers it.
-//!
-//! Every request is safe to repeat. So a node that is slow to answer is left for the next, and only
-//! if all are slow does the patience grow.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use headwater_api::ErrorBody;
+pub use headwater_http::failover::REPLY_TIMEOUT;
+use headwater_http::failover::{Cause, Failover};
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Url};
-use tokio::time::{Instant, timeout};
 
 use crate::Error;
 
-/// On top of any wait that the request asks for.
-pub const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-/// What each of several nodes gets in its place at first. It doubles with each round.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
-
 pub struct Nodes {
     all: Vec<Node>,
-    current: AtomicUsize,
+    failover: Failover,
 }
 
 struct Node {
@@ -36,8 +27,9 @@ impl Nodes {
             let http = headwater_http::client_builder(url, ca_file)?.build()?;
             Ok(Node { http, url: Url::parse(url)?.as_str().trim_end_matches('/').into() })
         };
-        let all = urls.split(',').map(str::trim).map(node).collect::<anyhow::Result<_>>()?;
-        Ok(Self { all, current: AtomicUsize::new(0) })
+        let all: Vec<_> =
+            urls.split(',').map(str::trim).map(node).collect::<anyhow::Result<_>>()?;
+        Ok(Self { failover: Failover::new(all.len()), all })
     }
 
     pub fn are_several(&self) -> bool {
@@ -45,12 +37,16 @@ impl Nodes {
     }
 
     pub fn current_url(&self) -> &str {
-        &self.all[self.current.load(Relaxed)].url
+        &self.current().url
+    }
+
+    fn current(&self) -> &Node {
+        &self.all[self.failover.current()]
     }
 
     /// Starts the next call at another node.
     pub fn move_on(&self) {
-        self.current.store((self.current.load(Relaxed) + 1) % self.all.len(), Relaxed);
+        self.failover.prefer(self.failover.current() + 1);
     }
 
     /// Addressed to the first node. Its time-out, if any, is [`REPLY_TIMEOUT`] and its wait.
@@ -70,37 +66,12 @@ impl Nodes {
     ) -> Result<T, Error> {
         let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
-        let (first, count) = (self.current.load(Relaxed), self.all.len());
-        let deadline = Instant::now() + wait + REPLY_TIMEOUT;
-        let mut patience = if self.are_several() { FIRST_PATIENCE } else { REPLY_TIMEOUT };
-        let mut order: Vec<_> = (first..first + count).map(|index| index % count).collect();
-        let mut failure = None;
-        loop {
-            let mut slow = Vec::new();
-            for &index in &order {
-                let node = &self.all[index];
-                let attempt = node.exchange(self.readdress(&request, node)?, read);
-                match timeout(wait + patience, attempt).await {
-                    Err(_) => slow.push(index),
-                    // A node's own word says more than a broken connection.
-                    Ok(Err(error)) if is_the_nodes_fault(&error) => {
-                        failure = failure.filter(|it: &Error| it.code().is_some()).or(Some(error));
-                    }
-                    Ok(result) => {
-                        if index != first {
-                            self.current.store(index, Relaxed);
-                        }
-                        return result;
-                    }
-                }
-            }
-            if slow.is_empty() || Instant::now() >= deadline {
-                let silence = || self.all[first].unreachable("it took too long".into());
-                return Err(failure.unwrap_or_else(silence));
-            }
-            order.sort_by_key(|index| slow.contains(index));
-            patience *= 2;
-        }
+        let attempt = async |place: usize| {
+            let node = &self.all[place];
+            node.exchange(self.readdress(&request, node)?, read).await
+        };
+        let answer = self.failover.ask(wait, attempt, cause_of).await;
+        answer.unwrap_or_else(|| Err(self.current().unreachable("it took too long".into())))
     }
 
     fn readdress(&self, request: &Request, node: &Node) -> Result<Request, Error> {
@@ -153,7 +124,10 @@ fn is_a_proxys_failure(status: StatusCode) -> bool {
     matches!(status.as_u16(), 408 | 429 | 500..)
 }
 
-/// Whether another node might do better.
-fn is_the_nodes_fault(error: &Error) -> bool {
-    error.code().is_none_or(|code| code.http_status() >= 500)
+fn cause_of(error: &Error) -> Cause {
+    match error.code().map(|code| code.http_status()) {
+        None => Cause::Connection,
+        Some(500..) => Cause::Server,
+        Some(_) => Cause::Request,
+    }
 }

@@ -7,6 +7,7 @@ mod dial;
 mod doorway;
 mod expiry;
 pub mod extract;
+pub mod failover;
 mod listener;
 mod pool;
 pub mod problem;

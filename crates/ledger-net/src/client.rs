@@ -14,6 +14,8 @@ use headwater_format::{
     TransferId, ViewQuery, decode, encode,
 };
 use headwater_http::Token;
+use headwater_http::failover::REPLY_TIMEOUT;
+use headwater_http::retry::jittered;
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Rollback, Supply, TransferStatus,
@@ -29,7 +31,6 @@ use crate::wire::{
 };
 use crate::{ConfigChange, Info, RolledBack};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
 /// A long poll that outlasts its wait by this much is on a dead connection.
 const POLL_GRACE: Duration = Duration::from_secs(5);
@@ -94,8 +95,9 @@ impl LedgerClient {
     pub async fn info_past(&self, tip: BlockRef) -> Answer<Info> {
         let (wait_ms, timeout) = self.poll_times();
         let query = InfoQuery { wait_past: Some(tip.hash), wait_ms: Some(wait_ms) };
+        let fill_in = |request: RequestBuilder| request.query(&query).timeout(timeout);
         let info: Info =
-            self.ask(Method::GET, "info", |it| it.query(&query).timeout(timeout)).await?;
+            self.poll(Duration::from_millis(wait_ms), Method::GET, "info", fill_in).await?;
         self.block_ms.store(info.config.block_ms, Relaxed);
         Ok(info)
     }
@@ -105,7 +107,8 @@ impl LedgerClient {
         let (wait_ms, timeout) = self.poll_times();
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
         let body = &Bytes::from(encode(&ViewRequest { query, wait_past, wait_ms }));
-        let view = self.endpoints.any(|call| async move {
+        let wait = Duration::from_millis(wait_past.map_or(0, |_| wait_ms));
+        let view = self.endpoints.any(wait, |call| async move {
             let request = call
                 .request(Method::POST, &format!("view?version={VIEW_VERSION}"))
                 .timeout(timeout);
@@ -128,19 +131,19 @@ impl LedgerClient {
         }
         let (bytes, began, call) = (Bytes::from(bytes), Instant::now(), self.endpoints.first());
         // A dispute may wait for its turn until the next block.
-        let timeout = REQUEST_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
+        let timeout = REPLY_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
         loop {
             let request = call.request(Method::POST, "offer").timeout(timeout).body(bytes.clone());
             match call.send(request).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
-                        && began.elapsed() < REQUEST_TIMEOUT => {}
+                        && began.elapsed() < REPLY_TIMEOUT => {}
                 reply => {
                     let outcome = decode::<Result<Offered, OfferError>>(&reply?);
                     return Ok(outcome.map_err(|error| call.garbled(error))??);
                 }
             }
-            tokio::time::sleep(BUSY_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
+            tokio::time::sleep(jittered(BUSY_PAUSE)).await;
         }
     }
 
@@ -230,12 +233,22 @@ impl LedgerClient {
         path: &str,
         fill_in: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Answer<T> {
+        self.poll(Duration::ZERO, method, path, fill_in).await
+    }
+
+    async fn poll<T: DeserializeOwned>(
+        &self,
+        wait: Duration,
+        method: Method,
+        path: &str,
+        fill_in: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Answer<T> {
         let ask = |call| {
-            let request = Call::request(&call, method.clone(), path).timeout(REQUEST_TIMEOUT);
+            let request = Call::request(&call, method.clone(), path).timeout(REPLY_TIMEOUT);
             let request = fill_in(request);
             async move { parse(&call, &call.send(request).await?) }
         };
-        self.endpoints.any(ask).await
+        self.endpoints.any(wait, ask).await
     }
 }
 
@@ -286,7 +299,7 @@ impl LedgerAdmin {
     async fn post<T: DeserializeOwned>(&self, command: &str, body: &impl Serialize) -> Answer<T> {
         let call = self.client.endpoints.first();
         let request = call.request(Method::POST, &format!("admin/{command}")).json(body);
-        let request = request.bearer_auth(self.token.secret()).timeout(REQUEST_TIMEOUT);
+        let request = request.bearer_auth(self.token.secret()).timeout(REPLY_TIMEOUT);
         parse(&call, &call.send_unchecked(request).await?)
     }
 }

@@ -2,13 +2,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use headwater_follower::Stamp;
 use headwater_format::LedgerId;
 use headwater_http::client_builder;
+use headwater_http::failover::{Cause, Failover};
 use reqwest::{Method, RequestBuilder};
 
 use crate::LedgerError;
@@ -23,8 +25,8 @@ pub(crate) struct Endpoints {
     /// The place of the only one to ask, if there is no choice.
     only: Option<usize>,
     expected: Option<Arc<Expected>>,
-    /// The place of the one that was first with the newest final block.
-    foremost: Arc<AtomicUsize>,
+    /// It prefers the one that was first with the newest final block.
+    failover: Arc<Failover>,
 }
 
 #[derive(Debug)]
@@ -56,8 +58,9 @@ impl Endpoints {
             let http = client_builder(url, ca_file)?.build()?;
             Ok(Endpoint { http, url: url.trim_end_matches('/').into() })
         };
+        let failover = Failover::new(urls.len()).into();
         let all = urls.into_iter().map(endpoint).collect::<anyhow::Result<_>>()?;
-        Ok(Self { all, only: None, expected: None, foremost: Arc::default() })
+        Ok(Self { all, only: None, expected: None, failover })
     }
 
     pub fn expecting(&self, least: Stamp) -> Self {
@@ -78,27 +81,28 @@ impl Endpoints {
     }
 
     pub fn first(&self) -> Call<'_> {
-        self.call(self.only.unwrap_or_else(|| self.foremost.load(Relaxed)))
+        self.call(self.only.unwrap_or_else(|| self.failover.current()))
     }
 
-    /// Asks one after another until one answers. If none does, the error is the first one's.
-    pub async fn any<'a, T, F>(&'a self, ask: impl Fn(Call<'a>) -> F) -> Result<T, LedgerError>
+    /// Asks until one answers. Each may hold the request for `wait`.
+    pub async fn any<'a, T, F>(
+        &'a self,
+        wait: Duration,
+        ask: impl Fn(Call<'a>) -> F,
+    ) -> Result<T, LedgerError>
     where
         F: Future<Output = Result<T, LedgerError>>,
     {
-        let first = self.first();
-        let start = first.place;
-        let answer = ask(first).await;
-        if answer.is_err() && self.only.is_none() {
-            for step in 1..self.all.len() {
-                let place = (start + step) % self.all.len();
-                if let Ok(answer) = ask(self.call(place)).await {
-                    self.foremost.store(place, Relaxed);
-                    return Ok(answer);
-                }
-            }
+        if let Some(only) = self.only {
+            return ask(self.call(only)).await;
         }
-        answer
+        // Even a refusal may come from an endpoint that lags, or is another ledger's.
+        let cause_of = |error: &LedgerError| match error {
+            LedgerError::Unreachable { .. } => Cause::Connection,
+            _ => Cause::Server,
+        };
+        let answer = self.failover.ask(wait, |place| ask(self.call(place)), cause_of).await;
+        answer.unwrap_or_else(|| Err(self.first().unreachable("it took too long")))
     }
 
     fn call(&self, place: usize) -> Call<'_> {
@@ -128,10 +132,8 @@ impl<'a> Call<'a> {
 
     /// For replies that say themselves whose they are. The caller must [`Self::check`] that.
     pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
-        let unreachable = |error: reqwest::Error| {
-            let cause = anyhow::Error::from(error).root_cause().to_string();
-            LedgerError::Unreachable { url: self.url().into(), cause }
-        };
+        let unreachable =
+            |error: reqwest::Error| self.unreachable(anyhow::Error::from(error).root_cause());
         let response = request.send().await.map_err(unreachable)?;
         let status = response.status();
         let body = response.bytes().await.map_err(unreachable)?;
@@ -151,9 +153,13 @@ impl<'a> Call<'a> {
         };
         stamp.check(least).map_err(|why| LedgerError::Unusable { url: self.url().into(), why })?;
         if expected.final_height.fetch_max(stamp.final_height, Relaxed) < stamp.final_height {
-            self.endpoints.foremost.store(self.place, Relaxed);
+            self.endpoints.failover.prefer(self.place);
         }
         Ok(())
+    }
+
+    fn unreachable(&self, cause: impl ToString) -> LedgerError {
+        LedgerError::Unreachable { url: self.url().into(), cause: cause.to_string() }
     }
 
     pub fn garbled(&self, cause: impl ToString) -> LedgerError {
