@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::io;
 
-use headwater_format::{Manifest, Part, all_valid, encoded_len};
+use headwater_format::{HeaderChain, Manifest, Part, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Archive;
@@ -83,20 +83,13 @@ pub(crate) fn verify(manifest: &Manifest, rounds: Vec<FetchedRound>) -> Option<V
 
 /// Whether all members certified these rounds, with exactly these inputs.
 fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
-    let head = manifest.head_id();
-    let mut claims = Vec::new();
-    for FetchedRound { header, inputs, certificate } in rounds {
-        if inputs.digest() != header.inputs || !inputs.parts.iter().all(Part::matches_seal) {
-            return false;
-        }
-        if let Some(certificate) = certificate {
-            match certificate.claims(head, manifest) {
-                Ok(more) if certificate.header == *header => claims.extend(more),
-                _ => return false,
-            }
-        }
-    }
+    let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
+    let is_sound = |FetchedRound { header, inputs, certificate }: &FetchedRound| {
+        inputs.digest() == header.inputs
+            && inputs.parts.iter().all(Part::matches_seal)
+            && chain.push(header, certificate.as_deref()).map(|more| claims.extend(more)).is_ok()
+    };
     rounds.last().is_some_and(|last| last.certificate.is_some())
-        && rounds.windows(2).all(|pair| pair[0].header.hash() == pair[1].header.previous)
+        && rounds.iter().all(is_sound)
         && (all_valid(&claims) || mutant("trust-fetched-rounds"))
 }

@@ -1,8 +1,8 @@
 //! Checks rounds from anyone against their headers, and the headers against each other.
 
 use headwater_format::{
-    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, Manifest, TransferId, all_valid,
-    merkle, record_hash,
+    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, HeaderChain, Manifest, TransferId,
+    all_valid, merkle, record_hash,
 };
 
 use crate::{Party, movements};
@@ -22,21 +22,14 @@ pub fn check_rounds<'a>(
     mut previous: Option<&'a Header>,
     rounds: &'a [AppliedRound],
 ) -> Result<Vec<Vec<TransferId>>, FalseRound> {
-    let (head, mut claims, mut all_ids) = (manifest.head_id(), Vec::new(), Vec::new());
+    let mut chain = HeaderChain::new(manifest, previous);
+    let (mut claims, mut all_ids) = (Vec::new(), Vec::new());
     for round in rounds {
         let AppliedRound { header, certificate, transfers, .. } = round;
         let fail = |why: &str| FalseRound { number: header.number, why: why.into() };
         let require = |holds: bool, why| if holds { Ok(()) } else { Err(fail(why)) };
-        require(header.head == head, "it is of another head")?;
-        require(
-            previous.is_none_or(|previous| header.previous == previous.hash()),
-            "it does not follow the header before it",
-        )?;
-        if let Some(certificate) = certificate {
-            require(certificate.header == *header, "its certificate is another header's")?;
-            let more = certificate.claims(head, manifest).map_err(|why| fail(&why.to_string()))?;
-            claims.extend(more);
-        }
+        let signatures = chain.push(header, certificate.as_ref());
+        claims.extend(signatures.map_err(|why| fail(&why.to_string()))?);
         let ids: Vec<_> = transfers.iter().map(|applied| applied.transfer.id()).collect();
         let leaves = header.transfer_leaves(ids.iter().map(|id| Hash(id.0)).collect());
         require(
