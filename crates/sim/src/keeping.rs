@@ -79,7 +79,7 @@ impl World {
     pub(crate) fn falsify_history(&mut self, offer: &mut Offer) {
         let Offer::Part(bytes) = offer else { return };
         let Ok((_, mut rounds)) = decode_part(bytes) else { return };
-        let (at, how) = (self.dice.index(rounds.len()), self.dice.index(6));
+        let (at, how) = (self.dice.index(rounds.len()), self.dice.index(7));
         let round = &mut rounds[at];
         match (how, round.transfers.first_mut()) {
             (0, _) => return *offer = Offer::Gone,
@@ -87,6 +87,10 @@ impl World {
             (2, Some(applied)) => applied.position += 1,
             (3, _) => round.transfers.clear(),
             (4, _) => round.events.clear(),
+            (5, Some(applied)) => {
+                let copy = applied.clone();
+                round.transfers.resize(5_000, copy);
+            }
             _ => (round.header.time_ms, round.certificate) = (1, None),
         }
         *bytes = encode_part(&rounds).expect("they are consecutive").1;

@@ -50,20 +50,22 @@ pub(crate) struct FillProgress {
 
 impl FillStep {
     pub(super) fn run(self, archive: &Archive) -> FillProgress {
-        let take = |manifest: &Manifest, part: &[u8]| {
-            archive.fill_history(manifest, part).map(|filled| Some(Taking::Done(filled)))
+        let take = |manifest: &Manifest, rounds: Result<_, Taking>| match rounds {
+            Ok(rounds) => archive.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it))),
+            Err(taking) => Ok(Some(taking)),
         };
         let filled = match self {
             Self::Look => Ok(None),
-            Self::Take { part, is_trusted: false, .. } if needs_comparing(&part) => {
-                Ok(Some(Taking::Uncompared(part)))
-            }
-            Self::Take { manifest, part, .. } => take(&manifest, &part),
-            Self::TakeIfAgreed { manifest, offers } => {
-                offers.agreed(&manifest).and_then(|agreed| match agreed {
-                    Ok(part) => take(&manifest, &part),
-                    Err(dispute) => Ok(Some(Taking::Disputed(dispute))),
+            Self::Take { manifest, part, is_trusted } => {
+                archive.decode_offer(&manifest, &part).and_then(|rounds| match rounds {
+                    Ok(it) if !is_trusted && needs_comparing(&it) => {
+                        Ok(Some(Taking::Uncompared(part)))
+                    }
+                    rounds => take(&manifest, rounds.map_err(Taking::Done)),
                 })
+            }
+            Self::TakeIfAgreed { manifest, offers } => {
+                offers.agreed(archive, &manifest).and_then(|agreed| take(&manifest, agreed))
             }
             Self::Pause { end, for_good } => archive.pause_filling(end, for_good).map(|()| None),
         };

@@ -88,6 +88,10 @@ pub struct Slice<'a> {
 }
 
 impl Slice<'_> {
+    pub fn byte_len(self) -> usize {
+        self.bytes.len()
+    }
+
     /// Only of slice 0.
     pub fn opening(mut self) -> io::Result<(Outline, Option<Certificate>)> {
         BorshDeserialize::deserialize(&mut self.bytes)
@@ -96,6 +100,9 @@ impl Slice<'_> {
     pub fn transfers(mut self) -> io::Result<Vec<AppliedTransfer>> {
         if self.place.slice() == 0 {
             <(Outline, Option<Certificate>)>::deserialize(&mut self.bytes)?;
+        }
+        if u32::deserialize(&mut { self.bytes })? as usize > SLICE_TRANSFERS {
+            return Err(damaged("a slice of history has too many transfers"));
         }
         borsh::from_slice(self.bytes)
     }
@@ -142,14 +149,13 @@ impl Assembly {
                     && place.slice() * SLICE_TRANSFERS == round.transfers.len()
                     && transfers.first().is_some_and(|first| first.position == position);
                 round.transfers.extend(transfers);
-                is_next && round.transfers.len() <= (place.slice() + 1) * SLICE_TRANSFERS
+                is_next
             }
             (last, _) => {
                 let (Outline { header, events, later_slices }, certificate) = slice.opening()?;
                 let is_next = last.is_none_or(|last| last.header.number + 1 == header.number)
                     && header.number < ROUND_LIMIT
-                    && place == Place::new(header.number, 0)
-                    && transfers.len() <= SLICE_TRANSFERS;
+                    && place == Place::new(header.number, 0);
                 self.lacking = later_slices.into_iter();
                 self.rounds.push(AppliedRound { header, certificate, events, transfers });
                 is_next

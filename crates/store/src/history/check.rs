@@ -31,10 +31,8 @@ pub fn check_rounds<'a>(
         let signatures = chain.push(header, certificate.as_ref());
         claims.extend(signatures.map_err(|why| fail(&why.to_string()))?);
         let ids: Vec<_> = transfers.iter().map(|applied| applied.transfer.id()).collect();
-        let leaves = header.transfer_leaves(ids.iter().map(|id| Hash(id.0)).collect());
         require(
-            ids.len() == header.transfer_count as usize
-                && merkle::root(leaves) == header.transfers_root,
+            names_transfers(header, ids.iter().map(|id| Hash(id.0)).collect()),
             "its transfers are not those that its header names",
         )?;
         let is_recorded = match header.record() {
@@ -51,6 +49,11 @@ pub fn check_rounds<'a>(
         }
         None => Ok(all_ids),
     }
+}
+
+pub(super) fn names_transfers(header: &Header, ids: Vec<Hash>) -> bool {
+    ids.len() == header.transfer_count as usize
+        && merkle::root(header.transfer_leaves(ids)) == header.transfers_root
 }
 
 fn record_of(AppliedRound { events, transfers, .. }: &AppliedRound) -> Option<Hash> {

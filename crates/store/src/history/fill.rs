@@ -5,31 +5,15 @@
 
 use std::{io, ops::Range};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{AppliedRound, Hash, Header, Manifest, TransferId, encoded_len};
 use headwater_mutants::mutant;
 
 use super::block::{Packed, Packer};
 use super::holdings::{GONE_PREFIX, with};
 use super::keys::{Posting, post};
-use super::{HistoryError, PartName, Thinning, check_rounds, decode_part, encode_part};
+use super::offer::newest_header;
+use super::{HistoryError, PartName, check_rounds, decode_part};
 use crate::{Archive, files};
-
-/// Before compression. Votes wait behind an offer on their link.
-const OFFER_BYTES: usize = 256 << 10;
-
-/// What a member has of the rounds that another lacks.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Offer {
-    /// A part that ends with the newest of them.
-    Part(Vec<u8>),
-    /// It may have them in its object store.
-    Later,
-    /// It lacks them too, and is still looking.
-    Nothing,
-    /// It has given them up.
-    Gone,
-}
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Filled {
@@ -86,46 +70,40 @@ impl Archive {
         Some(hole.start..filling.as_ref().filter(goes_on).map_or(hole.end, |it| it.rounds.start))
     }
 
-    /// For a member that lacks `rounds`.
-    pub fn offer_history(&self, rounds: Range<u64>) -> io::Result<Offer> {
-        let (mut found, mut bytes) = (Vec::new(), 0);
-        for number in (rounds.start.max(1)..rounds.end).rev() {
-            let Some(round) = HistoryError::if_here(self.applied_round(number))? else { break };
-            bytes += encoded_len(&round);
-            found.push(round);
-            // A version 1 round is checked against the one before it.
-            if bytes >= OFFER_BYTES && found.len() > 1 {
-                break;
-            }
-        }
-        let (history, next) = (self.history(), rounds.end.saturating_sub(found.len() as u64 + 1));
-        let is_held = history.holdings.lock().held().contains(&next);
-        let may_come = next >= self.history_from().max(rounds.start)
-            && (is_held || history.remote.lock().may_have(next));
-        if found.iter().all(|round| round.header.is_v1()) && found.len() < 2 && may_come {
-            return Ok(Offer::Later);
-        }
-        found.reverse();
-        let mut thinning = Thinning::default();
-        found.iter_mut().for_each(|round| thinning.apply(round));
-        Ok(match found.is_empty() {
-            true if next < self.history_from() => Offer::Gone,
-            true => Offer::Nothing,
-            false => Offer::Part(encode_part(&found)?.1),
-        })
+    /// The wanted rounds of an offer, or why it is of no use. They are yet to be checked in full.
+    pub fn decode_offer(
+        &self,
+        manifest: &Manifest,
+        offer: &[u8],
+    ) -> io::Result<Result<Vec<AppliedRound>, Filled>> {
+        let is_false = |error: io::Error| Filled::False(error.to_string());
+        let newest = match newest_header(manifest, offer) {
+            Ok(newest) => newest,
+            Err(error) => return Ok(Err(is_false(error))),
+        };
+        let filling = self.history().filling.lock();
+        let Some(wanted) = self.wanted(&filling).filter(|it| newest.number == it.end - 1) else {
+            return Ok(Err(Filled::Nothing));
+        };
+        let above = filling.as_ref().filter(|it| it.rounds.start == wanted.end);
+        let tied = self.tie(&newest, above.map(|filling| filling.first.previous))?;
+        Ok(tied.and_then(|()| decode_part(offer).map_err(is_false)).map(|(_, mut rounds)| {
+            rounds.retain(|round| wanted.contains(&round.header.number));
+            rounds
+        }))
     }
 
-    /// Takes what is wanted from a part that a peer has offered.
-    pub fn fill_history(&self, manifest: &Manifest, part: &[u8]) -> io::Result<Filled> {
+    /// Takes what is wanted of these consecutive rounds.
+    pub fn fill_history(
+        &self,
+        manifest: &Manifest,
+        mut rounds: Vec<AppliedRound>,
+    ) -> io::Result<Filled> {
         let mut filling = self.history().filling.lock();
         let Some(wanted) = self.wanted(&filling) else { return Ok(Filled::Nothing) };
         if let Some(other) = filling.take_if(|filling| filling.rounds.start != wanted.end) {
             self.store(other)?;
         }
-        let mut rounds = match decode_part(part) {
-            Ok((_, rounds)) => rounds,
-            Err(error) => return Ok(Filled::False(error.to_string())),
-        };
         rounds.retain(|round| wanted.contains(&round.header.number));
         if rounds.last().is_none_or(|last| last.header.number + 1 != wanted.end) {
             return Ok(Filled::Nothing);
@@ -197,12 +175,8 @@ impl Archive {
         last: Option<Hash>,
     ) -> io::Result<Result<Checked, Filled>> {
         let (first, newest) = (&rounds[0].header, &rounds[rounds.len() - 1].header);
-        let Some(last) = last.map_or_else(|| self.own_hash(newest.number), |it| Ok(Some(it)))?
-        else {
-            return Ok(Err(Filled::Later));
-        };
-        if newest.hash() != last {
-            return Ok(Err(Filled::False("its rounds are not on this member's chain".into())));
+        if let Err(filled) = self.tie(newest, last)? {
+            return Ok(Err(filled));
         }
         let previous = match first.number.saturating_sub(1) {
             0 => Some(Header::first(manifest)),
@@ -213,6 +187,15 @@ impl Archive {
             Ok(ids) => Ok((ids, previous.is_some() || !first.is_v1())),
             Err(_) if mutant("trust-filled-history") => Ok((vec![Vec::new(); rounds.len()], true)),
             Err(why) => Err(Filled::False(why.to_string())),
+        })
+    }
+
+    /// Whether `newest` is on this member's chain. `last` is as for [`Self::check`].
+    fn tie(&self, newest: &Header, last: Option<Hash>) -> io::Result<Result<(), Filled>> {
+        Ok(match last.map_or_else(|| self.own_hash(newest.number), |it| Ok(Some(it)))? {
+            None => Err(Filled::Later),
+            Some(last) if newest.hash() == last => Ok(()),
+            Some(_) => Err(Filled::False("its rounds are not on this member's chain".into())),
         })
     }
 

@@ -8,7 +8,7 @@ use std::{fmt, io, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{AppliedRound, Hash, decode, encode};
 
-use super::block::{Assembly, Block, Packed, Packer, Place, ROUND_LIMIT};
+use super::block::{Assembly, Block, Packed, Packer, Place, ROUND_LIMIT, Slice};
 use crate::files::SteppedFile;
 use crate::{Disk, DiskFile, damaged, misuse};
 
@@ -261,23 +261,43 @@ fn packed<'a>(part: &'a [u8], table: &Table, block: usize) -> &'a [u8] {
     &part[start as usize..end as usize]
 }
 
-/// Takes bytes from anyone. The rounds are consecutive, and not yet checked against anything.
-pub fn decode_part(bytes: &[u8]) -> io::Result<(PartName, Vec<AppliedRound>)> {
-    let (table, bad) = (check_part(bytes)?, || damaged("its rounds are out of order"));
-    let (mut assembly, mut unpacked_bytes) = (Assembly::default(), 0);
-    for (index, row) in table.0.iter().enumerate() {
-        let block = Block::unpack(packed(bytes, &table, index))?;
+fn out_of_order() -> io::Error {
+    damaged("its rounds are out of order")
+}
+
+/// Each block with its row, unpacked one at a time.
+fn blocks<'a>(
+    part: &'a [u8],
+    table: &'a Table,
+) -> impl Iterator<Item = io::Result<(&'a Row, Block)>> {
+    let mut unpacked_bytes = 0;
+    table.0.iter().enumerate().map(move |(index, row)| {
+        let block = Block::unpack(packed(part, table, index))?;
         unpacked_bytes += block.byte_len();
         let first = block.slices().next().map(|slice| slice.place);
-        if unpacked_bytes > MAX_PART_BYTES || first != Some(row.first) {
-            return Err(bad());
-        }
+        let is_sound = unpacked_bytes <= MAX_PART_BYTES && first == Some(row.first);
+        if is_sound { Ok((row, block)) } else { Err(out_of_order()) }
+    })
+}
+
+pub(super) fn read_slices(
+    bytes: &[u8],
+    mut read: impl FnMut(Slice) -> io::Result<()>,
+) -> io::Result<()> {
+    blocks(bytes, &check_part(bytes)?).try_for_each(|it| it?.1.slices().try_for_each(&mut read))
+}
+
+/// Takes bytes from anyone. The rounds are consecutive, and not yet checked against anything.
+pub fn decode_part(bytes: &[u8]) -> io::Result<(PartName, Vec<AppliedRound>)> {
+    let (table, mut assembly) = (check_part(bytes)?, Assembly::default());
+    for block in blocks(bytes, &table) {
+        let (row, block) = block?;
         block.slices().try_for_each(|slice| assembly.push(slice))?;
         if assembly.last_header() != Some(row.last_header) {
-            return Err(bad());
+            return Err(out_of_order());
         }
     }
-    let rounds = assembly.finish().ok_or_else(bad)?;
+    let rounds = assembly.finish().ok_or_else(out_of_order)?;
     let first = &rounds[0].header;
     let numbers = first.number..first.number + rounds.len() as u64;
     Ok((table.finish(numbers, first.highest_time_ms()).1, rounds))

@@ -109,9 +109,7 @@ fn offer(from: &Archive, to: &Archive) -> Option<Vec<u8>> {
 
 /// Takes all that `from` can give.
 pub fn fill(from: &Archive, to: &Archive) {
-    while offer(from, to).is_some_and(|it| to.fill_history(&MANIFEST, &it).unwrap() == Filled::Some)
-    {
-    }
+    while offer(from, to).is_some_and(|it| take_offer(to, &it) == Filled::Some) {}
     to.pause_filling(0, false).unwrap();
 }
 
@@ -231,7 +229,7 @@ fn a_new_disk_says_not_here_yet_until_it_is_filled_in() {
         assert!(matches!(past.feed(&new.archive, Party::Everyone), Err(HistoryError::NotHereYet)));
 
         let newest = offer(&past.head.archive, &new.archive).unwrap();
-        assert_eq!(new.archive.fill_history(&MANIFEST, &newest).unwrap(), Filled::Some);
+        assert_eq!(take_offer(&new.archive, &newest), Filled::Some);
         new.restart();
         assert_eq!(past.answer(&new.archive, &past.paid[0].0), NOT_HERE_YET);
         fill(&past.head.archive, &new.archive);
@@ -274,6 +272,41 @@ const LIES: [Lie; 9] = [
     |round| round.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1,
 ];
 
+pub fn take_offer(archive: &Archive, offer: &[u8]) -> Filled {
+    let fill = |rounds| archive.fill_history(&MANIFEST, rounds).unwrap();
+    archive.decode_offer(&MANIFEST, offer).unwrap().map_or_else(|unused| unused, fill)
+}
+
+#[test]
+fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
+    fn repeat<T: Clone>(list: &mut Vec<T>) {
+        list.resize(10_000, list[0].clone());
+    }
+    let paddings: [Lie; 6] = [
+        |round| repeat(&mut round.transfers),
+        |round| repeat(&mut round.transfers[0].debits),
+        |round| repeat(&mut round.transfers[0].transfer.witnesses),
+        |round| repeat(&mut round.transfers[0].transfer.body.outputs),
+        |round| repeat(&mut round.certificate.as_mut().unwrap().signatures),
+        |round| round.header.time_ms += 1,
+    ];
+    let past = Past::new(Head::busy(), 100);
+    let new = past.newcomer();
+    let sound = offer(&past.head.archive, &new.archive).unwrap();
+    assert!(new.archive.decode_offer(&MANIFEST, &sound).unwrap().is_ok());
+    for (number, pad) in paddings.iter().enumerate() {
+        let mut rounds = decode_part(&sound).unwrap().1;
+        pad(rounds
+            .iter_mut()
+            .rfind(|it| it.certificate.is_some() && !it.transfers.is_empty())
+            .unwrap());
+        let padded = encode_part(&rounds).unwrap().1;
+        assert!(decode_part(&padded).is_ok());
+        let decoded = new.archive.decode_offer(&MANIFEST, &padded).unwrap();
+        assert!(matches!(decoded, Err(Filled::False(_))), "padding {number}");
+    }
+}
+
 fn refuse_lies(head: Head, lies: &[Lie]) {
     let past = Past::new(head, 100);
     let new = past.newcomer();
@@ -282,17 +315,14 @@ fn refuse_lies(head: Head, lies: &[Lie]) {
     for (number, lie) in lies.iter().enumerate() {
         let mut rounds = decode_part(&sound).unwrap().1;
         lie(rounds.iter_mut().skip(5).find(|round| round.certificate.is_some()).unwrap());
-        let filled = new.archive.fill_history(&MANIFEST, &encode_part(&rounds).unwrap().1).unwrap();
+        let filled = take_offer(&new.archive, &encode_part(&rounds).unwrap().1);
         assert!(matches!(filled, Filled::False(_)), "lie {number}: {filled:?}");
     }
     for offset in (0..sound.len()).step_by(41) {
         let mut bytes = sound.clone();
         bytes[offset] ^= 1;
         for bytes in [&bytes, &sound[..offset]] {
-            assert!(matches!(
-                new.archive.fill_history(&MANIFEST, bytes).unwrap(),
-                Filled::False(_)
-            ));
+            assert!(matches!(take_offer(&new.archive, bytes), Filled::False(_)));
         }
     }
     assert_eq!(new.archive.wanted_history(), wanted);
@@ -311,7 +341,7 @@ fn a_certified_rival_of_the_members_own_chain_is_refused() {
     let (new, mut rival) = (past.newcomer(), Head::busy());
     while rival.save(&[]) < past.last() {}
     let part = offer(&rival.archive, &new.archive).unwrap();
-    assert!(matches!(new.archive.fill_history(&MANIFEST, &part).unwrap(), Filled::False(_)));
+    assert!(matches!(take_offer(&new.archive, &part), Filled::False(_)));
 }
 
 #[test]

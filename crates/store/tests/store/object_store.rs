@@ -6,7 +6,7 @@ use headwater_format::{Answer, Chunk};
 use headwater_store::{Archive, Disk, Filled, Offer, PartName, Record};
 
 use crate::head::Head;
-use crate::history::{NOT_HERE_YET, Past, files, fill};
+use crate::history::{NOT_HERE_YET, Past, files, fill, take_offer};
 use crate::model::MANIFEST;
 
 type Bucket = BTreeMap<PartName, Vec<u8>>;
@@ -110,7 +110,7 @@ fn peers_go_on_past_the_stores_newest_round_until_they_have_given_a_part() {
     new.archive.object_store_cannot_give(hole.end - 1..hole.end, true);
     let offer = past.head.archive.offer_history(hole.end - 2..hole.end).unwrap();
     let Offer::Part(part) = offer else { panic!("{offer:?}") };
-    assert_eq!(new.archive.fill_history(&MANIFEST, &part).unwrap(), Filled::Some);
+    assert_eq!(take_offer(&new.archive, &part), Filled::Some);
     assert_eq!(new.archive.newest_hole(), Some(hole), "the store sees no change");
     assert!(!new.archive.awaits_object_store());
 }
