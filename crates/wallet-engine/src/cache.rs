@@ -147,12 +147,17 @@ impl<R: Rows> Cache<R> {
 
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.
     pub fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
+        let row = encode(&(RECORD, key));
+        let old = self.get(&row)?;
         // Only a bucket that was not checked can have a bad row.
-        let known = self.get(&encode(&(RECORD, key)))?.and_then(|row| parse::<Record>(&row).ok());
+        let known = old.as_deref().and_then(|old| parse::<Record>(old).ok());
         let record = known.clone().into_iter().fold(record, |new, old| old.joined_with(new));
         if known.as_ref() != Some(&record) {
-            self.put(encode(&(RECORD, key)), &record)?;
-            self.put(Place::of(key, &record).row(), &())?;
+            let place = Place::of(key, &record).row();
+            if old.is_none() || self.get(&place)?.is_none() {
+                self.replace(place, None, &());
+            }
+            self.replace(row, old, &record);
         }
         Ok((record, known.is_none()))
     }
@@ -207,14 +212,19 @@ impl<R: Rows> Cache<R> {
     }
 
     fn put(&mut self, key: Vec<u8>, value: &impl BorshSerialize) -> io::Result<()> {
-        let (old, value) = (self.get(&key)?.map_or(0, |old| row_hash(&key, &old)), encode(value));
+        let old = self.get(&key)?;
+        self.replace(key, old, value);
+        Ok(())
+    }
+
+    fn replace(&mut self, key: Vec<u8>, old: Option<Vec<u8>>, value: &impl BorshSerialize) {
+        let (old, value) = (old.map_or(0, |old| row_hash(&key, &old)), encode(value));
         // Only the difference is added, so damage in a bucket that was not checked stays visible.
         let bucket = bucket_of(&key);
         let sum = &mut self.sums[bucket];
         *sum = sum.wrapping_sub(old).wrapping_add(row_hash(&key, &value));
         self.changed.insert(bucket);
         self.unwritten.insert(key, value);
-        Ok(())
     }
 }
 

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
-use crate::journal::{Contents, Store, try_lock};
+use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
 use crate::served::is_noted;
 use progress::Progress;
 
@@ -73,6 +73,7 @@ impl Command {
         &mut self,
         check: impl Fn(Store) -> io::Result<Cache<Store>>,
     ) -> Result<Contents> {
+        let check = |rows: Store| check(rows.with_short_log(CACHE_FOLDER)?);
         let mut contents = Contents::of_cache_with(&self.folder, self.head, check)?;
         for what in &contents.damage {
             (self.say)(format!("the journal was damaged: {what}"));

@@ -148,3 +148,24 @@ fn orders_outlast_the_rewriting_of_their_file() {
     assert!(!contents.may_have_forgotten);
     assert_eq!((contents.tasks, contents.damage), (vec![task("kept"), task("later")], vec![]));
 }
+
+#[test]
+fn a_long_log_is_emptied_and_nothing_is_lost_before_or_after() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(CACHE_FOLDER);
+    let open = || Store::open(&path, CACHE_FOLDER).unwrap().with_short_log(CACHE_FOLDER).unwrap();
+    let mut sum = 0;
+    for numbers in [0..20_000, 20_000..20_010, 20_010..40_000, 0..0] {
+        let mut cache = Cache::open(open()).unwrap();
+        assert_eq!(cache.sum(), sum);
+        for number in numbers {
+            let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(number));
+            cache.add(IdHash::of(&number.to_string()), record).unwrap();
+        }
+        cache.write(true).unwrap();
+        sum = cache.sum();
+    }
+    let logs =
+        files_in(&path).into_iter().filter(|it| it.extension().is_some_and(|it| it == "jnl"));
+    assert!(logs.map(|it| fs::metadata(it).unwrap().len()).sum::<u64>() < 1 << 20);
+}
