@@ -170,11 +170,11 @@ groups:
       - alert: HeadwaterWalletStuck
         expr: |
           headwater_wallet_pending > 0
-          and rate(headwater_wallet_saved_total[1m]) + rate(headwater_wallet_cancelled_total[1m]) + rate(headwater_wallet_failed_total[1m]) == 0
-        for: 2m
+          and rate(headwater_wallet_saved_total[3m]) + rate(headwater_wallet_cancelled_total[3m]) + rate(headwater_wallet_failed_total[3m]) == 0
+        for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} ids are pending, and none has ended for minutes."
+          summary: "{{ $value }} ids are pending, and none has ended for a minute or more."
 
       - alert: HeadwaterWalletOtherSpender
         expr: increase(headwater_wallet_conflicts_total[15m]) > 0

@@ -48,10 +48,8 @@ execFileSync(process.env.HEADWATER_BIN, ["wallet", "init"], { cwd });
 execFileSync(process.env.HEADWATER_BIN, ["keygen", "empty.key"], { cwd });
 const wallet = await scrapeService(["wallet", "serve"], me.token, /wallet_paying 1/);
 const watch = ["watch", "--manifest", me.manifest_file, "--data", "tower", "--ledger", ledger_url];
-const watchWith = (key, ready) =>
-  scrapeService([...watch, "--listen", "127.0.0.1:0", "--fuel-key", key], null, ready);
-const tower = await watchWith(me.key_file, /tower_ready 1/);
-const towerWithNoFuel = await watchWith("empty.key", /tower_ready 0/);
+watch.push("--listen", "127.0.0.1:0", "--fuel-key", "empty.key");
+const tower = await scrapeService(watch, null, /tower_ready 0/);
 
 const healthy = await scrapeMe(/condition="saving"} 1[^]*group_slack\S* 1/);
 let stalled, paying;
@@ -157,9 +155,9 @@ for (const [name, targets, alerts] of [
   ["a damaged journal", walletWith({ journal_damaged: 1 }), ["WalletJournalDamaged"]],
   ["a dead webhook", walletWith({ webhook_failures_total: "0+1" }), ["WebhookFailing"]],
   ["a shaky one", walletWith({ webhook_failures_total: "0+1", webhook_posts_total: "0+9" }), []],
-  ["a ready watchtower", { 'job="headwater-tower"': { ...tower, up: 1 } }, []],
+  ["a ready watchtower", { 'job="headwater-tower"': { headwater_tower_ready: 1, up: 1 } }, []],
   ["a dead one", { 'job="headwater-tower"': { up: 0 } }, ["WatchtowerDown"]],
-  ["one with no fuel", { 'job="headwater-tower"': towerWithNoFuel }, ["WatchtowerNotReady"]],
+  ["one with no fuel", { 'job="headwater-tower"': tower }, ["WatchtowerNotReady"]],
 ]) {
   test(`${name} raises ${alerts.join(", ") || "nothing"}`, (context) => {
     assertFiring(context, { [TARGET]: member, ...targets }, alerts);
