@@ -37,12 +37,26 @@ after the sweep. The present addresses are read first, as the first ending of an
 ## A service that a command cannot see
 
 A command knows a service by its sweep, which a service that ran for months left in history that is gone. So a service sweeps again before it
-pays, once its last sweep is an hour old. The mark then outlasts all but the last hour's share of a payment's time in history.
+pays, once its last sweep is an hour old. Three ways to pay twice were left, and each was reproduced.
 
-Commands also ignored what 0.4.0 had pruned, as commands made no marks then. But services did, so that history now counts as gone for both.
+**The sweep is just beyond the edge of history, and the payment is not.** Sweeping every account for each payment would close this, at up to 256 transfers a payment.
+Instead a command doubts ids from the hour after the edge too. Where under two hours are kept, that would refuse new ids, so there the hole stays.
 
-An account that was empty whenever the service ran has no mark, as a mark needs an entry. Lending it one unit from another account was dropped:
-its feed would show new money, which a shop would credit. A file beside the key would not follow a copy of the key.
+**A cache of 0.5.0.** Its commands stepped over what 0.4.0 had pruned, where services had made marks, and left no note of that. Nor did they look for a service.
+The cache cannot show what it really read, so all is read again, and whatever is gone by now needs `--created-at`.
+
+**An account that was empty whenever the service ran.** No code can put this into history for nothing. An address's feed has an item only if money moves to or
+from it, and no output is of zero. So unless another account gives money up, this one's history is the same whether a service lists it or not.
+
+| Option | Verdict |
+|---|---|
+| Lend it one unit, every hour | Both feeds show new money, which a shop would credit. |
+| Leave a unit at an address derived from it | The wallet would spend money that nobody ordered. |
+| Name all accounts in each sweep, and have commands search the head | They would read all of history, and `pay` tokens of one account may not. |
+| Pay nothing while any account is empty | That stops wallets with accounts that only receive. |
+| A note beside the key file | Chosen. It does not follow a copy of the key, and a service with a read-only folder leaves none. |
+
+What is left equals paying an id from another account with another journal, which no history shows either.
 
 ## Giving up an id
 

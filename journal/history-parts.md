@@ -41,6 +41,9 @@ would not do: a round can be signed anew. The price is one request at a time, wh
 A member says that history is gone only when every peer and its store lack it, and it keeps asking. So a liar can delay
 an answer, but cannot change one while an honest peer has the part.
 
+Version 1 history is the exception, as its headers do not name payers. Offers of it are compared, and a dispute stays in the status, where
+the alert on history's troubles finds it. A test forges a real member's part, and replaces another's disk.
+
 ## What it costs the main job
 
 [The goal of 15% is missed](#what-history-cost-the-main-job-in-release-05). An old commit was the first control, but it differs in much else. So the

@@ -36,4 +36,13 @@ A second reading found these. Each came from a mask that was a fixed answer, whe
 
 Encrypting the position was dropped, as cursors must be the same at every member. Cursors that readers stored under 0.5.0 must go on working, and
 taking any position would let a token find its own by halving. So the old form is taken only where it names one of the address's items exactly.
-A token can still find that by trying every position, at one request each.
+A token could still find that by trying every position, at one request each.
+
+| Option | Verdict |
+|---|---|
+| Refuse the old form | Every reader with a stored cursor would stop at the upgrade. |
+| Round it down to the snapshot's start | Items would come twice with no warning, and be credited twice. |
+| Allow one wrong guess | It leaks a little at each restart, and needs state for each token. |
+| **Take it only for snapshots from before the upgrade** | Chosen. 0.5.0 gave those positions to any token, so a guess shows nothing new. |
+
+A node notes that snapshot at its first start. A new head or a new disk notes none, and its error says how to go on.

@@ -11,4 +11,14 @@ lost its input to a rival, its id gave `rejected` only while the log had the rou
 | Store the id and the answer | Smaller, but the answer needs a job that reads history, and a crash in between loses it. It also goes stale: `refused` can become `rejected`. |
 | A log record with the bytes and the reason, kept among the facts that outlive rounds | Chosen. It is written in the poll that ends the transfer, and a group copies it like any other. |
 
-Each segment's opening repeats those facts, so only the newest 1 MiB are kept. An older one is `unknown`, for which the advice is to send the bytes again.
+Each segment's opening repeats those facts, so the log carries only the newest 1 MiB. That was first taken to be enough. But it is 64 large transfers, or 4,000
+small ones, and one stall can end with 65,536. A test with 800 large ones lost most of their verdicts.
+
+| For the rest | Verdict |
+|---|---|
+| A larger window | Every segment and every group's copy would repeat it, and a second stall still overflows it. |
+| Only the inputs and the interval | About half the size, with the same end. |
+| Files of about 1 MiB, written by the log's thread just before it drops any | Chosen. Nothing is written until the window overflows. Memory has 8 bytes of each id and its file's number. |
+
+They are kept for good. Only a member's own clients can add to them, only in a stall, and valid transfers would fill history as fast.
+A group's node writes its own, so one that was away has only the window. There an older id is `unknown`, for which the advice is to send the bytes again.

@@ -56,7 +56,9 @@ let stalled, paying;
 await whilePaused(third, async () => {
   const payer = ["--url", me.url, "--token-file", me.token_file, "--key", me.key_file];
   paying = promisify(execFile)(process.env.HEADWATER_BIN, ["pay", payee.address, "1", ...payer]);
-  stalled = await scrapeMe(/condition="stalled"} 1[^]*waiting_for{member="2"} 1[^]*closes_in_blocks/);
+  stalled = await scrapeMe(
+    /condition="stalled"} 1[^]*waiting_for{member="2"} 1[^]*closes_in_blocks/,
+  );
 });
 await paying;
 
@@ -139,7 +141,9 @@ for (const [name, samples, alerts] of [
 const walletWith = (samples, instance = "a") => ({
   [`job="headwater-wallet",head="7",instance="${instance}"`]: {
     ...wallet,
-    ...Object.fromEntries(Object.entries(samples).map(([it, is]) => [`headwater_wallet_${it}`, is])),
+    ...Object.fromEntries(
+      Object.entries(samples).map(([it, is]) => [`headwater_wallet_${it}`, is]),
+    ),
     up: 1,
   },
 });

@@ -443,7 +443,7 @@ fn files_in(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
 }
 
 #[tokio::test]
-async fn a_watchtowers_token_is_replaced_with_no_restart() -> Result<()> {
+async fn a_watchtowers_token_is_replaced_with_no_restart_and_a_scraper_needs_none() -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
     let file = tower.folder.path().join("data/token");
     std::fs::remove_file(&file)?;
@@ -451,5 +451,14 @@ async fn a_watchtowers_token_is_replaced_with_no_restart() -> Result<()> {
     tower.process.signal(Signal::HUP);
     wait_for_log(stage.devnet.member(HONEST), "401").await;
     std::fs::copy(&file, stage.devnet.folder(HONEST).join("tower.token"))?;
-    stage.pay(stage.devnet.address(HONEST)).await.map(drop)
+    stage.pay(stage.devnet.address(HONEST)).await?;
+
+    let (url, _) = stage.devnet.plan().member(HONEST).tower.as_ref().context("it has one")?;
+    let scraper = headwater_http::client_builder(url, None)?.build()?;
+    let is_ready = || async {
+        let metrics = scraper.get(format!("{url}/metrics")).send().await?.text().await?;
+        anyhow::ensure!(metrics.contains("\nheadwater_tower_ready 1\n"), "{metrics}");
+        Ok(())
+    };
+    wait_for(Some(&tower.process), is_ready).await
 }
