@@ -19,6 +19,7 @@ mod jobs;
 mod interface;
 
 mod outbox;
+mod rules;
 
 mod links;
 mod phase;

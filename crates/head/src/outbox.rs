@@ -10,6 +10,7 @@ use crate::interface::Effect;
 use crate::jobs::{Done, Job, Task};
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
+use crate::rules::Rules;
 
 /// With nothing to do, a member still looks around this often.
 const LONGEST_SLEEP_US: u64 = 10_000_000;
@@ -28,6 +29,7 @@ pub(crate) struct Outbox {
     has_log_failed: bool,
     /// Counts changes of role. Each job carries it.
     era: u64,
+    pub rules: Rules,
 }
 
 impl Outbox {
@@ -41,6 +43,7 @@ impl Outbox {
             durable,
             has_log_failed: false,
             era: 0,
+            rules: Rules::default(),
         }
     }
 
@@ -89,15 +92,17 @@ impl Outbox {
 
     /// After the log has failed, the place that this returns never becomes durable.
     pub fn append(&mut self, record: Record) -> LogPosition {
+        self.appended.0 += 1;
+        self.rules.on_append(self.appended, &record);
         if !self.has_log_failed {
             self.effects.push(Effect::Append(record));
         }
-        self.appended.0 += 1;
         self.appended
     }
 
     pub fn on_durable(&mut self, records: u64) {
         self.durable = self.durable.max(LogPosition(records));
+        self.rules.on_durable(self.durable);
     }
 
     pub fn on_log_failed(&mut self) {
@@ -130,6 +135,7 @@ impl Outbox {
     }
 
     pub fn push(&mut self, effect: Effect) {
+        self.rules.check(&effect);
         self.effects.push(effect);
     }
 

@@ -6,6 +6,7 @@
 #[cfg(feature = "enabled")]
 thread_local! {
     static CHOSEN: std::cell::Cell<&'static str> = const { std::cell::Cell::new("") };
+    static ARE_RULES_ASSERTED: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
 }
 
 /// Whether a test has asked this thread to break the rule `name`.
@@ -21,11 +22,37 @@ pub const fn mutant(_name: &str) -> bool {
     false
 }
 
+/// Panics with `rule` unless it `holds`, in every build.
+#[track_caller]
+#[inline]
+pub fn assert_rule(holds: bool, rule: &str) {
+    #[cfg(feature = "enabled")]
+    let holds = holds || !ARE_RULES_ASSERTED.get();
+    assert!(holds, "{rule}");
+}
+
 /// Runs `test` on this thread with the rule `name` broken. None if it panics.
+///
+/// [`assert_rule`] keeps quiet meanwhile, so the test must see the harm for itself.
 #[cfg(feature = "enabled")]
 pub fn with_mutant<T>(name: &'static str, test: impl FnOnce() -> T) -> Option<T> {
+    let before = ARE_RULES_ASSERTED.replace(false);
+    let result = run_with(name, test);
+    ARE_RULES_ASSERTED.set(before);
+    result.ok()
+}
+
+/// The assertion that stops `test` with the rule `name` broken, if any does.
+#[cfg(feature = "enabled")]
+pub fn assertion_with_mutant<T>(name: &'static str, test: impl FnOnce() -> T) -> Option<String> {
+    let panic = run_with(name, test).err()?;
+    Some(panic.downcast().map_or_else(|_| "another panic".to_owned(), |text| *text))
+}
+
+#[cfg(feature = "enabled")]
+fn run_with<T>(name: &'static str, test: impl FnOnce() -> T) -> std::thread::Result<T> {
     let before = CHOSEN.replace(name);
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(test));
     CHOSEN.set(before);
-    result.ok()
+    result
 }

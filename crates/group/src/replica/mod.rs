@@ -7,6 +7,7 @@ mod pairing;
 mod probes;
 mod report;
 mod roles;
+mod rules;
 
 use headwater_head::{self as head, GroupNews, LinkId, Member, Now, Status};
 use headwater_mutants::mutant;
@@ -129,9 +130,9 @@ impl Replica {
         self.send_calls();
         self.open_gate();
         self.tell(GroupNews::HandingOver(self.is_handing_over()));
-        for effect in self.member.poll(now) {
-            self.on_member_effect(effect);
-        }
+        let effects = self.member.poll(now);
+        self.assert_rules(&effects);
+        effects.into_iter().for_each(|effect| self.on_member_effect(effect));
         self.out.wake_by(self.member.wake_at_us());
         self.hand_over_if_better();
         self.write_and_send();

@@ -1,9 +1,11 @@
 //! From starting to following to leading, and back.
 
 use headwater_head::{GroupLog, NodeTrouble};
+use headwater_mutants::mutant;
 use headwater_store::Record;
 
 use super::Replica;
+use super::rules::Rules;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
 use crate::start::terms_of_entry;
@@ -15,6 +17,7 @@ pub(super) enum Stage {
     Leading {
         term: u64,
         gate: Gate,
+        rules: Rules,
         /// A term that a peer remembers, and the confirmation that shows it to be no rival's.
         outranked: Option<(u64, u64)>,
     },
@@ -80,7 +83,7 @@ impl Replica {
     }
 
     pub(super) fn note_deposed(&mut self) {
-        let Some(term) = self.stage.term() else { return };
+        let Some(term) = self.stage.term().filter(|_| !mutant("vote-when-deposed")) else { return };
         if self.consensus.as_ref().is_some_and(|it| it.is_leader() && it.term() == term) {
             return;
         }
@@ -111,7 +114,8 @@ impl Replica {
         };
         self.out.notify(Notice::Leads { term });
         self.out.push(Effect::Speak(incarnation));
-        self.stage = Stage::Leading { term, gate: Gate::default(), outranked: None };
+        let rules = Rules::new(self.log.content().last_round());
+        self.stage = Stage::Leading { term, gate: Gate::default(), rules, outranked: None };
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.handover.reset();

@@ -93,6 +93,7 @@ impl Member {
                 Reply::Failed(Failure::Group("this member is a lone node, not a group".to_owned()))
             }
             read => {
+                keeper.out.rules.on_read(ticket);
                 let (reads, sources, out) = keeper.reads();
                 return reads.on_read(ticket, read, sources, out);
             }

@@ -148,6 +148,7 @@ impl Member {
             voter.disconnect_all("this node no longer leads its group", keeper);
         }
         keeper.out.outdate_jobs();
+        keeper.out.rules.on_role(keeper.life.is_closing());
         keeper.out.poll_again();
         keeper.catch_up.set_nearer_target(None);
         if keeper.life.is_caught_up() && !keeper.life.is_settled() {

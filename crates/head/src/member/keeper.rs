@@ -75,6 +75,8 @@ impl Keeper {
             life,
             identity,
         };
+        keeper.out.rules.on_role(summary.closing);
+        summary.best.iter().for_each(|best| keeper.out.rules.on_found(best.number()));
         if config.has_tower {
             keeper.reads.trust_tower();
         }
@@ -199,9 +201,10 @@ impl Keeper {
 
     /// The reads, with all that they are answered from.
     pub fn reads(&mut self) -> (&mut Reads, Sources<'_>, &mut Outbox) {
+        let is_stale = mutant("read-what-is-saved");
         let sources = Sources {
             evidence: Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger),
-            executed: self.executor.executed(),
+            executed: if is_stale { self.votes.holds().saved() } else { self.executor.executed() },
             holds: self.votes.holds().full_set(),
             promised: self.intake.promised(),
         };

@@ -83,6 +83,7 @@ impl Member {
         }
         keeper.executor.install(loaded.state, loaded.checkpoints);
         keeper.upkeep.on_loaded();
+        keeper.out.rules.on_found(loaded.log_end.certified);
         keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::{Hash, Hold};
-use headwater_mutants::mutant;
+use headwater_mutants::{assert_rule, mutant};
 use headwater_store::Record;
 
 use super::ballot::{Ballot, Ballots, Vote};
@@ -179,10 +179,11 @@ impl Holds {
         self.members.iter().map(|member| Some(member.checked?.number)).min()?
     }
 
-    /// Keeps the holds that have just made a snapshot saved, for receipts.
-    pub(super) fn collect(&mut self, now_us: u64) {
+    /// Keeps the holds that have just made snapshot `number` saved, for receipts.
+    pub(super) fn collect(&mut self, number: u64, now_us: u64) {
         self.full_set = self.members.iter().filter_map(|member| member.checked).collect();
-        assert_eq!(self.full_set.len(), self.members.len(), "saving takes every member's hold");
+        let holders = self.full_set.iter().filter(|hold| hold.number >= number).count();
+        assert_rule(holders == self.members.len(), "saving takes every member's hold");
         self.unlogged_since_us.get_or_insert(now_us);
     }
 

@@ -283,7 +283,7 @@ impl Votes {
         });
         let number = held.and_then(|held| self.certificates.newest_durable(held, out));
         if let Some(number) = number {
-            self.holds.collect(out.now_us());
+            self.holds.collect(number, out.now_us());
             self.mark_saved(number, out);
         }
         self.holds.log_if_overdue(out);

@@ -1,6 +1,7 @@
 //! Scripted faults and random seeds. The world checks the promises at every step of each.
 
 mod answers;
+mod assertions;
 mod disputes;
 mod endpoints;
 mod excuses;
