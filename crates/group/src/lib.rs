@@ -15,7 +15,6 @@ mod handover;
 mod health;
 mod interface;
 mod log;
-mod mark;
 mod mates;
 mod notice;
 mod outbox;
@@ -24,6 +23,7 @@ mod pulse;
 mod replica;
 mod roster;
 mod start;
+mod trailer;
 
 pub use self::core::Core;
 pub use consensus::Position;

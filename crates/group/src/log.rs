@@ -9,11 +9,11 @@ use headwater_store::Record;
 
 use crate::consensus::Consensus;
 use crate::content::{Admitted, Batch, Content};
-use crate::mark::Mark;
 use crate::outbox::Outbox;
 use crate::pair::Pair;
 use crate::roster::Roster;
 use crate::start::Standing;
+use crate::trailer::Trailer;
 
 /// What must hold before the member is told that its first `records` are durable.
 struct Backing {
@@ -26,10 +26,10 @@ struct Backing {
 
 pub(crate) struct Log {
     content: Content,
-    mark: Mark,
+    trailer: Trailer,
     /// The last that was written, if this run has written any.
-    written: Mark,
-    is_mark_due: bool,
+    written: Trailer,
+    is_trailer_due: bool,
     /// Logged here, and not yet sent to followers.
     unproposed: Option<Batch>,
     /// The entry that first proposed a close in this term.
@@ -44,14 +44,14 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(content: Content, mark: Mark) -> Self {
+    pub fn new(content: Content, trailer: Trailer) -> Self {
         Self {
             synced: content.certified(),
             syncing: VecDeque::new(),
             content,
-            written: mark.clone(),
-            mark,
-            is_mark_due: false,
+            written: trailer.clone(),
+            trailer,
+            is_trailer_due: false,
             unproposed: None,
             close_at: None,
             member_records: 0,
@@ -65,7 +65,7 @@ impl Log {
     }
 
     pub fn standing(&self) -> Standing {
-        self.mark.standing
+        self.trailer.standing
     }
 
     pub fn synced(&self) -> u64 {
@@ -73,7 +73,7 @@ impl Log {
     }
 
     pub fn proposes_close(&self) -> bool {
-        self.mark.proposes_close
+        self.trailer.proposes_close
     }
 
     pub fn add(&mut self, mut record: Record, out: &mut Outbox) -> Admitted {
@@ -88,7 +88,7 @@ impl Log {
             _ => {}
         }
         out.append(record);
-        self.is_mark_due = true;
+        self.is_trailer_due = true;
         admitted
     }
 
@@ -102,8 +102,8 @@ impl Log {
     }
 
     pub fn set_proposes_close(&mut self, proposes_close: bool) {
-        self.is_mark_due |= self.mark.proposes_close != proposes_close;
-        self.mark.proposes_close = proposes_close;
+        self.is_trailer_due |= self.trailer.proposes_close != proposes_close;
+        self.trailer.proposes_close = proposes_close;
     }
 
     pub fn propose_close(&mut self) {
@@ -113,7 +113,7 @@ impl Log {
 
     /// It goes to the disk with the position of the entry or image that has brought it.
     pub fn set_pair(&mut self, pair: Option<Pair>) {
-        self.mark.standing.pair = pair;
+        self.trailer.standing.pair = pair;
     }
 
     /// Call [`Self::propose`] next, on a leader that may.
@@ -123,15 +123,15 @@ impl Log {
     }
 
     pub fn set_roster(&mut self, roster: &Roster) {
-        if self.mark.roster != *roster {
-            (self.mark.roster, self.is_mark_due) = (roster.clone(), true);
+        if self.trailer.roster != *roster {
+            (self.trailer.roster, self.is_trailer_due) = (roster.clone(), true);
         }
     }
 
     /// The log may lack what this node has acknowledged.
     pub fn disown(&mut self) {
-        self.mark.disown(&self.content);
-        self.is_mark_due = true;
+        self.trailer.disown(&self.content);
+        self.is_trailer_due = true;
         self.writes.clear();
     }
 
@@ -145,22 +145,23 @@ impl Log {
         let Some(mut batch) = self.unproposed.take_if(|_| consensus.may_propose()) else {
             return;
         };
-        (batch.proposes_close, batch.pair) = (self.mark.proposes_close, self.mark.standing.pair);
+        (batch.proposes_close, batch.pair) =
+            (self.trailer.proposes_close, self.trailer.standing.pair);
         let index = consensus.propose(encode(&batch));
         if batch.proposes_close && !self.content.facts().closing {
             self.close_at.get_or_insert(index);
         }
     }
 
-    /// Ends the write with a mark, if it has anything in it.
+    /// Ends the write with a trailer, if it has anything in it.
     pub fn finish_write(&mut self, write: Option<(u64, Standing)>, out: &mut Outbox) {
         if let Some((_, standing)) = write {
-            (self.mark.standing, self.is_mark_due) = (standing, true);
+            (self.trailer.standing, self.is_trailer_due) = (standing, true);
         }
-        if std::mem::take(&mut self.is_mark_due) {
-            self.mark.last_round = self.content.last_round();
-            self.written = self.mark.clone();
-            out.append(self.mark.record());
+        if std::mem::take(&mut self.is_trailer_due) {
+            self.trailer.last_round = self.content.last_round();
+            self.written = self.trailer.clone();
+            out.append(self.trailer.record());
             self.syncing.push_back((out.appended(), self.content.certified()));
         }
         while let Some((_, round)) = self.syncing.pop_front_if(|it| it.0 <= out.durable()) {

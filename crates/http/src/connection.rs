@@ -26,9 +26,9 @@ pub(crate) struct Pools {
 
 /// In the extensions of each request.
 #[derive(Clone)]
-pub struct Connection(Arc<Parts>);
+pub struct Connection(Arc<Inner>);
 
-struct Parts {
+struct Inner {
     pools: Pools,
     from: IpAddr,
     closer: CancellationToken,
@@ -44,7 +44,7 @@ impl Pools {
 
 impl Connection {
     pub(crate) fn new(pools: &Pools, from: IpAddr, Visit { share, closer }: Visit) -> Self {
-        Self(Arc::new(Parts { pools: pools.clone(), from, closer, slot: Mutex::new(Some(share)) }))
+        Self(Arc::new(Inner { pools: pools.clone(), from, closer, slot: Mutex::new(Some(share)) }))
     }
 
     pub fn of(request: &Extensions) -> &Self {

@@ -23,7 +23,7 @@ pub(crate) enum Holder {
 #[derive(Clone)]
 pub struct Pool(Arc<Mutex<Holdings>>);
 
-/// Gives its part back when dropped.
+/// Gives its portion back when dropped.
 pub struct Share {
     pool: Pool,
     holder: Holder,
@@ -42,10 +42,10 @@ struct Holdings {
 struct Holding {
     total: usize,
     /// Oldest first.
-    parts: BTreeMap<u64, Part>,
+    portions: BTreeMap<u64, Portion>,
 }
 
-struct Part {
+struct Portion {
     amount: usize,
     since: Instant,
     /// Closes the connection that uses it.
@@ -80,7 +80,8 @@ impl Pool {
         all.used += amount;
         let own = all.by_holder.entry(holder).or_default();
         own.total += amount;
-        own.parts.insert(number, Part { amount, since: Instant::now(), closer: closer.clone() });
+        own.portions
+            .insert(number, Portion { amount, since: Instant::now(), closer: closer.clone() });
         Some(Share { pool: self.clone(), holder, number })
     }
 
@@ -98,11 +99,11 @@ impl Pool {
 }
 
 impl Holdings {
-    /// Who has the most, how much, and its oldest part. Among equals, the oldest part decides.
-    fn greediest(&self) -> Option<(Holder, usize, u64, &Part)> {
+    /// Who has the most, how much, and its oldest portion. Among equals, the oldest portion decides.
+    fn greediest(&self) -> Option<(Holder, usize, u64, &Portion)> {
         let oldest_of_each = self.by_holder.iter().filter_map(|(holder, holding)| {
-            let (number, part) = holding.parts.first_key_value()?;
-            Some((*holder, holding.total, *number, part))
+            let (number, portion) = holding.portions.first_key_value()?;
+            Some((*holder, holding.total, *number, portion))
         });
         oldest_of_each.max_by_key(|&(_, total, number, _)| (total, std::cmp::Reverse(number)))
     }
@@ -111,22 +112,22 @@ impl Holdings {
         if self.used >= self.capacity
             && let Some((holder, _, number, oldest)) = self.greediest()
             && oldest.since.elapsed() >= grace
-            && let Some(part) = self.remove(holder, number)
+            && let Some(portion) = self.remove(holder, number)
         {
-            part.closer.cancel();
+            portion.closer.cancel();
         }
         self.used < self.capacity
     }
 
-    fn remove(&mut self, holder: Holder, number: u64) -> Option<Part> {
+    fn remove(&mut self, holder: Holder, number: u64) -> Option<Portion> {
         let holding = self.by_holder.get_mut(&holder)?;
-        let part = holding.parts.remove(&number)?;
-        holding.total -= part.amount;
-        self.used -= part.amount;
-        if holding.parts.is_empty() {
+        let portion = holding.portions.remove(&number)?;
+        holding.total -= portion.amount;
+        self.used -= portion.amount;
+        if holding.portions.is_empty() {
             self.by_holder.remove(&holder);
         }
-        Some(part)
+        Some(portion)
     }
 }
 

@@ -77,7 +77,7 @@ impl Summary {
     pub fn apply(&mut self, record: &Record) {
         self.salvage(record);
         match record {
-            Record::Group(mark) => self.group = Some(mark.clone()),
+            Record::Group(trailer) => self.group = Some(trailer.clone()),
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Pending { replaces, chunks } => {
                 if *replaces {

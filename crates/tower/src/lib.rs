@@ -3,15 +3,15 @@
 mod client;
 mod exit;
 mod follow;
-mod keeper;
 mod routes;
+mod sentry;
 mod tower;
 mod vault;
 
 pub use client::{Connection, TowerClient};
 pub use exit::{Exit, Forecast, Step};
 pub use follow::{Best, describe};
-pub use keeper::TowerStatus;
+pub use sentry::TowerStatus;
 pub use tower::{Tower, TowerConfig};
 pub use vault::stored_certificate;
 

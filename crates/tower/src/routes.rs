@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::keeper::{Keeper, NotStored};
+use crate::sentry::{NotStored, Sentry};
 use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 
 /// A member makes contact every second, so after this its connection is dead.
@@ -27,9 +27,9 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// A member needs one for each of its nodes, and a few dead ones may linger.
 const MAX_CONTACTS: usize = 32;
 
-type Shared = State<Arc<Keeper>>;
+type Shared = State<Arc<Sentry>>;
 
-pub(crate) fn router(keeper: Arc<Keeper>, token: watch::Receiver<Token>) -> Router {
+pub(crate) fn router(sentry: Arc<Sentry>, token: watch::Receiver<Token>) -> Router {
     Router::new()
         .route(CERTIFICATE_PATH, get(best).put(store))
         .route(CONTACT_PATH, get(contact).layer(Extension(Pool::new(MAX_CONTACTS))))
@@ -39,7 +39,7 @@ pub(crate) fn router(keeper: Arc<Keeper>, token: watch::Receiver<Token>) -> Rout
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics))
         .layer(DefaultBodyLimit::max(MAX_MEMORY_BYTES))
-        .with_state(keeper)
+        .with_state(sentry)
 }
 
 async fn authorize(
@@ -60,7 +60,7 @@ async fn authorize(
 }
 
 async fn contact(
-    State(keeper): Shared,
+    State(sentry): Shared,
     Extension(connection): Extension<Connection>,
     Extension(contacts): Extension<Pool>,
     Extension(mut token): Extension<watch::Receiver<Token>>,
@@ -72,7 +72,7 @@ async fn contact(
     let limited = upgrade.max_message_size(MAX_MEMORY_BYTES).max_frame_size(MAX_MEMORY_BYTES);
     limited.read_buffer_size(MAX_MEMORY_BYTES).on_upgrade(async move |socket| {
         tokio::select! {
-            Err(error) = answer_contacts(socket, &keeper) => {
+            Err(error) = answer_contacts(socket, &sentry) => {
                 tracing::info!("the member's connection has ended: {error:#}");
             }
             Ok(()) = token.changed() => {}
@@ -83,7 +83,7 @@ async fn contact(
 
 async fn answer_contacts(
     mut socket: WebSocket,
-    keeper: &Arc<Keeper>,
+    sentry: &Arc<Sentry>,
 ) -> Result<std::convert::Infallible> {
     loop {
         let mut next = Some(timeout(LONGEST_SILENCE, socket.recv()).await?);
@@ -97,18 +97,18 @@ async fn answer_contacts(
             next = socket.recv().now_or_never();
         }
         let Some(bytes) = newest else { continue };
-        let (contact, keeper) = (decode::<Contact>(&bytes)?, keeper.clone());
-        let reply = spawn_blocking(move || encode(&keeper.compare(&contact).0)).await?;
+        let (contact, sentry) = (decode::<Contact>(&bytes)?, sentry.clone());
+        let reply = spawn_blocking(move || encode(&sentry.compare(&contact).0)).await?;
         timeout(LONGEST_SILENCE, socket.send(Message::Binary(reply.into()))).await??;
     }
 }
 
-async fn store(State(keeper): Shared, body: Bytes) -> Result<StatusCode, (StatusCode, String)> {
+async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (StatusCode, String)> {
     let certificate =
         decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     let contact = Contact::of(certificate);
     let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
-    let compared = spawn_blocking(move || keeper.compare(&contact)).await;
+    let compared = spawn_blocking(move || sentry.compare(&contact)).await;
     match compared.map_err(|_| unavailable("the watchtower is stopping".into()))? {
         (_, Err(NotStored::Unwanted(why))) => {
             Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))
@@ -119,28 +119,28 @@ async fn store(State(keeper): Shared, body: Bytes) -> Result<StatusCode, (Status
     }
 }
 
-async fn best(State(keeper): Shared) -> Response {
-    match keeper.best().borrow().as_deref() {
+async fn best(State(sentry): Shared) -> Response {
+    match sentry.best().borrow().as_deref() {
         Some(certificate) => encode(certificate).into_response(),
         None => StatusCode::NO_CONTENT.into_response(),
     }
 }
 
-async fn exit_kit(State(keeper): Shared) -> impl IntoResponse {
-    keeper.kit().map(Json).ok_or((StatusCode::NOT_FOUND, "the watchtower has no certificate yet"))
+async fn exit_kit(State(sentry): Shared) -> impl IntoResponse {
+    sentry.kit().map(Json).ok_or((StatusCode::NOT_FOUND, "the watchtower has no certificate yet"))
 }
 
-async fn status(State(keeper): Shared) -> Json<TowerStatus> {
-    Json(keeper.status())
+async fn status(State(sentry): Shared) -> Json<TowerStatus> {
+    Json(sentry.status())
 }
 
-async fn readiness(State(keeper): Shared) -> StatusCode {
-    let is_ready = keeper.status().obstacle.is_none();
+async fn readiness(State(sentry): Shared) -> StatusCode {
+    let is_ready = sentry.status().obstacle.is_none();
     if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
 /// It says only what `/readyz` does, so that a scraper need not have the member's token.
-async fn metrics(State(keeper): Shared) -> String {
-    let is_ready = u8::from(keeper.status().obstacle.is_none());
+async fn metrics(State(sentry): Shared) -> String {
+    let is_ready = u8::from(sentry.status().obstacle.is_none());
     format!("# TYPE headwater_tower_ready gauge\nheadwater_tower_ready {is_ready}\n")
 }

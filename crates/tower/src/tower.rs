@@ -15,8 +15,8 @@ use headwater_ledger_net::{Follower, LeaseFile, LedgerClient, Stamp, Views};
 use tokio::sync::watch;
 
 use crate::follow::keep_guard;
-use crate::keeper::Keeper;
 use crate::routes;
+use crate::sentry::Sentry;
 use crate::vault::Vault;
 
 const MAX_CONNECTIONS: u16 = 256;
@@ -35,7 +35,7 @@ pub struct TowerConfig {
 }
 
 pub struct Tower {
-    keeper: Arc<Keeper>,
+    sentry: Arc<Sentry>,
     listener: Listener,
     token: watch::Receiver<Token>,
     views: Views,
@@ -55,7 +55,7 @@ impl Tower {
             views: Views::new(&ledger, &manifest, fuel_key.public()).with_lease_file(lease_file),
             guard: Guard::new(manifest.clone(), fuel_key, None),
             kit_path: data.join(KIT_FILE),
-            keeper: Arc::new(Keeper::new(manifest, vault)),
+            sentry: Arc::new(Sentry::new(manifest, vault)),
         })
     }
 
@@ -64,26 +64,26 @@ impl Tower {
     }
 
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { keeper, listener, token, mut views, guard, kit_path } = self;
+        let Self { sentry, listener, token, mut views, guard, kit_path } = self;
         let at_view = |view: &HeadView, guard: &Guard, follower: &Follower| {
-            keeper.on_view(view, guard, follower);
+            sentry.on_view(view, guard, follower);
             ControlFlow::Continue(())
         };
-        let router = routes::router(keeper.clone(), token);
+        let router = routes::router(sentry.clone(), token);
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
-            () = keep_kit_current(&keeper, &kit_path) => {}
-            () = keep_guard(&mut views, guard, keeper.best(), false, at_view) => {}
+            () = keep_kit_current(&sentry, &kit_path) => {}
+            () = keep_guard(&mut views, guard, sentry.best(), false, at_view) => {}
         }
-        write_kit(&keeper, &kit_path).await
+        write_kit(&sentry, &kit_path).await
     }
 }
 
-async fn keep_kit_current(keeper: &Keeper, path: &Path) {
-    let mut best = keeper.best();
+async fn keep_kit_current(sentry: &Sentry, path: &Path) {
+    let mut best = sentry.best();
     best.mark_changed();
     while best.changed().await.is_ok() {
-        if let Err(error) = write_kit(keeper, path).await {
+        if let Err(error) = write_kit(sentry, path).await {
             tracing::error!("{error:#}");
             best.mark_changed();
         }
@@ -91,7 +91,7 @@ async fn keep_kit_current(keeper: &Keeper, path: &Path) {
     }
 }
 
-async fn write_kit(keeper: &Keeper, path: &Path) -> Result<()> {
-    let (Some(kit), path) = (keeper.kit(), path.to_owned()) else { return Ok(()) };
+async fn write_kit(sentry: &Sentry, path: &Path) -> Result<()> {
+    let (Some(kit), path) = (sentry.kit(), path.to_owned()) else { return Ok(()) };
     tokio::task::spawn_blocking(move || kit.write(&path)).await?
 }

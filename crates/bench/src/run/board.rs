@@ -21,7 +21,7 @@ pub struct Board {
     /// Looked up beforehand, as each would be a cache miss.
     parents: Vec<u32>,
     /// Of what this host's connections sent and heard.
-    marks: Vec<Mark>,
+    rows: Vec<Row>,
     /// A bit for each step that a client on any host was told is saved.
     saved: Vec<AtomicU64>,
     /// A bit for each step that another has been held for.
@@ -30,7 +30,7 @@ pub struct Board {
     pub inboxes: Vec<Inbox>,
 }
 
-struct Mark {
+struct Row {
     sent_us: AtomicU64,
     saved_us: AtomicU64,
     snapshot: AtomicU64,
@@ -54,7 +54,7 @@ fn word_and_bit(step: usize) -> (usize, u64) {
 
 impl Board {
     pub fn new(signed: Signed) -> Self {
-        let mark = |_| Mark {
+        let row = |_| Row {
             sent_us: NEVER.into(),
             saved_us: NEVER.into(),
             snapshot: 0.into(),
@@ -62,7 +62,7 @@ impl Board {
             first_held: NO_STEP.into(),
             next_held: NO_STEP.into(),
         };
-        let marks = signed.plan.steps.iter().map(mark).collect();
+        let rows = signed.plan.steps.iter().map(row).collect();
         let words = signed.plan.steps.len().div_ceil(WORD_STEPS);
         let [saved, awaited] = [(); 2].map(|()| (0..words).map(|_| 0.into()).collect());
         let inboxes = signed.plan.lines.iter().map(|_| Inbox::default()).collect();
@@ -70,7 +70,7 @@ impl Board {
             parents: signed.plan.all_parents(),
             signed,
             told: 0.into(),
-            marks,
+            rows,
             saved,
             awaited,
             inboxes,
@@ -78,7 +78,7 @@ impl Board {
     }
 
     pub fn is_sent(&self, step: usize) -> bool {
-        self.marks[step].sent_us.load(Relaxed) != NEVER
+        self.rows[step].sent_us.load(Relaxed) != NEVER
     }
 
     pub fn is_saved(&self, step: usize) -> bool {
@@ -92,17 +92,17 @@ impl Board {
     }
 
     pub fn mark_sent(&self, step: usize, now_us: u64) {
-        self.marks[step].sent_us.store(now_us, Relaxed);
+        self.rows[step].sent_us.store(now_us, Relaxed);
     }
 
     /// Returns false, and changes nothing, if this host has marked the step saved before.
     pub fn mark_saved(&self, step: usize, now_us: u64, snapshot: u64, member: u8) -> bool {
-        let mark = &self.marks[step];
-        if mark.saved_us.compare_exchange(NEVER, now_us, Relaxed, Relaxed).is_err() {
+        let row = &self.rows[step];
+        if row.saved_us.compare_exchange(NEVER, now_us, Relaxed, Relaxed).is_err() {
             return false;
         }
-        mark.snapshot.store(snapshot, Relaxed);
-        mark.saved_by.store(member, Relaxed);
+        row.snapshot.store(snapshot, Relaxed);
+        row.saved_by.store(member, Relaxed);
         let (word, bit) = word_and_bit(step);
         self.add_saved(word, bit);
         true
@@ -124,9 +124,9 @@ impl Board {
         while awaited != 0 {
             let step = word * WORD_STEPS + awaited.trailing_zeros() as usize;
             awaited &= awaited - 1;
-            let mut held = self.marks[step].first_held.swap(RELEASED, SeqCst);
+            let mut held = self.rows[step].first_held.swap(RELEASED, SeqCst);
             while held != NO_STEP {
-                let next = self.marks[held as usize].next_held.load(SeqCst);
+                let next = self.rows[held as usize].next_held.load(SeqCst);
                 let inbox = &self.inboxes[usize::from(self.signed.plan.steps[held as usize].line)];
                 let mut released = inbox.released.lock();
                 if released.is_empty() {
@@ -144,11 +144,11 @@ impl Board {
             let (word, bit) = word_and_bit(parent);
             self.awaited[word].fetch_or(bit, SeqCst);
             let join = |first| {
-                self.marks[step].next_held.store(first, SeqCst);
+                self.rows[step].next_held.store(first, SeqCst);
                 (first != RELEASED).then_some(step as u32)
             };
             !self.is_saved(parent)
-                && self.marks[parent].first_held.fetch_update(SeqCst, SeqCst, join).is_ok()
+                && self.rows[parent].first_held.fetch_update(SeqCst, SeqCst, join).is_ok()
         })
     }
 
@@ -160,17 +160,17 @@ impl Board {
 
     /// Dates all that has happened so far to the start of traffic.
     pub fn backdate(&self) {
-        let times = self.marks.iter().flat_map(|mark| [&mark.sent_us, &mark.saved_us]);
+        let times = self.rows.iter().flat_map(|row| [&row.sent_us, &row.saved_us]);
         times.filter(|at_us| at_us.load(Relaxed) != NEVER).for_each(|at| at.store(0, Relaxed));
     }
 
     /// By step.
     pub fn traces(&self) -> impl Iterator<Item = Trace> {
-        self.marks.iter().map(|mark| Trace {
-            sent_us: mark.sent_us.load(Relaxed),
-            saved_us: mark.saved_us.load(Relaxed),
-            snapshot: mark.snapshot.load(Relaxed),
-            saved_by: mark.saved_by.load(Relaxed),
+        self.rows.iter().map(|row| Trace {
+            sent_us: row.sent_us.load(Relaxed),
+            saved_us: row.saved_us.load(Relaxed),
+            snapshot: row.snapshot.load(Relaxed),
+            saved_by: row.saved_by.load(Relaxed),
         })
     }
 }

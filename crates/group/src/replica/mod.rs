@@ -21,11 +21,11 @@ use crate::content::{Admitted, Content};
 use crate::handover::Handover;
 use crate::interface::{Body, Config, Effect, Event};
 use crate::log::Log;
-use crate::mark::Mark;
 use crate::mates::Mates;
 use crate::notice::Notice;
 use crate::outbox::Outbox;
 use crate::start::Standing;
+use crate::trailer::Trailer;
 
 pub struct Replica {
     member: Member,
@@ -68,10 +68,10 @@ impl Replica {
         if let Err(error) = read {
             out.notify(Notice::LogUnreadable(error.to_string()));
         }
-        let mark = Mark::of(&content);
+        let trailer = Trailer::of(&content);
         Self {
-            mates: Mates::new(config, member.incarnation.nonce, mark.roster.clone(), &mut out),
-            log: Log::new(content, mark),
+            mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
+            log: Log::new(content, trailer),
             calls: Calls::new(member.tuning),
             reports: report::Reports::new(member.has_tower, now.mono_us),
             member: Member::follower(member, summary, now),

@@ -43,7 +43,7 @@ struct LedgerSeen {
     follower: Follower,
 }
 
-pub(crate) struct Keeper {
+pub(crate) struct Sentry {
     manifest: Manifest,
     vault: Mutex<Vault>,
     /// The vault's certificate, for those who must not wait for a write.
@@ -53,7 +53,7 @@ pub(crate) struct Keeper {
     ledger: watch::Sender<Option<LedgerSeen>>,
 }
 
-impl Keeper {
+impl Sentry {
     pub fn new(manifest: Manifest, vault: Vault) -> Self {
         Self {
             manifest,

@@ -14,7 +14,7 @@ use crate::start::Standing;
 const UNVOUCHED_TERM: u64 = 1;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(crate) struct Mark {
+pub(crate) struct Trailer {
     pub standing: Standing,
     /// The log had the rounds up to here. With fewer it is damaged.
     pub last_round: u64,
@@ -22,19 +22,20 @@ pub(crate) struct Mark {
     pub roster: Roster,
 }
 
-impl Mark {
-    /// What a node that starts may claim. A lone member's log has no mark, and a damaged one may
-    /// lack what its mark says.
+impl Trailer {
+    /// What a node that starts may claim. A lone member's log has no trailer, and a damaged one may
+    /// lack what its trailer says.
     pub fn of(content: &Content) -> Self {
         let stored = content.facts().group.as_ref().and_then(|bytes| Self::read(bytes));
-        let is_whole =
-            |mark: &Self| !content.facts().is_damaged && mark.last_round <= content.last_round();
-        if let Some(mark) = stored.clone().filter(is_whole) {
-            return mark;
+        let is_whole = |trailer: &Self| {
+            !content.facts().is_damaged && trailer.last_round <= content.last_round()
+        };
+        if let Some(trailer) = stored.clone().filter(is_whole) {
+            return trailer;
         }
-        let mut mark = stored.unwrap_or_default();
-        mark.disown(content);
-        mark
+        let mut trailer = stored.unwrap_or_default();
+        trailer.disown(content);
+        trailer
     }
 
     /// Gives up the position, and keeps the term.
@@ -83,15 +84,18 @@ mod tests {
     fn a_mark_of_release_0_5_is_read_whole_and_so_is_one_with_a_pair() {
         let numbers = [9_u64, 8, 40, 700].map(u64::to_le_bytes).concat();
         let stored = [&numbers[..], &[1], &[1, 0, 0, 0, 1, 0, 0, 0, b'a'], &[0; 4]].concat();
-        let mut mark = Mark::read(&stored).unwrap();
+        let mut trailer = Trailer::read(&stored).unwrap();
         let position = Position { term: 8, index: 40 };
-        assert_eq!(mark.standing, Standing { term: 9, position, pair: None });
+        assert_eq!(trailer.standing, Standing { term: 9, position, pair: None });
         assert!(
-            mark.last_round == 700 && mark.proposes_close && mark.roster.seated().contains("a")
+            trailer.last_round == 700
+                && trailer.proposes_close
+                && trailer.roster.seated().contains("a")
         );
 
-        mark.standing.pair = Some(Pair { nodes: ["a", "b"].map(NodeId::of), step: Step::Formed });
-        let Record::Group(bytes) = mark.record() else { unreachable!() };
-        assert_eq!(Mark::read(&bytes), Some(mark));
+        trailer.standing.pair =
+            Some(Pair { nodes: ["a", "b"].map(NodeId::of), step: Step::Formed });
+        let Record::Group(bytes) = trailer.record() else { unreachable!() };
+        assert_eq!(Trailer::read(&bytes), Some(trailer));
     }
 }
