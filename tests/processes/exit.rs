@@ -123,6 +123,14 @@ impl Stage {
         self.wait_for_head(|head| head.settled_height.is_some()).await
     }
 
+    async fn see_the_tower_alone_win(&self, stale: Certificate, saved: u64) -> Result<()> {
+        self.kill_nodes();
+        self.devnet.close_with(CHEAT, stale).await?;
+        self.see_dispute_through(saved).await?;
+        assert_eq!(self.payouts(self.devnet.address(HONEST)).await?, [PAYMENT]);
+        Ok(())
+    }
+
     /// What the main ledger has paid out to `address`, as opposed to what it started with.
     async fn payouts(&self, address: Address) -> Result<Vec<u64>> {
         let entries = self.devnet.ledger_client().all_entries(&address).await?;
@@ -282,11 +290,7 @@ async fn a_groups_watchtower_is_fed_by_each_leader_and_answers_a_stale_close() -
     };
     wait_for(Some(&tower.process), has_it).await?;
 
-    stage.kill_nodes();
-    stage.devnet.close_with(CHEAT, stale).await?;
-    stage.see_dispute_through(saved).await?;
-    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
-    Ok(())
+    stage.see_the_tower_alone_win(stale, saved).await
 }
 
 #[tokio::test]
@@ -309,11 +313,7 @@ async fn an_idle_member_notices_a_lost_watchtower_and_fills_its_empty_disk() -> 
         Ok(())
     };
     wait_for(Some(&tower.process), has_it_back).await?;
-    stage.kill_nodes();
-    stage.devnet.close_with(CHEAT, stale).await?;
-    stage.see_dispute_through(saved).await?;
-    assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
-    Ok(())
+    stage.see_the_tower_alone_win(stale, saved).await
 }
 
 #[tokio::test]

@@ -51,7 +51,10 @@ async fn members_beat_a_stale_close_from_before_the_upgrade(release: Release) ->
 }
 
 async fn an_old_data_folder_pays_the_pages_with_no_node(release: Release) -> Result<()> {
-    let old = Upgraded::start(release, "settled").await?;
+    claim_from_the_data_folder(Upgraded::start(release, "settled").await?).await
+}
+
+pub async fn claim_from_the_data_folder(old: Upgraded) -> Result<()> {
     let (at, ledger) = (old.files.root().to_owned(), old.net.plan().ledger_url());
     let data = old.net.data_folder(member(BOLT));
     let claim =

@@ -7,9 +7,10 @@ use headwater_devnet::wait_for;
 use headwater_format::Answer;
 use serde_json::{Value, json};
 
+use super::closed::claim_from_the_data_folder;
 use super::fixture::{BOLT, FIRMS, Files, Payment, Upgraded};
 use super::open::{ALL, Wallet, end, pays_each_old_id_once, trade_past_a_checkpoint};
-use crate::support::{member, run};
+use crate::support::member;
 
 async fn upgrade(empty_disk: Option<usize>) -> Result<Upgraded> {
     let old = Upgraded::start_on(Files::unpack_pruned()?, "open").await?;
@@ -109,11 +110,5 @@ async fn a_stale_close_from_before_the_upgrade_loses() -> Result<()> {
 
 #[tokio::test]
 async fn a_pruned_data_folder_pays_the_pages_with_no_node() -> Result<()> {
-    let old = Upgraded::start_on(Files::unpack_pruned()?, "settled").await?;
-    let (at, ledger) = (old.files.root().to_owned(), old.net.plan().ledger_url());
-    let data = old.net.data_folder(member(BOLT));
-    let claim =
-        format!("claim --all --key bolt/fuel.key --data {} --ledger {ledger}", data.display());
-    tokio::task::spawn_blocking(move || run(&at, &claim)).await?;
-    old.wait_until_all_paid(old.facts().ledgers["settled"]["snapshot"].as_u64().unwrap()).await
+    claim_from_the_data_folder(Upgraded::start_on(Files::unpack_pruned()?, "settled").await?).await
 }
