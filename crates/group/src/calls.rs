@@ -3,7 +3,9 @@
 //! past its deadline, unless a leader has it and keeps answering others.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Answer, Flaw, Refusal, Transfer};
@@ -14,8 +16,10 @@ use crate::deadlines::Deadlines;
 use crate::outbox::Outbox;
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
-const FIRST_RETRY_US: u64 = 20_000;
-const LONGEST_RETRY_US: u64 = 2_000_000;
+const RETRY_GAPS: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(20))
+    .with_max_delay(Duration::from_secs(2))
+    .without_max_times();
 /// A leader that has answered this recently is working through this node's transfers.
 const WORKING_US: u64 = 1_500_000;
 /// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
@@ -61,7 +65,7 @@ pub(crate) struct Calls {
     /// Refused, though an earlier leader may have put them in a round.
     retries: Vec<Ticket>,
     retry_at_us: u64,
-    retry_gap_us: u64,
+    retry_gaps: ExponentialBackoff,
     /// Barriers that have passed: each with its snapshot, and when to give up on it.
     barriers: Vec<(Ticket, u64, u64)>,
     saved: u64,
@@ -84,7 +88,7 @@ impl Calls {
             unsent: Vec::new(),
             retries: Vec::new(),
             retry_at_us: 0,
-            retry_gap_us: FIRST_RETRY_US,
+            retry_gaps: RETRY_GAPS.build(),
             barriers: Vec::new(),
             saved: 0,
             transfer_deadlines: Deadlines::default(),
@@ -180,14 +184,13 @@ impl Calls {
         let route = self.choose_route(leader, out);
         if std::mem::replace(&mut self.route, route) != route {
             self.unsent = self.open.keys().copied().collect();
-            (self.retries, self.retry_gap_us) = (Vec::new(), FIRST_RETRY_US);
+            (self.retries, self.retry_gaps) = (Vec::new(), RETRY_GAPS.build());
             (self.answered_us, self.last_inherited) = (None, self.unsent.last().copied());
         }
         self.answer_overdue_transfers(out);
         if !self.retries.is_empty() && out.is_due(self.retry_at_us) {
             self.unsent.append(&mut self.retries);
             self.unsent.sort_unstable();
-            self.retry_gap_us = LONGEST_RETRY_US.min(2 * self.retry_gap_us);
         }
         let (route, mut runs) = (route?, Vec::new());
         for ticket in self.unsent.drain(..) {
@@ -267,7 +270,8 @@ impl Calls {
                 *told = without_leader(bytes);
             } else if may_be_saved {
                 if self.retries.is_empty() {
-                    self.retry_at_us = out.now_us() + self.retry_gap_us;
+                    let gap = self.retry_gaps.next().unwrap_or_default();
+                    self.retry_at_us = out.now_us() + gap.as_micros() as u64;
                     out.wake_by(self.retry_at_us);
                 }
                 self.retries.push(ticket);

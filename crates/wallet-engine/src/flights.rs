@@ -1,15 +1,19 @@
 //! Signed transfers, from their first sending until they are saved or the wallet sweeps again.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, Transfer, TransferId, encode};
 
 use crate::mark::returns_to;
 use crate::{Coin, IdHash, Mark};
 
-const FIRST_PAUSE_MS: u64 = 50;
-const LONGEST_PAUSE_MS: u64 = 2000;
+const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_secs(2))
+    .without_max_times();
 
 pub struct Signed {
     pub id: TransferId,
@@ -44,7 +48,7 @@ pub struct Flight {
     pub cancellation: Option<Signed>,
     /// The latest that was not final.
     pub answer: Option<Answer>,
-    pause_ms: u64,
+    pauses: ExponentialBackoff,
 }
 
 /// A transfer's tag is its flight's number, doubled, plus one for a cancellation.
@@ -79,9 +83,9 @@ impl Flights {
     /// Returns the flight's number.
     pub fn launch(&mut self, account: usize, first: Signed, pays: Option<Pays>) -> u64 {
         self.launched += 1;
-        let (number, pause_ms) = (self.launched, FIRST_PAUSE_MS);
+        let (number, pauses) = (self.launched, PAUSES.build());
         self.tags.insert(first.id, 2 * number);
-        let flight = Flight { account, pays, first, cancellation: None, answer: None, pause_ms };
+        let flight = Flight { account, pays, first, cancellation: None, answer: None, pauses };
         self.open.insert(number, flight);
         self.due.insert((0, number));
         number
@@ -125,8 +129,8 @@ impl Flights {
         let Some(flight) = self.open.get_mut(&(tag / 2)) else { return };
         flight.answer = Some(answer);
         if answer != Answer::Pending {
-            self.due.insert((now_ms + flight.pause_ms, tag / 2));
-            flight.pause_ms = LONGEST_PAUSE_MS.min(flight.pause_ms * 2);
+            let pause = flight.pauses.next().unwrap_or_default();
+            self.due.insert((now_ms + pause.as_millis() as u64, tag / 2));
         }
     }
 

@@ -12,7 +12,9 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use headwater_store::{Filled, Offer};
 
 use super::sources::{Asked, Candidates, Chooser, Source};
@@ -30,8 +32,13 @@ const LOOK_GAP_US: u64 = 1_000_000;
 /// twice as long as it took to take the last in.
 const OFFER_GAP_US: u64 = 4_000;
 const REPLY_TIMEOUT_US: u64 = 60_000_000;
-/// After nobody had anything. It doubles each time.
-const REST_US: Range<u64> = 200_000..60_000_000;
+const SHORTEST_REST_US: u64 = 200_000;
+const LONGEST_REST_US: u64 = 60_000_000;
+/// After nobody had anything.
+const RESTS: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_micros(SHORTEST_REST_US))
+    .with_max_delay(Duration::from_micros(LONGEST_REST_US))
+    .without_max_times();
 
 enum Stage {
     Waiting {
@@ -68,7 +75,7 @@ pub(crate) struct Filling {
     has_progressed: bool,
     job_began_us: u64,
     next_ask_us: u64,
-    rest_us: u64,
+    rests: ExponentialBackoff,
 }
 
 impl Filling {
@@ -86,7 +93,7 @@ impl Filling {
             has_progressed: false,
             job_began_us: 0,
             next_ask_us: 0,
-            rest_us: REST_US.start,
+            rests: RESTS.build(),
         }
     }
 
@@ -98,13 +105,13 @@ impl Filling {
     pub fn on_new_link(&mut self, source: Source) {
         self.chooser.forgive(source);
         self.lacks.remove(&source);
-        (self.next_ask_us, self.rest_us) = (0, REST_US.start);
+        (self.next_ask_us, self.rests) = (0, RESTS.build());
     }
 
     fn start_over(&mut self) {
         self.chooser.forgive_all();
         self.lacks.clear();
-        (self.next_ask_us, self.rest_us) = (0, REST_US.start);
+        (self.next_ask_us, self.rests) = (0, RESTS.build());
     }
 
     /// Don't call it while the member fetches rounds or a checkpoint, as the head comes first.
@@ -163,8 +170,7 @@ impl Filling {
     }
 
     fn back_off(&mut self, out: &Outbox) {
-        self.next_ask_us = out.now_us() + self.rest_us;
-        self.rest_us = REST_US.end.min(2 * self.rest_us);
+        self.next_ask_us = out.now_us() + self.rests.next().unwrap_or_default().as_micros() as u64;
     }
 
     fn ask(&mut self, wanted: Range<u64>, candidates: Candidates, out: &mut Outbox) {
@@ -263,12 +269,12 @@ impl Filling {
                 self.back_off(out);
             }
             Ok(Some(Taking::Done(Filled::Some))) => {
-                (self.has_progressed, self.rest_us) = (true, REST_US.start);
+                (self.has_progressed, self.rests) = (true, RESTS.build());
                 let gap_us = 2 * (out.now_us() - self.job_began_us);
-                self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, REST_US.start);
+                self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, SHORTEST_REST_US);
             }
             Ok(Some(Taking::Done(Filled::Later))) => {
-                self.next_ask_us = out.now_us() + REST_US.start
+                self.next_ask_us = out.now_us() + SHORTEST_REST_US
             }
             Ok(Some(Taking::Done(Filled::Nothing))) => self.note_lack(false),
             Ok(Some(Taking::Done(Filled::False(_)))) => {
@@ -278,7 +284,7 @@ impl Filling {
             }
             Err(error) => {
                 out.notify(Notice::CannotFillIn(error.to_string()));
-                self.next_ask_us = out.now_us() + REST_US.end;
+                self.next_ask_us = out.now_us() + LONGEST_REST_US;
             }
         }
         match (&self.wanted, &wanted) {
