@@ -18,3 +18,5 @@ The first draft dropped a node for the rest of the call once it had answered wit
 the followers briefly `not_ready`, the call then sat on the frozen node for 32 s. Now each round tries every node, the silent ones last.
 
 A raw WebSocket is not carried over: its caller holds the transfers, and opens another.
+
+The ledger's client had a policy of its own, and waited 30 s for a frozen URL. Both Rust clients now share `http/src/failover.rs`.

@@ -29,9 +29,36 @@ Writing the transitions down showed two holes that no seed had found. A checkpoi
 had settled would have reloaded the state under a settled member. And a peer could reset its allowance of fetches by
 making a new link. Both are closed.
 
+## The keeper and the voter
+
+Groups then made one type serve a lone node, a leader and a follower. `is_follower` was read in ten files, a follower's source posed as
+peer `me + 1`, and a group called 32 methods of its member. A change of role had to reset each part by hand, and missed some: a new
+leader kept the deadlines of owed proposals that it had worked out as a follower, with empty lanes.
+
+| Option, weighed by reading | Against |
+|---|---|
+| Two types, which hand the state over at a change of role | Jobs in flight, and the count of log records, outlive the role. Both types would need all events. |
+| A voter with lanes, votes, intake and links | A follower replays through the same uncertified rounds and certificates, and once the head has settled it answers clients from its own history. Those parts would exist twice. |
+| **A keeper with all parts that both need, and a role: voter or follower** | `votes/` and the empty `links` stay with the keeper, though only the voter signs, holds and links. |
+
+The voter is made anew for each term, and owns the lanes, the stalls, and every call that seals, signs or holds. The two macros that
+stood in for methods are gone. A group now changes its member through `tell`, `keep_up`, `lead` and `follow`, and reads one `Outlook`.
+Feeding a follower from its log moved into the member, which took seven of the methods with it. Many others only became variants of `GroupNews`.
+
+The simulator hashes every message with its time. For 300 lone seeds that hash was the same before and after the split. For groups it
+changed, since a new term now starts with no old stalls. Speed was not measured: the stages and their order are the same.
+
+## Asserting the rules
+
+Release builds asserted only bookkeeping. An assertion beside each rule would repeat the line above it, and be deleted with it. So
+`rules.rs` watches the effects, keeps its own account of what is on disk, and shares no code with the votes.
+
+That would have spoilt the mutants: a panic counts as caught, so they would no longer show that the simulator's audit sees the harm.
+The assertions are therefore silent under a mutant, except in the tests that require each to fire.
+
+One rule was left out on purpose. "No signature after a close" is false as seen from outside, since a greeting sends old signatures again.
+
 ## What is still not good
 
-`member.rs` grew to 780 lines, as every event and stage has a few there. It is now split by events, stages and changes of
-phase, but those files still share the whole member. Two macros stand in for
-methods, because a method would borrow the whole member. Several calls take five or six arguments. That is the price of
-seeing, at the call, all that a part can touch.
+The voter's methods take the whole keeper. `Archive` still means both the store's reader and a folder of saved history, *part* both a
+share of a round and a file of history, and *mark* both a watchtower's note and a wallet's. Those names are in file formats and the API.

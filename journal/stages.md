@@ -40,7 +40,3 @@ in place or not made no difference: p50 / p99 of 16.6 / 25.6 ms against 15.8 / 2
 - We expected the peak to follow at once. The next limit was fresh memory: see [following-the-peak.md](following-the-peak.md).
 - A round that is running must stay among the parts, or a greeting on a new link would leave it out.
 - The state can be one round past what the voter knows. Settling, replaying and a change of role each had to wait for that.
-
-## Left
-
-`Member` is still one type for a lone node, a leader and a follower. The keeper is not split from the voter.

@@ -5,6 +5,7 @@
 //! the member's state, so the order of events within a batch never matters.
 //!
 //! Each part keeps its state private, and may use only the parts of the groups above its own.
+//! The exceptions are `jobs`, which runs the intake's turns, and `config`, which reads a limit.
 
 mod config;
 mod incarnation;
