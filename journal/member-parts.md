@@ -32,7 +32,7 @@ making a new link. Both are closed.
 ## The keeper and the voter
 
 Groups then made one type serve a lone node, a leader and a follower. `is_follower` was read in ten files, a follower's source posed as
-peer `me + 1`, and a group called 32 methods of its member. A change of role had to reset each part by hand, and missed some: a new
+peer `me + 1`, and a group called 31 methods of its member beyond the four that any shell calls. A change of role had to reset each part by hand, and missed some: a new
 leader kept the deadlines of owed proposals that it had worked out as a follower, with empty lanes.
 
 | Option, weighed by reading | Against |
@@ -43,10 +43,10 @@ leader kept the deadlines of owed proposals that it had worked out as a follower
 
 The voter is made anew for each term, and owns the lanes, the stalls, and every call that seals, signs or holds. The two macros that
 stood in for methods are gone. A group now changes its member through `tell`, `keep_up`, `lead` and `follow`, and reads one `Outlook`.
-Feeding a follower from its log moved into the member, which took seven of the methods with it. Many others only became variants of `GroupNews`.
+Feeding a follower from its log moved into the member, which took five methods with it. Eight are left, though many of the others only became variants of `GroupNews`.
 
 The simulator hashes every message with its time. For 300 lone seeds that hash was the same before and after the split. For groups it
-changed, since a new term now starts with no old stalls. Speed was not measured: the stages and their order are the same.
+changed, as it should: a new term now starts with no old stalls. Speed was not measured: the stages and their order are the same.
 
 ## Asserting the rules
 
