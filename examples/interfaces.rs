@@ -84,19 +84,18 @@ async fn main() -> Result<()> {
             let client = net.client(MemberId { head: 0, member })?;
             load.spawn(keep_loading(client, chain, rate / args.members));
         }
-        println!("with {rate} transfers/s in the background: p50 ms, p99 ms, calls/s");
+        print!("p50/p99 beside {rate}/s:");
         use Call::*;
         for call in
             [SubmitWebSocket, SubmitHttpJson, Balance, Entries100, Lookup, LookupUnknown, Receipt]
         {
-            let start = Instant::now();
             let timed = callers.iter_mut().map(|chain| time(&net, call, chain, args.calls));
             let mut waits = try_join_all(timed).await?.concat();
             waits.sort();
             let at = |percent: usize| waits[waits.len() * percent / 100].as_secs_f64() * 1e3;
-            let per_s = waits.len() as f64 / start.elapsed().as_secs_f64();
-            println!("{:16} {:7.2} {:7.2} {per_s:7.0}", format!("{call:?}"), at(50), at(99));
+            print!(" {call:?} {:.1}/{:.1}", at(50), at(99));
         }
+        println!();
     }
     load.try_join_next().map_or(Ok(()), |ended| ended?)
 }

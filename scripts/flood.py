@@ -1,19 +1,29 @@
-"""Floods a trial's first member with junk from a token of its own, for `trial.py --flood`."""
+#!/usr/bin/env python3
+"""Runs the main job while new tokens flood its busiest member with junk, and prints each p99.
+
+scripts/flood.py target/release/headwater
+"""
 
 import hashlib
 import os
-import re
+import select
 import signal
 import socket
 import struct
+import sys
 import threading
 import time
+import tomllib
 from contextlib import suppress
 from pathlib import Path
+
+from trial import LEAD_S, RAMP_S, bench, workload
 
 # The number of inputs, and whether the signature is true. No input exists.
 KINDS = {"forged": (1, False), "wide-forged": (128, False), "missing": (1, True)}
 KINDS["wide-missing"] = (128, True)
+SPANS = ["calm", "forged", "missing", "calm", "wide-forged", "wide-missing", "calm"]
+SPAN_S = 4
 FRAME_BYTES = 900_000
 FRAME_TRANSFERS = 4096
 # With 1 as both the secret and the nonce, the key and R are the base point, and need no library.
@@ -44,35 +54,64 @@ def frame(kind: str) -> bytes:
     return struct.pack(">BBQI", 0x82, 0xFF, len(payload), 0) + payload
 
 
-def add_token(pid: int) -> tuple[int, str]:
-    """Returns the member's port, and the token."""
+def add_tokens(pid: int) -> tuple[tuple[str, int], dict[str, str]]:
+    """Returns the member's address, and a token for each kind."""
     config = Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[-2])
-    token, text = os.urandom(32).hex(), config.read_text()
-    config.with_name("flood.token").touch(0o600)
-    config.with_name("flood.token").write_text(token)
-    config.write_text(text + '\n[[api.tokens]]\nfile = "flood.token"\nscope = "pay"\n')
+    tokens, text = {kind: os.urandom(32).hex() for kind in KINDS}, config.read_text()
+    for kind, token in tokens.items():
+        config.with_name(f"{kind}.token").touch(0o600)
+        config.with_name(f"{kind}.token").write_text(token)
+        text += f'\n[[api.tokens]]\nfile = "{kind}.token"\nscope = "pay"\n'
+    config.write_text(text)
     os.kill(pid, signal.SIGHUP)
-    return int(re.findall(r'\[api\]\nlisten = ".*:(\d+)"', text)[0]), token
+    host, port = tomllib.loads(text)["api"]["listen"].split(":")
+    return (host, int(port)), tokens
 
 
-def flood(pid: int, kind: str, delay_s: float) -> None:
-    """Runs until the member stops."""
-    (port, token), frames = add_token(pid), [frame(kind) for _ in range(8)]
-    time.sleep(delay_s)
-    with socket.create_connection(("127.0.0.1", port)) as link, suppress(OSError):
+def flood(address: tuple[str, int], token: str, frames: bytes) -> None:
+    with socket.create_connection(address) as link:
         link.sendall(
             f"GET /v1/stream HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n"
             "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
             f"Sec-WebSocket-Key: {'A' * 22}==\r\n\r\n".encode()
         )
         assert b" 101 " in link.recv(4096), "the member did not take the token"
-        threading.Thread(target=read_answers, args=(link,), daemon=True).start()
-        while True:
-            link.sendall(b"".join(frames))
+        threading.Thread(target=send_for_ever, args=(link, frames), daemon=True).start()
+        answered, until = 0, time.monotonic() + SPAN_S
+        while (left_s := until - time.monotonic()) > 0:
+            if select.select([link], [], [], left_s)[0]:
+                answered += len(link.recv(1 << 16))
+        assert answered, "the member answered none of the junk"
+        # A reset, so that the member does not go on reading what its buffers hold.
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        link.shutdown(socket.SHUT_RDWR)
 
 
-def read_answers(link: socket.socket) -> None:
+def send_for_ever(link: socket.socket, frames: bytes) -> None:
     with suppress(OSError):
-        print("first answer to the junk:", link.recv(1 << 16)[:24].hex())
-        while link.recv(1 << 16):
-            pass
+        while True:
+            link.sendall(frames)
+
+
+def main() -> None:
+    frames = {kind: b"".join(frame(kind) for _ in range(8)) for kind in KINDS}
+
+    def disturb(_: Path, members: list[int]) -> None:
+        zero = time.monotonic() + LEAD_S + RAMP_S
+        address, tokens = add_tokens(min(members))
+        for at, kind in enumerate(SPANS):
+            if kind in KINDS:
+                # A little late, so that all of the flood's start falls in its own span.
+                time.sleep(max(0, zero + at * SPAN_S + 0.2 - time.monotonic()))
+                flood(address, tokens[kind], frames[kind])
+
+    with bench(sys.argv[1], workload([SPAN_S] * len(SPANS)), disturb) as (report, _):
+        phases, firsts = report["phases"][1:], report["seconds"][RAMP_S::SPAN_S]
+        print("p99 (first second)", end="")
+        for kind, phase, first in zip(SPANS, phases, firsts, strict=False):
+            print(f" {kind} {phase['p99_ms']:.1f} ({first['p99_ms']:.0f})", end="")
+        print()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/latency.png from docs/latency.csv, the `rates` row of scripts/speed-table."""
+"""Draws docs/latency.png from docs/latency.csv. `RUNS=1 scripts/speed-table latency` makes both."""
 
 import csv
 from pathlib import Path

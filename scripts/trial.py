@@ -10,36 +10,75 @@ import math
 import os
 import re
 import subprocess
+import sys
 import tempfile
-import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
-
-from flood import KINDS, flood
+from typing import Any
 
 WORKLOADS = Path(__file__).parent.parent / "workloads"
 LEAD_S = 2
 RAMP_S = 2
 STAGES = ["sealed", "executed", "signed", "certified", "held", "saved"]
+FORM = (
+    "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
+    "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
+    "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
+    "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f}\n{machine}"
+)
 
 
-def workload(args: argparse.Namespace) -> str:
-    """The file's heads and traffic, with a short ramp and one steady phase."""
-    text = (WORKLOADS / f"{args.workload}.toml").read_text()
+def workload(
+    spans_s: Sequence[int],
+    name: str = "busy-head",
+    rate: int = 20_000,
+    settings: Sequence[str] = (),
+    overload: bool = False,
+) -> str:
+    """The file's heads and traffic, with a short ramp and a steady phase for each span."""
+    text = (WORKLOADS / f"{name}.toml").read_text()
     start, *_, steady = text.split("[expect]")[0].split("[[phases]]")
     shapes = next(line for line in steady.splitlines() if line.startswith("shapes"))
-    end_s = RAMP_S + args.seconds
+    end_s = RAMP_S + sum(spans_s)
     text = start
-    for for_s, first_rate in [(RAMP_S, args.rate / 4), (args.seconds, args.rate)]:
-        text += f"[[phases]]\nfor_s = {for_s}\nrate = [{first_rate}, {args.rate}]\n{shapes}\n"
+    for for_s, first_rate in [(RAMP_S, rate / 4), *((span_s, rate) for span_s in spans_s)]:
+        text += f"[[phases]]\nfor_s = {for_s}\nrate = [{first_rate}, {rate}]\n{shapes}\n"
         text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
-    text += f'[expect]\nfinal = "open"\nsaved_until_s = {0 if args.overload else end_s}\n'
+    text += f'[expect]\nfinal = "open"\nsaved_until_s = {0 if overload else end_s}\n'
     text += "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
-    for setting in [f"duration_s={end_s + 1}", *args.set]:
-        name, value = setting.split("=")
-        text = re.sub(rf"(?m)^{name} = .*", f"{name} = {value}", text)
+    for setting in [f"duration_s={end_s + 1}", *settings]:
+        field, value = setting.split("=")
+        text = re.sub(rf"(?m)^{field} = .*", f"{field} = {value}", text)
     return text
+
+
+@contextmanager
+def bench(
+    binary: str, text: str, meanwhile: Callable[[Path, list[int]], None], *options: str
+) -> Iterator[tuple[dict[str, Any], Path]]:
+    """Gives the report and the run's folder.
+
+    `meanwhile` gets that folder and the members' process ids, `LEAD_S` before the traffic.
+    """
+    with tempfile.TemporaryDirectory() as name:
+        folder, result = Path(name), ""
+        (folder / "trial.toml").write_text(text)
+        command = [binary, "bench", f"{folder}/trial.toml", "--dir", f"{folder}/run", "--json"]
+        pipe, merged = subprocess.PIPE, subprocess.STDOUT
+        with subprocess.Popen([*command, *options], stdout=pipe, stderr=merged, text=True) as run:
+            for line in run.stdout or []:
+                result = result if '"phases"' in result else line
+                if "traffic is signed" in line:
+                    meanwhile(folder, members_of(run.pid))
+        if '"phases"' not in result:
+            sys.exit(result)
+        report = json.loads(result)
+        yield report, folder
+    if faults := report["violations"] + report["missed"]:
+        sys.exit("\n".join(f"FAILED: {fault[:150]}" for fault in faults[:2]))
 
 
 def members_of(driver: int) -> list[int]:
@@ -71,25 +110,24 @@ def counters(members: list[int]) -> dict[str, float]:
     return found
 
 
-def observe(members: list[int], seconds: float) -> str:
+def observe(members: list[int], seconds: float) -> dict[str, float]:
     """Cores in use, and the disk's work each second."""
     before = counters(members)
     time.sleep(seconds)
-    after = counters(members).items()
-    return " ".join(f"{name} {(value - before[name]) / seconds:.1f}" for name, value in after)
+    return {name: (value - before[name]) / seconds for name, value in counters(members).items()}
 
 
-def profile(folder: str, lines: int) -> str:
+def profile(folder: Path, lines: int) -> str:
     command = ["perf", "report", "-i", f"{folder}/perf", "--stdio", "-q", "--sort", "comm,sym"]
     rows = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()[:lines]
     short = (re.sub(r"\[.\] |[a-z_0-9]+::|%", "", row).split() for row in rows)
     return "\n".join(f"{row[0]} {row[1][:4]} {' '.join(row[2:])[:24]}" for row in short if row)
 
 
-def stages(folder: str, start_us: float) -> str:
+def stages(folder: Path, start_us: float) -> str:
     """From one stage at the slowest member to the next: p50/p99 in ms."""
     times: dict[int, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
-    for log in Path(folder).rglob("*.log"):
+    for log in folder.rglob("*.log"):
         for stage, number, at_us in re.findall(r"(\w+) round=(\d+) at_us=(\d+)", log.read_text()):
             if int(at_us) > start_us:
                 times[int(number)][stage].append(int(at_us))
@@ -102,21 +140,11 @@ def stages(folder: str, start_us: float) -> str:
     return text
 
 
-def summary(line: str, series: bool) -> str:
-    report = json.loads(line)
-    if "phases" not in report:
-        return line
-    form = (
-        "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
-        "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
-        "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
-        "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f} violations {broken}"
-    )
+def summary(report: dict[str, Any], machine: dict[str, float], form: str, series: bool) -> str:
     # An older release, run for comparison, reports fewer figures.
-    figures = defaultdict(lambda: math.nan, report, **report["phases"][-1])
-    figures["broken"] = len(report["violations"])
+    figures = defaultdict(lambda: math.nan, report | report["phases"][-1] | machine)
+    figures["machine"] = " ".join(f"{name} {value:.1f}" for name, value in machine.items())
     text = form.format_map(figures)
-    text += "".join(f"\n{violation[:150]}" for violation in report["violations"][:2])
     if series:
         text += "\np99 by second:"
         text += "".join(f" {second['p99_ms']:.0f}" for second in report["seconds"][RAMP_S:])
@@ -138,7 +166,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--series", action="store_true", help="show waits and memory over time")
     parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
     parser.add_argument("--perf", type=int, default=0, metavar="LINES", help="profile at the end")
-    parser.add_argument("--flood", choices=KINDS, help="send junk during the second half")
+    parser.add_argument("--form", default=FORM, help="what to print, with the report's fields")
     parser.add_argument("--print", action="store_true", help="print the workload, and run nothing")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     return parser.parse_intermixed_args()
@@ -146,37 +174,27 @@ def arguments() -> argparse.Namespace:
 
 def main() -> None:
     args = arguments()
+    text = workload([args.seconds], args.workload, args.rate, args.set, args.overload)
     if args.print:
-        print(workload(args))
+        print(text)
         return
     if args.stages:
         os.environ["HEADWATER_LOG"] = "debug"
-    with tempfile.TemporaryDirectory() as folder:
-        path = Path(folder, "trial.toml")
-        path.write_text(workload(args))
-        command = [args.binary, "bench", str(path), "--dir", f"{folder}/run", "--json"]
-        start_us, machine, result = 0.0, "", ""
-        pipe, merged = subprocess.PIPE, subprocess.STDOUT
-        with subprocess.Popen(command + args.options, stdout=pipe, stderr=merged, text=True) as run:
-            assert run.stdout
-            for line in run.stdout:
-                if '"phases"' not in result:
-                    result = line
-                if "traffic is signed" not in line:
-                    continue
-                members = members_of(run.pid)
-                if args.pin:
-                    pin(members)
-                if args.flood:
-                    junk = (min(members), args.flood, LEAD_S + RAMP_S + args.seconds / 2)
-                    threading.Thread(target=flood, args=junk, daemon=True).start()
-                time.sleep(LEAD_S + RAMP_S)
-                start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
-                machine = observe(members, args.seconds - 2)
-                if args.perf:
-                    record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
-                    subprocess.run(record, capture_output=True)
-        print(summary(result, args.series), machine, sep="\n")
+    start_us, machine = 0.0, {}
+
+    def watch(folder: Path, members: list[int]) -> None:
+        nonlocal start_us, machine
+        if args.pin:
+            pin(members)
+        time.sleep(LEAD_S + RAMP_S)
+        start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
+        machine = observe(members, args.seconds - 2)
+        if args.perf:
+            record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
+            subprocess.run(record, capture_output=True)
+
+    with bench(args.binary, text, watch, *args.options) as (report, folder):
+        print(summary(report, machine, args.form, args.series))
         if args.stages:
             print(stages(folder, start_us))
         if args.perf:
