@@ -12,7 +12,7 @@ No history can show these, so a command's journal lists each scope's ids, before
 |---|---|
 | A file for each id, as `--id` has | Two syncs a row, for up to 100,000 rows. |
 | Look into the other scopes' caches | They lack what was signed and not yet answered. They are read once, for what 0.5.0 paid. |
-| One list for each scope, written whole | Chosen. It is 32 bytes an id, as it stands twice, and a start reads the larger cache anyway. |
+| One list for each scope | Chosen. It is 32 bytes an id, as it stands twice, and is [split as it grows](a-commands-cost.md). |
 
 A claim is dropped once a sweep and a read show the id unpaid. Without that, the rest of a half-paid file could never be paid in the next head.
 

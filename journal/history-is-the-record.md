@@ -33,7 +33,7 @@ A cache with a current cursor and a missing row pays twice, so absence must be c
 |---|---|
 | Mend the one flaw in the store | It was the third found: a lost table and an unchecked manifest came before. |
 | A log of our own, indexed in memory | Memory would grow with the ids. |
-| A digest for each bucket, checked at first use | A start would be quick, but under load every bucket is used at once. It is the next step if starts get too slow. |
+| A digest for each bucket, checked at first use | A start would be quick, but under load every bucket is used at once. [Commands](a-commands-cost.md) use buckets. |
 
 So one row holds the sum of all rows' hashes, and a start reads them all. Pending orders cannot be read again from anywhere, so they
 have a file of their own in which each commit stands twice.
