@@ -30,7 +30,7 @@ pub use consensus::Position;
 pub use interface::{Config, Effect, Event, Message};
 pub use notice::Notice;
 pub use pair::{NodeId, Pair, Step};
-pub use pulse::{BEAT_US, Beat, Lead, Pulse};
+pub use pulse::{Beat, LOOK_US, Lead, Pulse};
 pub use replica::Replica;
 pub use roster::GROUP_SIZE;
 pub use start::{Floor, Standing, terms_of_entry};

@@ -235,7 +235,7 @@ impl Mates {
     pub fn report(&mut self, standing: Standing, health: Health, can_sync: bool, out: &mut Outbox) {
         let is_due = out.is_due(self.report_at_us);
         if is_due {
-            self.report_at_us = out.now_us() + HEALTH_US;
+            self.report_at_us = (out.now_us() + 1).next_multiple_of(HEALTH_US);
             out.wake_by(self.report_at_us);
         }
         for seat in Seat::BOTH {

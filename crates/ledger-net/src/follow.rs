@@ -162,7 +162,8 @@ impl Views {
         loop {
             let mut sighting = polls.next().await.expect("the queries' sender is alive");
             if let Some(file) = &mut self.lease_file {
-                file.pass(&mut sighting);
+                file.note(&mut sighting);
+                file.keep();
             }
             let was_broken = self.follower.is_finality_broken();
             let taken = self.follower.take(&sighting);

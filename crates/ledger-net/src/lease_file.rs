@@ -3,9 +3,11 @@
 //! A lease passes on only within one boot, where the boot clock still measures its age. So the
 //! file needs no sync, and without it the process only waits.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use headwater_follower::{Follower, Renewal, Sighting, Stamp};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 const FILE: &str = "lease";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -16,27 +18,33 @@ pub struct LeaseFile {
     inherited: Option<Renewal>,
     /// Sees what the process's own follower sees, and so has the same lease.
     follower: Follower,
+    unwritten: Option<Renewal>,
 }
 
 impl LeaseFile {
     pub fn open(folder: &Path, least: Stamp) -> Self {
         let (path, boot) = (folder.join(FILE), std::fs::read_to_string(BOOT_ID).ok());
         let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
-        Self { path, boot, inherited, follower: Follower::new(least) }
+        Self { path, boot, inherited, follower: Follower::new(least), unwritten: None }
     }
 
-    /// Adds the lease of the process before this one, and keeps any that `sighting` gives.
-    pub fn pass(&mut self, sighting: &mut Sighting) {
+    /// Adds the lease of the process before this one, and notes any that `sighting` gives.
+    pub fn note(&mut self, sighting: &mut Sighting) {
         sighting.inherited = self.inherited;
         let before = self.follower.renewal();
         let _ = self.follower.take(sighting);
         let renewal = self.follower.renewal().filter(|it| Some(*it) != before);
-        if let (Some(boot), Some(renewal)) = (self.boot.clone(), renewal) {
-            let path = self.path.clone();
-            tokio::task::spawn_blocking(move || {
-                std::fs::write(path, borsh::to_vec(&(boot, renewal))?)
-            });
-        }
+        self.unwritten = renewal.or(self.unwritten);
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.unwritten.is_some()
+    }
+
+    /// Writes the lease that was noted last, in the background.
+    pub fn keep(&mut self) -> Option<JoinHandle<io::Result<()>>> {
+        let (renewal, boot, path) = (self.unwritten.take()?, self.boot.clone()?, self.path.clone());
+        Some(spawn_blocking(move || std::fs::write(path, borsh::to_vec(&(boot, renewal))?)))
     }
 }
 

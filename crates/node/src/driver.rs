@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tracing::{debug, info, warn};
 
 use crate::clock::{self, Timer};
+use crate::group::Beats;
 use crate::link::{Link, Peers, Remote, describe, frame};
 use crate::storage::LogWriter;
 use crate::threads::Pools;
@@ -54,7 +55,7 @@ pub struct Outlets {
     pub queries: watch::Sender<Option<ViewQuery>>,
     pub offers: broadcast::Sender<Arc<Transfer>>,
     pub to_tower: watch::Sender<Arc<Contact>>,
-    pub lead: watch::Sender<Option<group::Lead>>,
+    pub beats: Option<Beats>,
 }
 
 pub struct Driver {

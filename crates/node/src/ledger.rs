@@ -2,14 +2,34 @@
 
 use headwater_head::Event;
 use headwater_ledger_net::{LeaseFile, Polls};
+use tokio::sync::watch;
 
 use crate::driver::Inputs;
 
-pub async fn follow(mut polls: Polls, mut lease_file: LeaseFile, inputs: Inputs) {
-    while let Some(mut sighting) = polls.next().await {
-        lease_file.pass(&mut sighting);
-        if inputs.send(Event::Ledger(Box::new(sighting)).into()).await.is_err() {
-            return;
+/// Ends with the driver. Given `saved`, it keeps a lease only once a snapshot is saved, or at the
+/// end. So an idle group writes nothing, and a node that is killed then has mates with leases.
+pub async fn follow(
+    mut polls: Polls,
+    mut lease_file: LeaseFile,
+    mut saved: Option<watch::Receiver<u64>>,
+    inputs: Inputs,
+) {
+    loop {
+        let is_worth_keeping = async {
+            if let Some(saved) = &mut saved {
+                let _ = saved.changed().await;
+            }
+        };
+        tokio::select! {
+            Some(mut sighting) = polls.next() => {
+                lease_file.note(&mut sighting);
+                let _ = inputs.send(Event::Ledger(Box::new(sighting)).into()).await;
+            }
+            () = is_worth_keeping, if lease_file.is_behind() => drop(lease_file.keep()),
+            () = inputs.closed() => break,
         }
+    }
+    if let Some(writing) = lease_file.keep() {
+        let _ = writing.await;
     }
 }

@@ -116,7 +116,7 @@ async fn start(
         tuning: Tuning::default(),
     };
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
-    let lead = watch::Sender::new(None);
+    let mut beats = None;
     let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
@@ -125,7 +125,7 @@ async fn start(
         Some((group, listener)) => {
             let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
             peers.report_knocks(inputs.clone());
-            let beats = Beats::start(lead.subscribe())?;
+            let beats = beats.insert(Beats::start()?).clone();
             let links = link_to_mates(identity, listener, beats, nodes, inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
@@ -148,11 +148,13 @@ async fn start(
         queries: watch::Sender::new(None),
         offers: start_offering(&ledger),
         to_tower: watch::Sender::default(),
-        lead,
+        beats,
     };
     let queries = outlets.queries.subscribe();
     let lease_file = LeaseFile::open(&config.data, least);
-    tokio::spawn(ledger::follow(Polls::start(&ledger, &queries), lease_file, inputs.clone()));
+    let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
+    let saves = links_in_group.is_some().then_some(saves);
+    let following = tokio::spawn(ledger::follow(polls, lease_file, saves, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }
@@ -189,7 +191,8 @@ async fn start(
         drop(stop_kit);
         let parts = timeout(STOP_STEP_PATIENCE, async { tokio::join!(api, kit) });
         driver.run_while(parts).await?;
-        let _ = timeout(STOP_STEP_PATIENCE, driver.finish()).await;
+        let _ =
+            timeout(STOP_STEP_PATIENCE, async { tokio::join!(driver.finish(), following) }).await;
         info!("stopped");
         Ok(())
     })

@@ -154,3 +154,22 @@ async fn a_group_that_was_rebuilt_from_nothing_outranks_what_peers_remember() {
     assert!(group_of(&status).term > term);
     assert_eq!(net.balance(GROUP).await.unwrap(), DEPOSIT + 14);
 }
+
+#[tokio::test]
+async fn an_idle_machine_writes_its_lease_only_when_it_stops() {
+    let net = &Net::funded(group_spec()).await;
+    let at = others(leader_among(net, &MACHINES).await)[0];
+    let lease = || std::fs::read(net.machine_data_folder(GROUP.machine(at)).join("lease")).ok();
+    let height = |status: &Status| status.ledger.as_ref().map_or(0, |ledger| ledger.height);
+    // The last rounds of the funding may still be on their way.
+    let idle = || async {
+        let (before, from) = (lease(), height(&client(net, at).status().await?.member));
+        wait_for_machine(net, at, |status| height(status) > from + 5).await;
+        ensure!(lease() == before, "it writes for each block");
+        Ok(before)
+    };
+    let kept = wait_for(None, idle).await.unwrap();
+    assert!(kept.is_some(), "it kept one while the head was saving");
+    machine(net, at).stop().await.unwrap();
+    assert!(lease().is_some_and(|last| Some(last) != kept));
+}

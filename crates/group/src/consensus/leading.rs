@@ -5,7 +5,7 @@ use raft::{ReadState, StateRole};
 
 use super::streams::Stream;
 use super::{Consensus, Position, Progress, RaftMessage, Seat};
-use crate::pulse::BEAT_US;
+use crate::pulse::LOOK_US;
 
 /// A follower that has not taken over by then is given up on.
 const HAND_OVER_US: u64 = 500_000;
@@ -134,7 +134,7 @@ impl Consensus {
         let term = (self.raft.state == StateRole::Leader).then(|| self.term());
         if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
             self.timers.on_leader_heard(now_us);
-            self.timers.on_leader_gone(now_us + BEAT_US);
+            self.timers.on_leader_gone(now_us + LOOK_US);
         }
         if let Some(term) = term.filter(|_| self.leading.is_none()) {
             self.floor = None;
@@ -212,12 +212,14 @@ impl Consensus {
             self.raft.read_index(context(leading));
         }
         // A ping is how a node that has not joined finds its leader.
-        let gap_us = if leading.streams.iter().all(Option::is_some) { PING_US } else { BEAT_US };
-        if leading.pinged_us.is_none_or(|at_us| at_us + gap_us <= now_us) {
+        let gap_us = if leading.streams.iter().all(Option::is_some) { PING_US } else { LOOK_US };
+        // Aligned, so that an idle leader wakes once for its pings and its reports.
+        let next_us = |at_us: u64| (at_us + 1).next_multiple_of(gap_us);
+        if leading.pinged_us.is_none_or(|at_us| next_us(at_us) <= now_us) {
             leading.pinged_us = Some(now_us);
             self.raft.ping();
         }
-        let times = [leading.pinged_us.map(|at_us| at_us + gap_us), leading.hand_over_until_us];
+        let times = [leading.pinged_us.map(next_us), leading.hand_over_until_us];
         self.wake_at_us =
             times.into_iter().flatten().fold(self.wake_at_us.min(gives_up_at_us), u64::min);
         let is_overrun =

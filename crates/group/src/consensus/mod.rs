@@ -166,7 +166,7 @@ impl Consensus {
 
     fn is_leader_beating(&self) -> bool {
         let beat = self.leader().and_then(|seat| self.beats[seat.0]);
-        beat == Some(Beat::Leads { term: self.term() })
+        matches!(beat, Some(Beat::Leads { term, .. }) if term == self.term())
     }
 
     fn is_echoed(&self) -> bool {

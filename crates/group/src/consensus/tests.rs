@@ -3,7 +3,7 @@
 use headwater_mutants::with_mutant;
 
 use super::*;
-use crate::pulse::BEAT_US;
+use crate::pulse::LOOK_US;
 use crate::start::{Standing, terms_of_entry};
 
 const OTHER: Seat = Seat(0);
@@ -68,7 +68,7 @@ fn a_confirmation_needs_an_answer_to_a_question_that_was_asked_after_it() {
     pass(&mut follower, &mut leader, START_US);
     pass(&mut leader, &mut fresh(), START_US);
     assert!((first..second).contains(&leader.confirmed()));
-    talk(&mut leader, &mut follower, START_US + BEAT_US);
+    talk(&mut leader, &mut follower, START_US + LOOK_US);
     assert_eq!(leader.confirmed(), second);
 }
 
@@ -97,7 +97,7 @@ fn beats_postpone_an_election_only_in_the_leaders_own_term() {
     for (earlier_by, stands) in [(0, false), (1, true)] {
         let (leader, mut follower) = leader_and_follower();
         let term = leader.term() - earlier_by;
-        follower.set_beats([Some(Beat::Leads { term }), None], START_US);
+        follower.set_beats([Some(Beat::Leads { term, gap_us: LOOK_US }), None], START_US);
         follower.poll(START_US);
         let at_us = follower.wake_at_us().min(100 * START_US);
         assert_eq!(!follower.poll(at_us).messages.is_empty(), stands);

@@ -1,10 +1,11 @@
 //! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
 
-use crate::pulse::BEAT_US;
+use crate::pulse::LOOK_US;
 
 /// A follower that has heard its leader this recently helps nobody to replace it.
 const LOYALTY_US: u64 = 150_000;
-const SILENCE_US: u64 = 200_000;
+/// A little longer, so that the other follower's loyalty has ended too.
+const SILENCE_US: u64 = 160_000;
 /// Nodes stand one after another, so that votes are seldom split.
 const TURN_US: u64 = 10_000;
 /// A node that could not lead well lets the others try first.
@@ -28,7 +29,7 @@ pub(super) struct Timers {
 
 impl Timers {
     pub fn new(rank: u64, now_us: u64) -> Self {
-        let stand_from_us = now_us + 2 * BEAT_US;
+        let stand_from_us = now_us + 2 * LOOK_US;
         Self { rank, is_reluctant: false, loyal_until_us: 0, stand_from_us, tries: 0, elections: 0 }
     }
 
@@ -42,9 +43,9 @@ impl Timers {
         (self.tries, self.elections) = (0, 0);
     }
 
-    /// Its leader's beats have been missing for as long as loyalty lasts.
+    /// Its leader's beat is as late as loyalty lasts.
     pub fn on_beats_stopped(&mut self, now_us: u64) {
-        self.stand_from_us = self.stand_from_us.max(now_us + SILENCE_US - LOYALTY_US);
+        self.stand_from_us = self.stand_from_us.max(now_us);
     }
 
     pub fn on_leader_gone(&mut self, now_us: u64) {
@@ -68,8 +69,8 @@ impl Timers {
     pub fn on_woken(&mut self, planned_us: u64, now_us: u64) -> bool {
         let has_overslept = now_us > planned_us.saturating_add(OVERSLEPT_US);
         if has_overslept && self.loyal_until_us > 0 {
-            self.loyal_until_us = self.loyal_until_us.max(now_us + BEAT_US);
-            self.stand_from_us = self.stand_from_us.max(now_us + 2 * BEAT_US);
+            self.loyal_until_us = self.loyal_until_us.max(now_us + LOOK_US);
+            self.stand_from_us = self.stand_from_us.max(now_us + 2 * LOOK_US);
         }
         has_overslept
     }

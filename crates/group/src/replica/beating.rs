@@ -6,7 +6,7 @@ use headwater_mutants::mutant;
 use super::Replica;
 use crate::Effect;
 use crate::consensus::Seat;
-use crate::pulse::{Beat, Lead};
+use crate::pulse::{BUSY_GAP_US, Beat, IDLE_GAP_US, Lead};
 
 const RENEWAL_US: u64 = STUCK_US / 8;
 
@@ -15,6 +15,8 @@ pub(super) struct Beating {
     /// By seat, with the link that it belongs to.
     heard: [Option<(LinkId, Beat)>; 2],
     lead: Option<Lead>,
+    /// The records that had been logged when that was given.
+    appended: u64,
 }
 
 impl Replica {
@@ -50,7 +52,9 @@ impl Replica {
         if given.map(|lead| lead.term) != term
             || given.is_some_and(|lead| lead.until_us + RENEWAL_US <= until_us)
         {
-            self.beating.lead = term.map(|term| Lead { term, until_us });
+            let before = std::mem::replace(&mut self.beating.appended, self.out.appended());
+            let gap_us = if before < self.out.appended() { BUSY_GAP_US } else { IDLE_GAP_US };
+            self.beating.lead = term.map(|term| Lead { term, gap_us, until_us });
             self.out.push(Effect::Beat(self.beating.lead));
         }
     }

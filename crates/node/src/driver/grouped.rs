@@ -29,7 +29,9 @@ impl Driver {
                 peers.stop();
                 self.links.retain(|_, link| link.remote.peer().is_none());
             }
-            group::Effect::Beat(lead) => _ = self.outlets.lead.send_replace(lead),
+            group::Effect::Beat(lead) => {
+                self.outlets.beats.iter_mut().for_each(|it| it.set_lead(lead))
+            }
             group::Effect::Probe { peer, incarnation } => peers.probe(peer, incarnation, inputs),
             group::Effect::Notice(it) if it.is_serious() => tracing::warn!("{}", escaped(&it)),
             group::Effect::Notice(notice) => tracing::info!("{}", escaped(&notice)),

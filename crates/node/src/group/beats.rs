@@ -1,17 +1,21 @@
 //! The heartbeats' thread. It shares no queue, socket or runtime with the rest of the node.
 //!
-//! It wakes only for its ticks, and then reads and writes without waiting.
+//! A leader's wakes to beat, and a follower's when a beat arrives or is late.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::iter::once;
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use headwater_format::{decode, encode};
-use headwater_group::{BEAT_US, Beat, Event, Lead, Pulse};
+use headwater_group::{Beat, Event, Lead, Pulse};
 use headwater_head::LinkId;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustls::Connection;
 use tokio::sync::watch;
 
@@ -19,9 +23,18 @@ use crate::clock;
 use crate::driver::{Input, Inputs};
 use crate::link::Stream;
 
-/// The thread ends when this is dropped.
 #[derive(Clone)]
-pub struct Beats(mpsc::Sender<Line>);
+pub struct Beats {
+    orders: mpsc::Sender<Order>,
+    /// Wakes the thread.
+    bell: Arc<OwnedFd>,
+    term: Option<u64>,
+}
+
+enum Order {
+    Serve(Box<Line>),
+    Lead(Option<Lead>),
+}
 
 /// The heartbeats' link to one node. A beat goes as its length in one byte, and its encoding.
 struct Line {
@@ -33,38 +46,76 @@ struct Line {
 }
 
 impl Beats {
-    pub fn start(lead: watch::Receiver<Option<Lead>>) -> io::Result<Self> {
-        let (sender, new_lines) = mpsc::channel();
-        let run = move || {
-            let mut lines: Vec<Line> = Vec::new();
-            loop {
-                match new_lines.try_recv() {
-                    Ok(line) => lines.push(line),
-                    Err(TryRecvError::Empty) => {
-                        let (lead, now_us) = (*lead.borrow(), clock::mono_us());
-                        lines.retain_mut(|it| {
-                            !it.heard.is_closed() && it.tick(lead, now_us).is_ok()
-                        });
-                        thread::sleep(Duration::from_micros(BEAT_US));
-                    }
-                    Err(TryRecvError::Disconnected) => return,
-                }
-            }
-        };
-        thread::Builder::new().name("heartbeats".to_owned()).spawn(run)?;
-        Ok(Self(sender))
+    pub fn start() -> io::Result<Self> {
+        let (orders, taken) = mpsc::channel();
+        let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let own_bell = bell.clone();
+        thread::Builder::new()
+            .name("heartbeats".to_owned())
+            .spawn(move || beat(&taken, &own_bell))?;
+        Ok(Self { orders, bell, term: None })
+    }
+
+    /// A renewal can wait for the next beat.
+    pub fn set_lead(&mut self, lead: Option<Lead>) {
+        let _ = self.orders.send(Order::Lead(lead));
+        let term = lead.map(|lead| lead.term);
+        if std::mem::replace(&mut self.term, term) != term {
+            self.ring();
+        }
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
     }
 
     /// Beats on `stream`, and reports what it hears as that of `link`. Ends only when the stream
     /// fails, and closes it when dropped.
     pub async fn run(self, stream: Stream, link: LinkId, inputs: Inputs) -> Result<()> {
         let (heard, mut changes) = watch::channel(None);
-        let _ = self.0.send(Line::new(stream, heard)?);
+        let _ = self.orders.send(Order::Serve(Box::new(Line::new(stream, heard)?)));
+        self.ring();
         while changes.changed().await.is_ok() {
             let room = inputs.reserve().await?;
             room.send(Input::Group(Event::Pulse { link, beat: *changes.borrow_and_update() }));
         }
         Err(anyhow!("the link for its heartbeats has closed"))
+    }
+}
+
+/// The thread then closes the line that this one ran, or ends if it was the last.
+impl Drop for Beats {
+    fn drop(&mut self) {
+        self.orders = mpsc::channel().0;
+        self.ring();
+    }
+}
+
+fn beat(orders: &mpsc::Receiver<Order>, bell: &OwnedFd) {
+    let (mut lines, mut lead) = (Vec::new(), None);
+    loop {
+        match orders.try_recv() {
+            Ok(Order::Serve(line)) => lines.push(*line),
+            Ok(Order::Lead(newer)) => lead = newer,
+            Err(TryRecvError::Empty) => {
+                let now_us = clock::mono_us();
+                lines.retain_mut(|it| !it.heard.is_closed() && it.step(lead, now_us).is_ok());
+                wait(bell, &lines, lead.is_none());
+            }
+            Err(TryRecvError::Disconnected) => return,
+        }
+    }
+}
+
+fn wait(bell: &OwnedFd, lines: &[Line], listens: bool) {
+    let sockets = lines.iter().filter(|_| listens).map(|it| PollFd::new(&it.socket, PollFlags::IN));
+    let mut watched: Vec<_> = once(PollFd::new(bell, PollFlags::IN)).chain(sockets).collect();
+    let wake_at_us = lines.iter().filter_map(|it| it.pulse.wake_at_us()).min();
+    let sleep = wake_at_us.map(|it| Duration::from_micros(it.saturating_sub(clock::mono_us())));
+    // A wait that a signal cuts short only brings a step too many.
+    let _ = poll(&mut watched, sleep.and_then(|it| it.try_into().ok()).as_ref());
+    if !watched[0].revents().is_empty() {
+        let _ = rustix::io::read(bell, &mut [0; 8]);
     }
 }
 
@@ -88,10 +139,10 @@ impl Line {
         Ok(Self { socket, tls, unread: Vec::new(), pulse: Pulse::default(), heard })
     }
 
-    fn tick(&mut self, lead: Option<Lead>, now_us: u64) -> Result<()> {
+    fn step(&mut self, lead: Option<Lead>, now_us: u64) -> Result<()> {
         let arrived = self.read()?;
         // While the socket is full, one beat waits and no more are added.
-        if let Some(beat) = self.pulse.tick(arrived, lead, now_us)
+        if let Some(beat) = self.pulse.step(arrived, lead, now_us)
             && !self.tls.wants_write()
         {
             let bytes = encode(&beat);

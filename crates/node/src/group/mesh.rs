@@ -57,6 +57,7 @@ impl Parties for Mates {
     const NOUN: &str = "node";
     /// A node that is back cannot start before it is dialled.
     const LONGEST_REDIAL: Duration = Duration::from_millis(250);
+    const FIRST_REDIAL: Duration = Duration::ZERO;
     const GONE_REDIAL: Option<Duration> = None;
     const QUIET_FAILURES: u32 = 10;
 

@@ -61,6 +61,8 @@ impl Parties for OtherMembers {
 
     const NOUN: &str = "peer";
     const LONGEST_REDIAL: Duration = Duration::from_secs(1);
+    /// A group's next leader dials by itself, and two dials that cross can undo each other.
+    const FIRST_REDIAL: Duration = Duration::from_millis(300);
     /// A peer that restarts dials by itself, so only the end of a long partition is noticed later.
     const GONE_REDIAL: Option<Duration> = Some(Duration::from_secs(6));
     const QUIET_FAILURES: u32 = 3;

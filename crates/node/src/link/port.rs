@@ -45,6 +45,8 @@ pub trait Parties: Send + Sync + 'static {
     /// What the log calls one of them.
     const NOUN: &str;
     const LONGEST_REDIAL: Duration;
+    /// The wait after a failed dial is at least half of this.
+    const FIRST_REDIAL: Duration;
     /// The wait after very many failures, if it is longer.
     const GONE_REDIAL: Option<Duration>;
     /// Processes start at different times, so the first failures are not worth a warning.
@@ -312,6 +314,7 @@ impl<P: Parties> Links<P> {
                 continue;
             }
             failures = failures.saturating_add(1);
+            let shortest = if was_linked { Duration::ZERO } else { jittered(P::FIRST_REDIAL) };
             if let Some(why) = failure.map(|error| describe(&error))
                 && failures > P::QUIET_FAILURES
                 && why != logged
@@ -321,7 +324,7 @@ impl<P: Parties> Links<P> {
             }
             match P::GONE_REDIAL.filter(|_| failures > FAILURES_UNTIL_GONE) {
                 Some(wait) => sleep(jittered(wait)).await,
-                None => backoff.wait().await,
+                None => sleep(backoff.next_wait().max(shortest)).await,
             }
         }
     }

@@ -1,5 +1,6 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION, encode};
@@ -105,6 +106,20 @@ async fn a_mesh_finds_the_live_address_of_a_peer_and_can_start_again() {
     }
 }
 
+#[tokio::test]
+async fn a_node_that_has_hung_up_is_left_time_to_win_its_election_and_dial() {
+    let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (follower, (inputs, _queue)) = (bind().await, mpsc::channel(4));
+    let listed = Addresses::from([(1, vec![follower.local_addr().unwrap().to_string()])]);
+    let mesh = Mesh::new(bind().await, watch::channel(listed).1);
+    let _tasks = mesh.start(identity(0, 0, 0), inputs);
+
+    let (first, since) = (follower.accept().await.unwrap(), Instant::now());
+    drop(first);
+    follower.accept().await.unwrap();
+    assert!(since.elapsed() >= Duration::from_millis(150));
+}
+
 /// Callers that connect and then say nothing, from more addresses than there is room for. Each is
 /// greeted at once, or this waits for the handshakes' time limit.
 async fn crowd(port: SocketAddr) -> Vec<TcpStream> {
@@ -152,7 +167,8 @@ async fn group_port() -> (SocketAddr, mpsc::Receiver<Input>, JoinSet<()>) {
     let port = listener.local_addr().unwrap();
     let nodes = ["a", "b"].map(|name| (name.to_owned(), port.to_string())).into();
     let (inputs, queue) = mpsc::channel(4);
-    let beats = Beats::start(watch::channel(Some(Lead { term: 7, until_us: u64::MAX })).1).unwrap();
+    let mut beats = Beats::start().unwrap();
+    beats.set_lead(Some(Lead { term: 7, gap_us: 20_000, until_us: u64::MAX }));
     (port, queue, link_to_mates(mate("b"), listener, beats, watch::channel(nodes).1, inputs))
 }
 
@@ -178,12 +194,12 @@ async fn heartbeats_have_their_own_connection_which_fails_together_with_the_link
     for failing in 0..2 {
         let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
         let _link = queue.recv().await;
-        let beat = encode(&Beat::Leads { term: 7 });
+        let beat = encode(&Beat::Leads { term: 7, gap_us: 20_000 });
         let mut read = vec![0; 1 + beat.len()];
         streams[1].read_exact(&mut read).await.unwrap();
         assert_eq!(read[1..], beat);
         streams[1].write_all(&read).await.unwrap();
-        for heard in [Some(Beat::Leads { term: 7 }), None] {
+        for heard in [Some(Beat::Leads { term: 7, gap_us: 20_000 }), None] {
             let input = queue.recv().await;
             assert!(
                 matches!(input, Some(Input::Group(Event::Pulse { beat, .. })) if beat == heard)

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use headwater_group::{BEAT_US, Core, Event};
+use headwater_group::{Core, Event, LOOK_US};
 use headwater_head::{JobKind, NodeRole, Request, Status};
 
 use super::name_of;
@@ -63,7 +63,7 @@ impl World {
             Task::Run(job)
                 if job.kind() == JobKind::Execute && has(GroupFault::StuckExecution { node }) =>
             {
-                self.schedule(node, BEAT_US, task);
+                self.schedule(node, LOOK_US, task);
             }
             _ => return Some(task),
         }

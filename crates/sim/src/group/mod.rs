@@ -94,9 +94,7 @@ impl World {
             }
             Effect::Speak(incarnation) => self.set_voice(node, Some(incarnation)),
             Effect::FallSilent => self.set_voice(node, None),
-            Effect::Beat(lead) => {
-                self.nodes[node].process.iter_mut().for_each(|process| process.beats.lead = lead);
-            }
+            Effect::Beat(lead) => self.set_lead(node, lead),
             Effect::Probe { peer, .. } => self.probe(node, peer),
             Effect::Notice(notice) => {
                 trace!(self, "node {node}: says: {notice}");
