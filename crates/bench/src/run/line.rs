@@ -1,6 +1,8 @@
 //! One client connection to a member: it sends on time whether or not answers come.
 
 use std::convert::Infallible;
+use std::future::pending;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,6 +11,7 @@ use anyhow::Result;
 use futures_util::future::select_all;
 use headwater_client::api::{NodeRole, ServerFrame};
 use headwater_client::{Client, Error, StreamReceiver, StreamSender};
+use headwater_format::Answer;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -23,9 +26,14 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a group's node may leave transfers unanswered before the others are asked who leads.
 const SILENCE: Duration = Duration::from_millis(50);
+/// A silent leader is replaced after about this long, so they are then asked more often.
+const ELECTION: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(350);
+const ELECTION_LOOK: Duration = Duration::from_millis(10);
 /// They are also asked after this many looks that found answers, to notice a hand-over.
 const LOOKS_BETWEEN_ASKING: u32 = 20;
 const ASK_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a node that is left for the leader may go on answering what it has passed on.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
 pub struct Line {
     pub board: Arc<Board>,
@@ -109,22 +117,31 @@ impl Line {
 
     async fn stay_connected(&self, desk: &Desk) -> Result<Infallible, Error> {
         // The term is the one in which this node was seen to lead.
-        let (mut node, mut term, mut opened) = (0, 0, None);
+        let (mut node, mut term, mut stream, mut left) = (0, 0, None::<Stream>, None::<Stream>);
         loop {
-            let stream = opened.take();
+            let hear_out = async {
+                if let Some((_, receiver)) = &mut left {
+                    // Any other answer would be about a copy that has been sent again.
+                    let is_saved = |answer: &Answer| matches!(answer, Answer::Saved { .. });
+                    let _ = timeout(LAST_ANSWERS, self.read(desk, receiver, is_saved)).await;
+                }
+                left = None;
+                pending().await
+            };
             tokio::select! {
                 biased;
-                Err(error) = self.talk(desk, node, stream) => {
+                () = hear_out => {}
+                Err(error) = self.talk(desk, node, &mut stream) => {
                     if matches!(error, Error::Setup(_)) {
                         return Err(error);
                     }
-                    (node, term) = ((node + 1) % self.nodes.len(), 0);
-                    if node == 0 {
+                    (node, stream) = ((node + 1) % self.nodes.len(), None);
+                    if std::mem::take(&mut term) == 0 && node == 0 {
                         sleep(RECONNECT_DELAY).await;
                     }
                 }
-                (leader, newer, stream) = self.find_newer_leader(desk, node, term), if self.nodes.len() > 1 => {
-                    (node, term, opened) = (leader, newer, Some(stream));
+                (leader, newer, opened) = self.find_newer_leader(desk, node, term), if self.nodes.len() > 1 => {
+                    (node, term, left) = (leader, newer, stream.replace(opened));
                 }
             }
         }
@@ -134,19 +151,20 @@ impl Line {
         &self,
         desk: &Desk,
         node: usize,
-        opened: Option<Stream>,
+        stream: &mut Option<Stream>,
     ) -> Result<Infallible, Error> {
-        let (sender, receiver) = match opened {
+        let (sender, receiver) = match stream {
             Some(stream) => stream,
-            None => timeout(CONNECT_PATIENCE, self.nodes[node].stream())
-                .await
-                .map_err(|_| Error::StreamBroken("it did not open".into()))??,
+            None => {
+                let opened = timeout(CONNECT_PATIENCE, self.nodes[node].stream()).await;
+                stream.insert(opened.map_err(|_| Error::StreamBroken("it did not open".into()))??)
+            }
         };
         desk.outbox.lock().reconnected();
         // Answers first: a long queue to write would leave them unread.
         tokio::select! {
             biased;
-            broken = self.read(desk, receiver) => broken,
+            broken = self.read(desk, receiver, |_| true) => broken,
             broken = self.write(desk, sender) => broken,
         }
     }
@@ -168,7 +186,7 @@ impl Line {
         let others = (0..self.nodes.len()).filter(|&other| other != node);
         let watches = select_all(others.map(|other| Box::pin(watch(other, &is_due))));
         let look = async {
-            let mut busy_looks = 0;
+            let (mut busy_looks, mut silent) = (0, Duration::ZERO);
             loop {
                 let (has_heard, is_owed) =
                     (desk.has_heard.swap(false, Relaxed), desk.outbox.lock().has_open());
@@ -176,7 +194,11 @@ impl Line {
                     is_due.notify_waiters();
                 }
                 busy_looks += u32::from(has_heard);
-                sleep(SILENCE).await;
+                silent *= u32::from(!has_heard && is_owed);
+                let gap =
+                    if ELECTION.contains(&(silent + SILENCE)) { ELECTION_LOOK } else { SILENCE };
+                silent += gap;
+                sleep(gap).await;
             }
         };
         tokio::select! {
@@ -186,7 +208,7 @@ impl Line {
         }
     }
 
-    async fn write(&self, desk: &Desk, mut sender: StreamSender) -> Result<Infallible, Error> {
+    async fn write(&self, desk: &Desk, sender: &mut StreamSender) -> Result<Infallible, Error> {
         loop {
             let steps = desk.outbox.lock().take_batch(self.clock.now_us());
             if steps.is_empty() {
@@ -199,9 +221,15 @@ impl Line {
         }
     }
 
-    async fn read(&self, desk: &Desk, mut receiver: StreamReceiver) -> Result<Infallible, Error> {
+    async fn read(
+        &self,
+        desk: &Desk,
+        receiver: &mut StreamReceiver,
+        counts: fn(&Answer) -> bool,
+    ) -> Result<Infallible, Error> {
         loop {
-            let ServerFrame::Answers(answers) = receiver.next().await? else { continue };
+            let ServerFrame::Answers(mut answers) = receiver.next().await? else { continue };
+            answers.retain(|(_, answer)| counts(answer));
             desk.has_heard.store(true, Relaxed);
             let advice_us = || receiver.retry_after().map(|wait| wait.as_micros() as u64);
             let mut outbox = desk.outbox.lock();

@@ -2,7 +2,7 @@
 
 use futures_util::{SinkExt, StreamExt};
 use headwater_client::api::ClientFrame;
-use headwater_format::{Answer, SecretKey, encode};
+use headwater_format::{SecretKey, encode};
 use tokio::net::TcpListener;
 use tokio_tungstenite::tungstenite::Message;
 
