@@ -824,7 +824,7 @@ components:
         member: { $ref: "#/components/schemas/Count" }
         what:
           type: string
-          enum: [greeting, seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal]
+          enum: [greeting, seal, one_seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal]
     Status:
       type: object
       required:
@@ -924,7 +924,7 @@ components:
         fuel: { $ref: "#/components/schemas/Amount" }
         has_dispute_reserve: { type: boolean }
         needs_fuel:
-          description: The member waits for a payment to the fuel key, and not just for blocks.
+          description: The fuel key must be paid, to cover its reserve and one fee on top.
           type: boolean
         deposits_waiting: { $ref: "#/components/schemas/Amount" }
         deposits_uncredited: { $ref: "#/components/schemas/Count" }

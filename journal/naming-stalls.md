@@ -20,14 +20,52 @@ All were reasoned, and each has a scripted world in `crates/sim/tests/sim/stalls
   96 MiB a lane, and relied on the shared limit to keep honest members far below it.
 - **Tails and proposals are debts, though rounds go on without them.** The head may then be `stalled` while it saves. We chose
   that over a third condition, because both end in a close, and an operator must act the same way.
-- **A height that lags by over 10 blocks is a debt,** also with no ledger event waiting, or one member could stop all expiry unnoticed.
-  Seals are compared within one round, as an idle head's are all old. The creditor starts a round for each block: a debtor that has
-  restarted does not know of its debt, and an idle head would close on it. Refusing to sign such a round would stop a liar's
-  own late transfers too, but the round could never be replaced, so an honest member's slow ledger URL would end the head.
+- **A height that lags** was first made a debt too. [That was not enough](lagging-heights.md).
 - **A debt is counted only at first hand.** We first meant to replace a member's name by the one that it says it waits for, which
   gives one culprit. But a liar would then name an honest member and drop off the list. So a peer's word only adds names, and starts no close.
-- **Certificates are passed on**, after 0.2 s. Passing on seals would clear the last case in which an honest member is named
-  beside the liar, but a seal is not durable when it leaves, and a group's deposed leader can make a second one.
+- **Certificates are passed on**, after 0.2 s. We thought that passing on parts too would clear the last case in which an honest
+  member is named beside the liar. It would not: a hold counts only on its own link, and a liar can simply drop one link. A third
+  member cannot tell which of the two is at fault, so it names both.
+
+## A second review
+
+It found more ways to stop a head in an honest name. The scripts are in `crates/sim/tests/sim/framing.rs`, and the scheme `Framing`
+tells 13 lies in random worlds, under traffic, and samples the honest members' status.
+
+**Each debt has its own age.** Once *any* work was a second old, status listed whatever the newest round lacked. With an old ledger
+event and rounds of 20 ms, that was an honest member in most samples. Now a seal is owed from when this member sealed, a signature
+from when it ran the round, and a hold from when it had the certificate. Timing only the wait at the front would be simpler, but a liar
+could then delay each of 64 open rounds by 0.9 s and never owe anything for a second.
+
+**Two versions of a seal.** Each honest member saw only that the other did not sign. They now show each other their seals when a
+signature is 0.2 s overdue, and check signatures only where the seals differ.
+
+| Option | Cost a round, 16 members | A liar gives one member a version with a false signature |
+|---|---|---|
+| Check each seal before running the round | 100 µs on the voter, ahead of every signature | That member refuses it and names the liar. The others name both. |
+| Check them in the batch of header signatures | 32 µs | The round has run by then, so as below. |
+| **Check on a mismatch** | None | That member names the liar. The others name both. |
+
+Only the last was built. The costs are the measured ones of a batch of 15 signatures, and of 15 more in it. We expected the early check to be
+needed, as a false signature leaves no proof. But it gives the liar only what it gets by sending that member no seal at all.
+
+An honest member seals a round again after a restart, and a liar may have kept the first seal. So a seal's salt now depends on the process
+and on when its lanes last started afresh, which a new term or a reload also does. Only two seals with one salt make a debt. With two salts,
+their author is named beside the member that does not sign: a liar can feign a restart, and nobody can tell.
+
+**Fencing.** A process halted when shown any later start signed by its key. One start with a clock a year ahead gave a liar that for a year.
+Now the later process signs the earlier one's start time and random nonce, so both were alive at once. Signing the nonce alone would not do:
+a liar could show a process its own nonce with an earlier time. The proof waits at the peer until the earlier process dials again.
+
+**Reports.** Any report of trouble made the condition `stalled`, and so `/readyz` 503, while the head saved. Ignoring reports would hide a peer
+that has lost its ledger from an idle head. Testing each with a round would close that head, as the round would stall. So a peer is believed
+about itself, and two about their link, under their own names and until a round sealed since is saved.
+
+**Fuel.** A member that has lost data owes the ledger a header, which the reserve does not pay for. Raising the reserve would stop members
+that have exactly the old one at their upgrade. So one more fee is asked for, and not required.
+
+**Greetings** of over 256 KiB travel as bulk data. `Synced` counts the parts that it hands back, or their author could seal those rounds
+anew. Asking for only the missing parts would save bytes, but add a round trip to each failover.
 
 ## The read barrier
 

@@ -49,7 +49,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         } else {
             link += 1;
             events.push(Event::LinkUp { link, peer: 1, incarnation: incarnation(1) });
-            let greeting = [Message::Certificates(vec![first.clone()]), Message::Synced];
+            let greeting =
+                [Message::Certificates(vec![first.clone()]), Message::Synced { in_bulk: 0 }];
             events.extend(greeting.map(|message| Event::Message { link, message }));
         }
         now.mono_us += 100_000;

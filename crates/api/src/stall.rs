@@ -11,9 +11,11 @@ pub enum Owed {
     /// A link, and what it must send on a new one.
     Greeting,
     Seal,
+    /// It has given members different seals for one round. That cannot be mended.
+    OneSeal,
     Signature,
     Hold,
-    /// A seal that admits a final event on the main ledger, or a recent final block.
+    /// A seal that admits a final event on the main ledger, and names no block that is not final.
     FinalHeight,
     /// The seal for transfers that it has streamed.
     TailSeal,
@@ -34,6 +36,7 @@ impl Owed {
         match self {
             Self::Greeting => "a link",
             Self::Seal => "a seal",
+            Self::OneSeal => "everyone the same seal",
             Self::Signature => "a signature",
             Self::Hold => "a hold",
             Self::FinalHeight => "its word on a final block",

@@ -5,7 +5,7 @@ pub const FINALITY_BLOCKS: u64 = 10;
 pub const MIN_WINDOW_BLOCKS: u64 = 4 * (FINALITY_BLOCKS + 1);
 /// Final blocks after which a deposit leaves the approved list, unless proposed again.
 pub const APPROVAL_BLOCKS: u64 = 2 * FINALITY_BLOCKS;
-/// Final blocks by which a member may hold back the head's height. Past that, it stalls the head.
+/// Final blocks by which a member can hold back the head's height.
 pub const MAX_HEIGHT_LAG: u64 = FINALITY_BLOCKS;
 
 pub const MIN_MEMBERS: usize = 2;

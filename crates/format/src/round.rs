@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::limits::MAX_CHUNK_BYTES;
+use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
     CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt, Signature,
@@ -175,9 +175,14 @@ pub fn lane_order(number: u64, members: usize) -> impl Iterator<Item = usize> {
     (first..members).chain(0..first)
 }
 
-/// The ledger height that a round with these seals reaches.
+/// The ledger height that a round with these seals reaches: the lowest, unless that lags too far.
+/// One member could otherwise keep every transfer from expiring.
+///
+/// A seal may name any height, so a member runs the round only once this one is final for it too.
 pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Seal>) -> u64 {
-    seals.map(|seal| seal.final_height).min().unwrap_or(0).max(previous)
+    let heights = seals.map(|seal| (seal.final_height, seal.final_height));
+    let (lowest, highest) = heights.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
+    lowest.max(highest.saturating_sub(MAX_HEIGHT_LAG)).max(previous)
 }
 
 impl RoundInputs {

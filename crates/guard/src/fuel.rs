@@ -154,11 +154,15 @@ impl FuelSplit {
         self.has_reserve
     }
 
-    /// Whether neither waiting nor reshaping is sure to bring the reserve.
-    pub fn needs_more(&self, terms: &Terms) -> bool {
-        let refill = self.shortfall.next_multiple_of(reserve_entry_amount(terms));
-        let can_refill = cover(self.working.iter().copied(), refill + terms.dispute_fee).is_some();
-        !self.has_reserve && self.shortfall > 0 && !can_refill
+    /// Whether neither waiting nor reshaping is sure to bring the reserve, and `on_top` beside it.
+    pub fn needs_more(&self, terms: &Terms, on_top: u64) -> bool {
+        let refill = match self.shortfall {
+            short @ 1.. if !self.has_reserve => {
+                short.next_multiple_of(reserve_entry_amount(terms)) + terms.dispute_fee
+            }
+            _ => 0,
+        };
+        cover(self.working.iter().copied(), refill.saturating_add(on_top)).is_none()
     }
 
     pub fn all(&self) -> impl Iterator<Item = FuelEntry> + '_ {

@@ -214,15 +214,11 @@ impl Guard {
         FuelSplit::new(view, &self.manifest.terms).has_reserve()
     }
 
-    /// Whether the reserve waits for the operator's money, and not just for blocks.
+    /// Whether the operator must pay, as blocks alone will not bring the reserve and one fee on top.
+    /// That fee publishes the header that a member owes after losing data.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
-        FuelSplit::new(view, &self.manifest.terms).needs_more(&self.manifest.terms)
-    }
-
-    /// Whether the fuel beyond the reserve covers the highest bid for routine work.
-    pub fn has_working_fuel(&self, view: &HeadView) -> bool {
         let terms = &self.manifest.terms;
-        fuel::cover(FuelSplit::new(view, terms).working, fuel::dispute_fee(view, terms)).is_some()
+        FuelSplit::new(view, terms).needs_more(terms, fuel::dispute_fee(view, terms))
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 pub use headwater_follower::Now;
-use headwater_format::{HeadId, Manifest, SecretKey};
+use headwater_format::{Claim, Domain, HeadId, Manifest, Seal, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::Incarnation;
@@ -94,6 +94,11 @@ impl Identity {
 
     pub fn members(&self) -> usize {
         self.manifest.members.len()
+    }
+
+    pub fn is_sealed_by(&self, member: usize, seal: &Seal, signature: Signature) -> bool {
+        let (hash, key) = (seal.digest(self.head), self.manifest.members[member].keys.head);
+        Claim { domain: Domain::Seal, hash, key, signature }.is_valid()
     }
 
     /// The other members.

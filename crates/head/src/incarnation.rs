@@ -1,12 +1,13 @@
 //! Tells one run of a member's process from another.
 //!
-//! The member's head key signs it, so a peer that says "another process has your place" can prove it.
+//! A peer that says "another process has your place" must prove it. An incarnation is no such proof,
+//! as its process may have died long ago, with its clock ahead. A [`Succession`] is.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, SecretKey, Signature, hash_of};
 
 /// The later start wins.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Incarnation {
     pub started_ms: u64,
     /// Random. It also keys the member's hash tables.
@@ -31,11 +32,53 @@ impl Incarnation {
         Claim { domain: Domain::Link, hash, key, signature }.is_valid()
     }
 
+    /// None unless this process has the better right.
+    pub(crate) fn supersede(
+        &self,
+        other: &Self,
+        head: HeadId,
+        key: &SecretKey,
+    ) -> Option<Succession> {
+        (self.process() > other.process()).then(|| Succession::new(other, head, key))
+    }
+
+    fn process(&self) -> (u64, u64) {
+        (self.started_ms, self.nonce)
+    }
+
     fn signed(self, head: HeadId, key: &SecretKey) -> Self {
         Self { signature: key.sign(Domain::Link, &self.digest(head)), ..self }
     }
 
     fn digest(&self, head: HeadId) -> Hash {
         hash_of("incarnation", &(head, self.started_ms, self.nonce, self.term))
+    }
+}
+
+/// The word of a later process, that it has taken this one's place. Nobody can know a process's nonce
+/// before it starts, so the two were alive at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Succession {
+    process: (u64, u64),
+    signature: Signature,
+}
+
+impl Succession {
+    pub fn new(ended: &Incarnation, head: HeadId, key: &SecretKey) -> Self {
+        let process = ended.process();
+        Self { process, signature: key.sign(Domain::Link, &Self::digest(process, head)) }
+    }
+
+    pub(crate) fn ends(&self, incarnation: &Incarnation) -> bool {
+        self.process == incarnation.process()
+    }
+
+    pub(crate) fn is_signed_by(&self, head: HeadId, key: PublicKey) -> bool {
+        let (hash, signature) = (Self::digest(self.process, head), self.signature);
+        Claim { domain: Domain::Link, hash, key, signature }.is_valid()
+    }
+
+    fn digest(process: (u64, u64), head: HeadId) -> Hash {
+        hash_of("succession", &(head, process))
     }
 }

@@ -51,7 +51,7 @@ pub use headwater_api::{
     Status,
 };
 pub use headwater_marks::Contact;
-pub use incarnation::Incarnation;
+pub use incarnation::{Incarnation, Succession};
 pub use interface::*;
 pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use headwater_mutants::mutant;
 
 use crate::config::{Identity, LinkId};
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Incarnation, Succession};
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -27,6 +27,17 @@ struct Peer {
     newest: Option<(LinkId, Incarnation)>,
     /// It has handed back all that it has of this member's, since this member began to recover.
     has_synced: bool,
+    /// For the process that its newest has displaced, should that one dial again.
+    succession: Option<Succession>,
+}
+
+impl Peer {
+    fn note_greeting(&mut self, note: impl FnOnce(&mut Link)) {
+        let Some(link) = &mut self.link else { return };
+        note(link);
+        let has_come = |in_bulk| in_bulk <= link.handed_back || mutant("sync-ahead-of-parts");
+        self.has_synced |= link.in_bulk.is_some_and(has_come);
+    }
 }
 
 struct Link {
@@ -37,6 +48,9 @@ struct Link {
     pinged_us: u64,
     pings: u32,
     silent_pings: u32,
+    /// The parts that the peer's greeting hands back as bulk data: how many it says, and have come.
+    in_bulk: Option<u32>,
+    handed_back: u32,
 }
 
 impl Link {
@@ -48,6 +62,8 @@ impl Link {
             pinged_us: now_us,
             pings: 0,
             silent_pings: 0,
+            in_bulk: None,
+            handed_back: 0,
         }
     }
 }
@@ -77,12 +93,16 @@ impl Links {
         if incarnation.term == Some(0) {
             return Err("it only tried the path");
         }
+        if let Some(proof) = self.peers[peer].succession.filter(|it| it.ends(&incarnation)) {
+            out.push(Effect::Send { links: vec![id], message: Message::Superseded(proof) });
+            return Err("a later process has its head key");
+        }
         if let Some((newest, known)) = self.peers[peer].newest {
             let is_same_process = known == incarnation;
             let terms = known.term.zip(incarnation.term).filter(|_| !mutant("link-to-any-term"));
             let is_later_term = terms.map(|(known, new)| new > known);
             if is_later_term == Some(false) && !is_same_process {
-                out.push(Effect::Send { links: vec![id], message: Message::Superseded(known) });
+                out.push(Effect::Send { links: vec![id], message: Message::LaterTerm(known) });
                 return Err("its group has had a later leader");
             }
             // A slow handshake from a process that has since died must not displace its successor.
@@ -92,8 +112,10 @@ impl Links {
             {
                 return Err("a newer link exists");
             }
-            if !is_same_process {
-                self.send(peer, Message::Superseded(incarnation), out);
+            if is_later_term == Some(true) {
+                self.send(peer, Message::LaterTerm(incarnation), out);
+            } else if !is_same_process {
+                out.push(Effect::Send { links: vec![id], message: Message::Displaced(known) });
             }
         }
         self.disconnect(peer, "a newer link replaces it", out);
@@ -129,8 +151,17 @@ impl Links {
         self.peers[peer].newest.is_some_and(|(_, incarnation)| incarnation.term.is_some())
     }
 
-    pub fn on_synced(&mut self, peer: usize) {
-        self.peers[peer].has_synced = true;
+    pub fn on_succession(&mut self, peer: usize, proof: Succession) {
+        self.peers[peer].succession = Some(proof);
+    }
+
+    pub fn on_synced(&mut self, peer: usize, in_bulk: u32) {
+        self.peers[peer].note_greeting(|link| link.in_bulk = Some(in_bulk));
+    }
+
+    pub fn on_handed_back_in_bulk(&mut self, peer: usize) {
+        self.peers[peer]
+            .note_greeting(|link| link.handed_back = link.handed_back.saturating_add(1));
     }
 
     pub fn forget_synced(&mut self) {
@@ -174,7 +205,7 @@ impl Links {
     }
 
     /// Pings `peer` if it is time. Returns true instead if it has ignored too many, unless it
-    /// `is_excused`: its pongs may queue behind a large reply, or this member may not be reading.
+    /// `is_excused`: its pongs may queue behind a large reply.
     pub fn ping_or_give_up(
         &mut self,
         peer: usize,

@@ -10,7 +10,7 @@ use headwater_format::{
 };
 use headwater_store::Offer;
 
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Incarnation, Succession};
 
 /// Room for a fetched round in which every member's part is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
@@ -34,9 +34,14 @@ pub enum Message {
     Part {
         member: u8,
         part: Part,
+        /// The sender's best, if this is bulk data. It may then overtake the greeting's.
+        after: Option<Arc<Certificate>>,
     },
     /// The sender has sent all that it owes on a new link.
-    Synced,
+    Synced {
+        /// How many of the receiver's parts it hands back as bulk data.
+        in_bulk: u32,
+    },
     Signature {
         number: u64,
         signature: Signature,
@@ -45,8 +50,8 @@ pub enum Message {
     /// Carries the sender's clock, which the `Pong` echoes.
     Ping(u64),
     Pong(u64),
-    /// Another process with the receiver's head key has taken this link's place.
-    Superseded(Incarnation),
+    /// The sender knows this leader of the receiver's group, and keeps no link to an earlier one.
+    LaterTerm(Incarnation),
     /// Sent on each new link, and whenever it changes.
     Standing(Standing),
     Fetch(Fetch),
@@ -63,13 +68,26 @@ pub enum Message {
     Slice(Slice),
     /// Asks for the chunks that the receiver announced with these numbers.
     Want(Vec<u64>),
+    /// This link has taken the place of that process's, which has the receiver's head key too.
+    Displaced(Incarnation),
+    /// The reply of a process that started later.
+    Supersedes(Succession),
+    /// That reply, passed on to the process that it names.
+    Superseded(Succession),
+    /// Every member's, for the sender's oldest uncertified round.
+    Seals(Vec<(Seal, Signature)>),
 }
 
 impl Message {
     /// Whether it needs no order with any other message. Others may then overtake it, and a pause
     /// in reading need stop only these.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Slice(_) | Self::Fetched { asked: Fetch::History { .. }, .. })
+        matches!(
+            self,
+            Self::Slice(_)
+                | Self::Part { after: Some(_), .. }
+                | Self::Fetched { asked: Fetch::History { .. }, .. }
+        )
     }
 }
 

@@ -12,12 +12,9 @@ use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
-use crate::stall::Stalls;
+use crate::stall::{Debts, QUIET_US, STALL_US, Stalls};
 use crate::sync::Filling;
 use crate::votes::Votes;
-
-/// Work that has waited this long is reported as a stall.
-pub(crate) const STALL_US: u64 = 1_000_000;
 
 pub(crate) struct Report<'a> {
     pub identity: &'a Identity,
@@ -48,24 +45,17 @@ impl Report<'_> {
         work.flatten().min()
     }
 
-    /// What `peer` can go on owing while rounds are saved, and since when it has.
-    fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+    pub fn debts(&self) -> Option<Debts<'_>> {
+        let Self { identity, out, executor, votes, ledger, duties, .. } = *self;
         let (lanes, stalls) = self.lanes.zip(self.stalls)?;
-        let parts = (lanes, self.duties, self.executor);
-        let proposal = stalls.proposals.owed_by(peer, parts, self.out.now_us());
-        let tail = lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us));
-        let height = stalls.heights.owed_since_us(peer).map(|it| (Owed::FinalHeight, it));
-        [proposal, tail, height].into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
+        Some(Debts { identity, out, lanes, executor, votes, ledger, duties, stalls })
     }
 
     pub fn oldest_work_us(&self) -> Option<u64> {
         let peers = self.identity.peers().filter(|_| self.life.may_vote());
-        let side_debts = peers.filter_map(|peer| Some(self.side_debt(peer)?.1));
+        let debts = self.debts();
+        let side_debts = peers.filter_map(|peer| Some(debts.as_ref()?.side_debt(peer)?.1));
         side_debts.chain(self.round_work_us()).min().filter(|_| !self.life.is_settled())
-    }
-
-    fn is_overdue(&self, since_us: u64) -> bool {
-        since_us + STALL_US <= self.out.now_us()
     }
 
     fn stall_us(&self) -> u64 {
@@ -93,52 +83,53 @@ impl Report<'_> {
         }
     }
 
-    /// What the oldest unsaved round lacks from `peer`.
-    pub fn round_debt(&self, peer: usize) -> Option<Owed> {
-        let (votes, lanes) = (self.votes, self.lanes?);
-        let (parts, next) = (lanes.parts(), self.executor.executed() + 1);
-        let (what, is_owed) = if !self.life.is_caught_up() {
-            (Owed::Greeting, !self.links.has_synced(peer))
-        } else if votes.certificates().certified() > votes.holds().saved() {
-            (Owed::Hold, votes.is_hold_owed_by(peer))
-        } else if let Some(oldest) = votes.signing().oldest() {
-            (Owed::Signature, !votes.signing().has_signature(oldest, peer))
-        } else if parts.has_part(next, self.identity.me) {
-            (Owed::Seal, parts.is_owed_by(next, peer))
-        } else {
-            (Owed::FinalHeight, self.ledger.has_event_above(lanes.said_by(peer).final_height))
-        };
-        is_owed.then_some(what)
+    /// Whether this member waits for `peer` at all, however briefly so far.
+    pub fn is_awaited(&self, peer: usize) -> bool {
+        match self.life.is_caught_up() {
+            true => self.debts().is_some_and(|debts| debts.is_awaited(peer)),
+            false => !self.links.has_synced(peer),
+        }
     }
 
-    /// Under load some member is always a moment behind, so only what is overdue counts. While
-    /// rounds stand still nobody can seal a tail or propose, so nobody is blamed for that.
-    fn debts(&self) -> Vec<Debt> {
-        let is_stopped = self.round_work_us().is_some_and(|since_us| self.is_overdue(since_us));
+    /// The debts of that age, and the greetings that are missing.
+    fn owed(&self, age_us: u64) -> Vec<Debt> {
+        let debts = self.debts().map(|debts| debts.older_than(age_us)).unwrap_or_default();
         let debt = |member: usize| {
-            let what = match is_stopped || !self.life.is_caught_up() {
-                true => self.round_debt(member),
-                false => self.side_debt(member).filter(|it| self.is_overdue(it.1)).map(|it| it.0),
-            };
-            let what = what.or((!self.links.is_linked(member)).then_some(Owed::Greeting))?;
-            Some(Debt { member, what })
+            let is_unheard = !self.life.is_caught_up() && !self.links.has_synced(member);
+            let greeting = (is_unheard || !self.links.is_linked(member)).then_some(Owed::Greeting);
+            let what = debts.iter().find(|it| it.member == member).map(|it| it.what);
+            Some(Debt { member, what: what.or(greeting)? })
         };
         self.identity.peers().filter(|_| !self.life.is_settled()).filter_map(debt).collect()
+    }
+
+    fn would_stall(&self, peer: usize) -> bool {
+        let saved = self.votes.holds().saved();
+        self.stalls.is_some_and(|it| it.standings.would_stall(peer, saved, self.links))
     }
 
     fn said_by(&self, peer: usize) -> Option<&Standing> {
         self.stalls?.standings.of(peer, self.links)
     }
 
-    /// A peer's word can add to the members that are named, but never takes it off the list.
+    /// A peer's word can add to the members that are named, but never takes it off the list. It
+    /// counts only where another member could have kept that peer from paying.
     pub fn waiting_for(&self) -> Vec<usize> {
-        let (debts, said) = (self.debts(), |peer| self.said_by(peer));
+        let (overdue, said) = (self.owed(STALL_US), |peer| self.said_by(peer));
+        // Many short delays can add up to a stall too.
+        let debts = if overdue.is_empty() { self.owed(QUIET_US) } else { overdue };
         let is_named = |peer: usize| {
             debts.iter().any(|debt| debt.member == peer)
-                || (debts.is_empty() && self.round_debt(peer).is_some())
-                || said(peer).is_some_and(|it| !it.can_vote)
+                || self.debts().is_some_and(|debts| debts.finding(peer).is_some())
+                || self.would_stall(peer)
         };
-        let named = || self.identity.peers().filter(|&peer| is_named(peer)).filter_map(said);
+        let could_be_anothers = |debt: &Debt| {
+            matches!(debt.what, Owed::Greeting | Owed::Seal | Owed::Signature | Owed::Hold)
+        };
+        let has_excuse = |&peer: &usize| {
+            is_named(peer) && debts.iter().filter(|it| it.member == peer).all(could_be_anothers)
+        };
+        let named = || self.identity.peers().filter(has_excuse).filter_map(said);
         let is_blamed = |peer| named().any(|it| it.owed.iter().any(|debt| debt.member == peer));
         self.identity.peers().filter(|&peer| is_named(peer) || is_blamed(peer)).collect()
     }
@@ -148,7 +139,7 @@ impl Report<'_> {
         let is_counting = self.is_stalled() && !self.life.is_closing();
         Standing {
             can_vote: self.life.may_vote() && self.obstacle().is_none(),
-            owed: self.debts(),
+            owed: self.owed(STALL_US),
             closes_in_blocks: is_counting.then(|| self.closes_in_blocks()).flatten(),
         }
     }
@@ -162,8 +153,7 @@ impl Report<'_> {
     }
 
     fn would_save(&self) -> bool {
-        let is_well = |peer| self.said_by(peer).is_some_and(Standing::is_well);
-        self.obstacle().is_none() && self.identity.peers().all(is_well)
+        self.obstacle().is_none() && !self.identity.peers().any(|peer| self.would_stall(peer))
     }
 
     /// The head has settled, and this member waits no longer for what it lacks.
@@ -192,7 +182,7 @@ impl Report<'_> {
     /// Only a `Sync` of this member's own is sure to end a doubt, and the reserve pays for none.
     fn lacks_fuel_to_end_doubt(&self) -> bool {
         self.votes.tower().doubt().is_some()
-            && self.ledger.view().is_some_and(|view| !self.duties.has_working_fuel(view))
+            && self.ledger.view().is_some_and(|view| self.duties.needs_fuel(view))
     }
 
     fn obstacle(&self) -> Option<&'static str> {
@@ -226,7 +216,7 @@ impl Report<'_> {
             halted: self.life.halted().map(ToString::to_string),
             obstacle: self.obstacle().map(str::to_owned),
             waiting_for: if waits { self.waiting_for() } else { Vec::new() },
-            owed: if waits { self.debts() } else { Vec::new() },
+            owed: if waits { self.owed(STALL_US) } else { Vec::new() },
             peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
             stall_ms: self.stall_us() / 1000,
@@ -261,7 +251,7 @@ impl Report<'_> {
             lag_ms: self.ledger.lag_ms(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
-            needs_fuel: self.duties.needs_fuel(view) || self.lacks_fuel_to_end_doubt(),
+            needs_fuel: self.duties.needs_fuel(view),
             deposits_waiting: view.deposits.iter().map(|(_, deposit)| deposit.value()).sum(),
             deposits_uncredited: absorbed.saturating_sub(credited),
             window_blocks_left: match view.phase() {

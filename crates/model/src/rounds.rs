@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
     Address, DepositId, Entry, EntryId, EventKind, Flaw, HeadEvent, Invalid, Manifest, PublicKey,
     RoundInputs, RoundResults, Transfer, Venue, check_shape, decode,
@@ -58,8 +59,11 @@ impl Model {
         is_forged: impl Fn(u32, &Transfer) -> bool,
     ) -> RoundResults {
         let seals = inputs.parts.iter().map(|part| &part.seal);
-        self.height =
-            seals.clone().map(|seal| seal.final_height).min().unwrap_or(0).max(self.height);
+        let heights = seals.clone().map(|seal| seal.final_height);
+        self.height = heights.clone().min().unwrap_or(0).max(self.height);
+        for height in heights {
+            self.height = self.height.max(height.saturating_sub(MAX_HEIGHT_LAG));
+        }
         self.is_version_1 &= seals.clone().all(|seal| seal.salt.is_none());
         inputs.events.iter().for_each(|event| self.take_in(event));
         let (mut results, lanes) = (RoundResults::default(), inputs.parts.len());

@@ -60,8 +60,9 @@ pub fn message(message: &Message) -> String {
         Message::Slice(Slice { author, first, chunks, .. }) => {
             format!("Slice of {author}: {} from {first}", chunks.len())
         }
+        Message::Seals(seals) => format!("Seals of round {:?}", seals.first().map(|it| it.0.round)),
         Message::Seal { seal, .. } => format!("{seal:?}"),
-        Message::Part { member, part } => format!("Part of {member}: {:?}", part.seal),
+        Message::Part { member, part, .. } => format!("Part of {member}: {:?}", part.seal),
         Message::Fetched { found: Found::Rounds(rounds), .. } => {
             format!(
                 "Fetched rounds {:?}",

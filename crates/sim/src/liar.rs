@@ -10,12 +10,14 @@ use headwater_format::{
     Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SecretKey, Signature,
     Transfer, decode, encode,
 };
-use headwater_head::{Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing};
+use headwater_head::{
+    Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing, Succession,
+};
 
 use crate::node::Task;
 use crate::relays::SliceLie;
 use crate::traffic::Errand;
-use crate::world::World;
+use crate::world::{Action, World};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lie {
@@ -28,6 +30,8 @@ pub enum Lie {
     TwoLanes,
     /// Never admits that a block became final.
     FrozenHeight,
+    /// The same, but it signs whatever the others have signed.
+    LowHeight,
     InflatedHeight,
     /// Tells a new link of old certificates only, and keeps or forges the parts it should hand back.
     InRecovery,
@@ -39,6 +43,8 @@ pub enum Lie {
     },
     /// Claims that a newer process has the member's key.
     FalseTwin,
+    /// Replays what a member's processes have said of each other, and has them say more.
+    ReplayedTwin,
     /// Changes a byte here and there, and repeats messages.
     Babble,
     /// Streams as much as it may, and seals none of it.
@@ -51,8 +57,16 @@ pub enum Lie {
     KeepOldLinks,
     /// Says that it waits for an honest member, and is about to close.
     FalseBlame,
+    /// Says that it cannot vote, and does.
+    FalseTrouble,
     /// Gives each machine its own version of each seal, for two nodes of one group to sign both.
     TwoLeaders,
+    /// The same with another salt for each, as if it had restarted.
+    TwoRuns,
+    /// The same with false signatures, which prove nothing to others.
+    UnsignedSeals,
+    /// Signs nothing, and shows seals that honest members never made, or made before a restart.
+    FalseSeals,
     /// Seals in version 1, to keep a new head at that version.
     OldSeals,
     Slices(SliceLie),
@@ -60,7 +74,7 @@ pub enum Lie {
 
 impl Lie {
     /// Those that can be told to any member, at any time.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 24] = [
         Self::HideCertificates,
         Self::WithholdHolds,
         Self::FalseHolds,
@@ -78,6 +92,13 @@ impl Lie {
         Self::CheckFlood,
         Self::KeepOldLinks,
         Self::FalseBlame,
+        Self::LowHeight,
+        Self::ReplayedTwin,
+        Self::FalseTrouble,
+        Self::TwoLeaders,
+        Self::TwoRuns,
+        Self::UnsignedSeals,
+        Self::FalseSeals,
     ];
 
     /// Whether the head must save again once the lie has stopped.
@@ -93,7 +114,26 @@ impl Lie {
                 | Trickle { .. }
                 | WithholdProposals
                 | FalseBlame
+                | FalseTrouble
+                | ReplayedTwin
+                | FalseSeals
                 | Slices(_)
+        )
+    }
+
+    /// Whether the liar's own core may lack the rounds that its victims run.
+    fn signs_anything(self) -> bool {
+        use Lie::*;
+        matches!(
+            self,
+            TwoLanes
+                | TwoLeaders
+                | TwoRuns
+                | UnsignedSeals
+                | LowHeight
+                | InflatedHeight
+                | InRecovery
+                | OldSeals
         )
     }
 
@@ -110,6 +150,12 @@ impl Lie {
             Self::Trickle { .. } => "lie: trickle",
             Self::FalseTwin => "lie: false twin",
             Self::TwoLeaders => "lie: another seal for each machine",
+            Self::TwoRuns => "lie: another run for each machine",
+            Self::UnsignedSeals => "lie: unsigned seal",
+            Self::FalseSeals => "lie: another's seal shown",
+            Self::LowHeight => "lie: low height",
+            Self::ReplayedTwin => "lie: replayed twin",
+            Self::FalseTrouble => "lie: false trouble",
             Self::OldSeals => "lie: version 1 seal",
             Self::Babble => "lie: garbled message",
             Self::UnsealedTail => "lie: unsealed tail",
@@ -139,6 +185,10 @@ pub struct Plot {
     signatures: BTreeMap<(u64, Hash), BTreeMap<usize, Signature>>,
     /// What was added to each round's lane.
     padding: BTreeMap<u64, Chunk>,
+    /// By honest member: its processes, what they have said of each other, and its first seals.
+    processes: BTreeMap<usize, Vec<Incarnation>>,
+    successions: BTreeMap<usize, Vec<Succession>>,
+    seals: BTreeMap<(usize, u64), (Seal, Signature)>,
 }
 
 impl Plot {
@@ -148,7 +198,7 @@ impl Plot {
 
     /// Changes what a liar's own core learns of the ledger.
     pub(crate) fn blinker(&self, view: &mut HeadView) {
-        if self.tells(Lie::FrozenHeight) {
+        if self.tells(Lie::FrozenHeight) || self.tells(Lie::LowHeight) {
             (view.events, view.events_through) = (Vec::new(), view.events_after);
         }
         if self.tells(Lie::WithholdProposals) {
@@ -182,7 +232,32 @@ impl World {
         Some(task)
     }
 
+    /// Keeps what could be used against its sender later.
+    fn remember(&mut self, node: usize, event: &Event) {
+        let plot = &mut self.heads[self.nodes[node].head].plot;
+        let sender = |link| Some(self.nodes[self.network.peer_on(link)?].member);
+        match *event {
+            Event::LinkUp { peer, incarnation, .. } => {
+                let known = plot.processes.entry(peer).or_default();
+                known.extend((!known.contains(&incarnation)).then_some(incarnation));
+            }
+            Event::Message { link, message: Message::Supersedes(proof) } => {
+                sender(link)
+                    .into_iter()
+                    .for_each(|it| plot.successions.entry(it).or_default().push(proof));
+            }
+            Event::Message { link, message: Message::Seal { ref seal, signature } } => {
+                let Some(member) = sender(link) else { return };
+                plot.seals.entry((member, seal.round)).or_insert_with(|| (seal.clone(), signature));
+            }
+            _ => {}
+        }
+    }
+
     pub(crate) fn answer_as_liar(&mut self, node: usize, event: &Event) {
+        if self.nodes[node].lies {
+            self.remember(node, event);
+        }
         if let Event::Message { link, message: Message::Ping(sent_us) } = *event
             && self.is_telling(node, Lie::KeepOldLinks)
         {
@@ -247,17 +322,30 @@ impl World {
             (Lie::OldSeals, Message::Seal { seal, .. }) => {
                 vec![self.seal_as(node, Seal { salt: None, ..seal })]
             }
-            (Lie::TwoLeaders, Message::Seal { mut seal, .. }) => {
-                seal.clock_ms ^= to as u64;
-                vec![self.seal_as(node, seal)]
+            (Lie::TwoLeaders | Lie::TwoRuns | Lie::UnsignedSeals, mut message) => {
+                match &mut message {
+                    Message::Seal { seal, signature } => {
+                        *signature = self.fork((node, to), lie, seal)
+                    }
+                    Message::Part { member, part, .. }
+                        if usize::from(*member) == self.nodes[node].member =>
+                    {
+                        part.signature = self.fork((node, to), lie, &mut part.seal);
+                    }
+                    // Its own core has a third version, which would give it away.
+                    Message::Seals(_) | Message::Signature { .. } => return Vec::new(),
+                    _ => {}
+                }
+                vec![message]
             }
-            (Lie::TwoLeaders, Message::Part { member, mut part })
-                if usize::from(member) == self.nodes[node].member =>
-            {
-                part.seal.clock_ms ^= to as u64;
-                let digest = part.seal.digest(self.heads[head].id);
-                part.signature = self.head_key(node).sign(Domain::Seal, &digest);
-                vec![Message::Part { member, part }]
+            (Lie::FalseSeals, Message::Certificates(_)) => Vec::new(),
+            (Lie::FalseSeals, Message::Signature { number, .. }) => {
+                // Later, when its victim is sure to have run the round.
+                let shown = self.false_seals(node, number).zip(self.nodes[node].link_to(to));
+                if let Some((shown, link)) = shown {
+                    self.agenda.after(100_000, Action::Send(link, Box::new(shown)));
+                }
+                Vec::new()
             }
             (Lie::InRecovery, Message::Certificates(_)) => {
                 let old = self.dice.pick(self.heads[head].model.certificates.values()).cloned();
@@ -267,7 +355,7 @@ impl World {
                 }
                 vec![Message::Certificates(old.into_iter().map(Arc::new).collect())]
             }
-            (Lie::InRecovery, Message::Part { member, mut part }) => {
+            (Lie::InRecovery, Message::Part { member, mut part, after }) => {
                 if usize::from(member) == self.nodes[node].member {
                     part.seal.clock_ms ^= 1;
                     part.signature = self
@@ -278,7 +366,7 @@ impl World {
                 } else {
                     part.seal.proposals.end = true;
                 }
-                vec![Message::Part { member, part }]
+                vec![Message::Part { member, part, after }]
             }
             (Lie::InStateTransfer, Message::Fetched { asked, found }) => self
                 .falsify(found)
@@ -303,11 +391,11 @@ impl World {
                 }
                 Vec::new()
             }
-            (Lie::UnsealedTail, Message::Synced) => {
+            (Lie::UnsealedTail, next @ Message::Synced { .. }) => {
                 let chunks = Chunk::pack(std::iter::repeat_n(&[][..], 20_000));
-                chunks.into_iter().map(Message::Chunk).chain([Message::Synced]).collect()
+                chunks.into_iter().map(Message::Chunk).chain([next]).collect()
             }
-            (Lie::CheckFlood, next @ Message::Synced) => {
+            (Lie::CheckFlood, next @ Message::Synced { .. }) => {
                 let chunk = Chunk::pack(std::iter::repeat_n(&[][..], 1_000)).remove(0);
                 let (chunks, proposals) = (vec![chunk.hash()], Default::default());
                 let seal =
@@ -315,7 +403,10 @@ impl World {
                 let pair = [Message::Chunk(chunk), self.seal_as(node, seal)];
                 std::iter::repeat_n(pair, 40).flatten().chain([next]).collect()
             }
-            (Lie::KeepOldLinks, Message::Superseded(_)) => Vec::new(),
+            (
+                Lie::KeepOldLinks,
+                Message::Superseded(_) | Message::Displaced(_) | Message::LaterTerm(_),
+            ) => Vec::new(),
             (Lie::FalseBlame, Message::Standing(_)) => {
                 let owed = vec![Debt { member: 0, what: Owed::Seal }];
                 vec![Message::Standing(Standing {
@@ -324,9 +415,16 @@ impl World {
                     closes_in_blocks: Some(0),
                 })]
             }
+            (Lie::FalseTrouble, Message::Standing(standing)) => {
+                vec![Message::Standing(Standing { can_vote: false, ..standing })]
+            }
             (Lie::FalseTwin, Message::Seal { .. }) => {
-                let twin = Incarnation::new(self.heads[head].id, u64::MAX, 0, &self.head_key(node));
-                vec![Message::Superseded(twin)]
+                let (victim, key) = (self.nodes[to].incarnation(), self.head_key(node));
+                let proof = victim.map(|it| Succession::new(&it, self.heads[head].id, &key));
+                proof.map(Message::Superseded).into_iter().collect()
+            }
+            (Lie::ReplayedTwin, next @ Message::Synced { .. }) => {
+                [next].into_iter().chain(self.replays((node, to))).collect()
             }
             (Lie::Babble, message) if self.dice.percent(25) => {
                 let mut bytes = encode(&message);
@@ -338,6 +436,41 @@ impl World {
             }
             (_, message) => vec![message],
         }
+    }
+
+    /// A version of the liar's seal for `to` alone.
+    fn fork(&self, (node, to): (usize, usize), lie: Lie, seal: &mut Seal) -> Signature {
+        seal.clock_ms ^= to as u64;
+        if lie == Lie::TwoRuns {
+            seal.salt.iter_mut().for_each(|salt| salt.0[0] ^= to as u8);
+        }
+        let domain = if lie == Lie::UnsignedSeals { Domain::Link } else { Domain::Seal };
+        self.head_key(node).sign(domain, &seal.digest(self.heads[self.nodes[node].head].id))
+    }
+
+    /// Each member's first seal of the round, or one that it never made.
+    fn false_seals(&mut self, node: usize, round: u64) -> Option<Message> {
+        let seals = &self.heads[self.nodes[node].head].plot.seals;
+        let any = seals.iter().find(|((_, at), _)| *at == round)?.1;
+        let shown = |member| {
+            let (mut seal, signature) = seals.get(&(member, round)).unwrap_or(any).clone();
+            seal.final_height ^= u64::from(self.dice.percent(30));
+            (seal, signature)
+        };
+        Some(Message::Seals((0..self.setup.members).map(shown).collect()))
+    }
+
+    /// What the victim's earlier processes have left behind.
+    fn replays(&self, (node, to): (usize, usize)) -> Vec<Message> {
+        let (plot, member) = (&self.heads[self.nodes[node].head].plot, self.nodes[to].member);
+        let mut messages = Vec::new();
+        for &process in plot.processes.get(&member).into_iter().flatten() {
+            let mut backdated = process;
+            backdated.started_ms = 0;
+            messages.extend([Message::Displaced(backdated), Message::LaterTerm(process)]);
+        }
+        let proofs = plot.successions.get(&member).into_iter().flatten().rev();
+        messages.into_iter().chain(proofs.take(1).map(|&it| Message::Superseded(it))).collect()
     }
 
     fn seal_as(&self, node: usize, seal: Seal) -> Message {
@@ -412,10 +545,7 @@ impl World {
         let (head, member) = (self.nodes[signer].head, self.nodes[signer].member);
         let plot = &mut self.heads[head].plot;
         plot.signatures.entry((number, hash)).or_default().insert(member, signature);
-        if ![Lie::TwoLanes, Lie::TwoLeaders, Lie::InflatedHeight, Lie::InRecovery, Lie::OldSeals]
-            .iter()
-            .any(|lie| plot.tells(*lie))
-        {
+        if !plot.lies.iter().any(|(lie, _)| lie.signs_anything()) {
             return;
         }
         for liar in self.liars(head) {

@@ -3,7 +3,7 @@
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{Certificate, Operation, Terms, Transfer, encode};
-use headwater_head::Request;
+use headwater_head::{Condition, Request};
 
 use crate::dice::Dice;
 use crate::traffic::Errand;
@@ -19,11 +19,18 @@ pub(crate) enum Scheme {
     HiddenFromTower,
     /// They hide it from a group that then loses all its data, and changes leaders.
     HiddenFromGroup,
+    /// One lie to all, under traffic and with no other fault. Only liars may be named.
+    Framing,
 }
 
 impl Scheme {
-    pub const ALL: [Self; 4] =
-        [Self::OldSeals, Self::FrozenExpiry, Self::HiddenFromTower, Self::HiddenFromGroup];
+    pub const ALL: [Self; 5] = [
+        Self::OldSeals,
+        Self::FrozenExpiry,
+        Self::HiddenFromTower,
+        Self::HiddenFromGroup,
+        Self::Framing,
+    ];
 
     pub fn fit(self, setup: Setup, dice: &mut Dice) -> Setup {
         let (towers, groups) = match self {
@@ -37,6 +44,24 @@ impl Scheme {
         Setup { heads: 1, liars, towers, groups, terms, fuel, ..setup }
     }
 }
+
+const FRAMING: [Lie; 13] = [
+    Lie::HideCertificates,
+    Lie::WithholdHolds,
+    Lie::FalseHolds,
+    Lie::FrozenHeight,
+    Lie::LowHeight,
+    Lie::InflatedHeight,
+    Lie::WithholdProposals,
+    Lie::FalseBlame,
+    Lie::FalseTrouble,
+    Lie::TwoLeaders,
+    Lie::TwoRuns,
+    Lie::UnsignedSeals,
+    Lie::FalseSeals,
+];
+/// A debt is a second old when it is listed, and its step may begin that much after the work.
+const NAMED_BY_MS: u64 = 3_000;
 
 fn lie(lie: Lie) -> Fault {
     Fault::Lie { head: 0, lie, victims: u16::MAX }
@@ -57,6 +82,14 @@ impl World {
                 self.live()?;
             }
             Scheme::FrozenExpiry => self.resend_as_links_expire()?,
+            Scheme::Framing => {
+                self.await_funds()?;
+                self.run_blocks(12)?;
+                let (told, blocks) = (self.dice.one_of(&FRAMING), self.dice.within(10..=40));
+                self.inject(lie(told))?;
+                self.deposit_at_random(0);
+                self.watch_names(told, blocks)?;
+            }
         }
         self.end()
     }
@@ -64,6 +97,31 @@ impl World {
     fn await_funds(&mut self) -> Verdict {
         self.fund();
         self.run_until(60, |world| !world.heads[0].model.last_saved().entries.is_empty()).map(drop)
+    }
+
+    /// Keeps the head busy, and requires each stall to be in a liar's name.
+    pub fn watch_names(&mut self, told: Lie, blocks: u64) -> Verdict {
+        let (end_us, honest) =
+            (self.now_us() + blocks * self.setup.block_us(), self.setup.members - self.setup.liars);
+        while self.now_us() < end_us {
+            if self.dice.percent(50) {
+                let node = self.any_seat(0);
+                let transfers = self.wallets(0).run(Errand::Pay).concat();
+                self.submit(node, transfers);
+            }
+            let (node, pause_us) = (self.dice.index(honest), self.dice.up_to(100_000));
+            self.run_us(pause_us)?;
+            let Some(status) = self.status(node)? else { continue };
+            // Two runs look like a restart, so whoever has the other version is named as well.
+            let is_framed = told != Lie::TwoRuns && status.owed.iter().any(|it| it.member < honest);
+            require!(Blame, !is_framed, "node {node} says {:?} of {told:?}", status.owed);
+            if status.condition == Condition::Stalled && status.stall_ms > NAMED_BY_MS {
+                let is_named = status.waiting_for.iter().any(|&member| member >= honest);
+                require!(Blame, is_named, "node {node} names no liar for {told:?}: {status:?}");
+                self.paths.reach("a liar was named for a stall");
+            }
+        }
+        Ok(())
     }
 
     /// Returns how long it waited.
@@ -85,7 +143,8 @@ impl World {
         self.idle_up_to(MAX_HEIGHT_LAG)?;
         self.use_head(0);
         self.idle_up_to(1)?;
-        self.inject(lie(Lie::FrozenHeight))?;
+        let frozen = self.dice.one_of(&[Lie::FrozenHeight, Lie::LowHeight]);
+        self.inject(lie(frozen))?;
         for _ in 0..self.dice.within(4..=24) {
             let pause_us = self.idle_up_to(3)?;
             if self.dice.percent(30) {

@@ -28,11 +28,14 @@ impl State {
         let is_old = |part: &Part| part.seal.salt.is_none();
         let stays_v1 =
             parts.iter().all(is_old) || (mutant("one-old-seal") && parts.iter().any(is_old));
-        self.run(parts, events, checked, stays_v1)
+        let seals = parts.iter().map(|part| &part.seal);
+        let height = next_ledger_height(self.header.ledger_height, seals);
+        self.run(parts, events, checked, stays_v1, height)
     }
 
     /// As [`Self::execute`], for a round that is logged or certified with `header`. It keeps that
-    /// one's version, as release 0.5 gave version 1 to a round with a single such seal.
+    /// one's version and height: release 0.5 gave version 1 to a round with a single such seal, and
+    /// took the lowest height however far it lagged.
     pub fn execute_again(
         &mut self,
         parts: Vec<Part>,
@@ -40,7 +43,7 @@ impl State {
         checked: &[&Checked],
         header: &Header,
     ) -> Round {
-        self.run(parts, events, checked, header.is_v1())
+        self.run(parts, events, checked, header.is_v1(), header.ledger_height)
     }
 
     fn run(
@@ -49,11 +52,11 @@ impl State {
         mut events: Vec<HeadEvent>,
         checked: &[&Checked],
         stays_v1: bool,
+        height: u64,
     ) -> Round {
         let transfers: usize = parts.iter().flat_map(|part| &part.chunks).map(Chunk::count).sum();
         assert_eq!(transfers, checked.len(), "each transfer of a round needs its own check");
         let old_height = self.header.ledger_height;
-        let height = next_ledger_height(old_height, parts.iter().map(|part| &part.seal));
         events.retain(|event| old_height < event.height && event.height <= height);
         let forged = (0..).zip(checked).filter(|(_, one)| one.is_forged()).map(|(at, _)| at);
         let number = self.header.number + 1;

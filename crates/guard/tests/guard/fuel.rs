@@ -45,7 +45,7 @@ fn fuel_of_any_shape_comes_to_rest_with_a_reserve_that_is_never_lost() {
 #[test]
 fn fuel_is_asked_for_only_when_waiting_will_not_do() {
     let fee = testkit::terms().dispute_fee;
-    for (amount, needs_fuel) in [(fee, true), (13 * fee, false), (1000 * fee, false)] {
+    for (amount, needs_fuel) in [(fee, true), (14 * fee, false), (1000 * fee, false)] {
         let mut world = World::unopened(&[2], &[amount]);
         assert!(!has_reserve(&world));
         for _ in 0..20 {
@@ -54,6 +54,25 @@ fn fuel_is_asked_for_only_when_waiting_will_not_do() {
             world.step();
         }
         assert_eq!(has_reserve(&world), !needs_fuel);
+    }
+}
+
+#[test]
+fn one_fee_is_asked_for_on_top_of_the_reserve_and_publishes_an_owed_header() {
+    let fee = testkit::terms().dispute_fee;
+    for (on_top, is_enough) in [(vec![], false), (vec![fee], true)] {
+        let reserve = vec![fee; RESERVE_DISPUTES as usize];
+        let mut world = alone_with(&[reserve, on_top].concat());
+        (0..12).for_each(|_| _ = world.step());
+        let (head, view) = (&world.heads[0], world.heads[0].view(&world.ledger, 1));
+        let guard = &head.members[1].guard;
+        assert_eq!((guard.has_reserve(&view), guard.needs_fuel(&view)), (true, !is_enough));
+        let head = &mut world.heads[0];
+        let owed = head.certify().number();
+        head.members[1].publish = Some(owed);
+        (0..5).for_each(|_| _ = world.step());
+        let on_ledger = world.ledger.head(world.heads[0].script.id).unwrap();
+        assert_eq!(on_ledger.certificate.number() == owed, is_enough);
     }
 }
 

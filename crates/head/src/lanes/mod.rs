@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
 use headwater_format::{
-    Chunk, Claim, Domain, HeadEvent, Header, Part, Proposals, Round, Seal, Signature, lane_order,
-    next_ledger_height,
+    Chunk, Domain, HeadEvent, Header, Part, Proposals, Round, Salt, Seal, Signature, hash_of,
+    lane_order, next_ledger_height,
 };
 use headwater_mutants::mutant;
 
@@ -29,7 +29,7 @@ pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts};
 use self::receiving::Receiving;
 use self::round_size::good_batch;
 pub(crate) use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
-use self::routes::Routes;
+use self::routes::{Route, Routes};
 pub(crate) use self::sending::SLICE_BYTES;
 use self::sending::Sending;
 use crate::config::Identity;
@@ -51,6 +51,8 @@ const BATCHES_PER_ROUND: usize = 4;
 pub(crate) const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
 const OVERDUE_TICKS: u64 = 8;
+/// About as long to send as a connection for bulk data takes to open.
+const LIGHT_GREETING_BYTES: usize = 8 * SLICE_BYTES;
 
 /// What a member's seals say besides their transfers.
 #[derive(Clone, Default)]
@@ -87,6 +89,8 @@ pub(crate) struct Lanes {
     round_size: RoundSize,
     /// This member has sealed every round up to here.
     sealed: u64,
+    /// When it began to seal. It seals no round twice in one such run, which its salts show.
+    run_began_us: Option<u64>,
     /// The oldest round that has a seal and has not run, and since when it has been that.
     open_round: Option<(u64, u64)>,
     /// In the manifest's order.
@@ -108,6 +112,7 @@ impl Lanes {
             pacer: Pacer::new(members, identity.tuning.tick_us),
             round_size: RoundSize::default(),
             sealed: 0,
+            run_began_us: None,
             open_round: None,
             lanes: vec![Lane::default(); members],
             own_chunks: VecDeque::new(),
@@ -142,8 +147,8 @@ impl Lanes {
         self.open_round.map(|(_, since_us)| since_us)
     }
 
-    pub fn is_reading_paused(&self, peer: usize) -> bool {
-        self.lanes[peer].is_reading_paused
+    pub fn sealed(&self) -> u64 {
+        self.sealed
     }
 
     /// Notes what has begun to wait, and asks for what is late. A peer with too much under check
@@ -201,7 +206,7 @@ impl Lanes {
         self.sending.clear();
         self.lanes.fill(Lane::default());
         self.own_chunks.clear();
-        self.sealed = 0;
+        (self.sealed, self.run_began_us) = (0, None);
     }
 
     /// Certified rounds are fetched whole. Keeping parts of them would let a liar fill memory.
@@ -244,7 +249,27 @@ impl Lanes {
         }
         let ids: Vec<_> = std::iter::from_fn(|| self.parts.stream_next(self.identity.me)).collect();
         if !ids.is_empty() {
-            self.sending.send(&ids, &self.parts.chunks, &mut self.routes, links, out);
+            let bytes = ids.iter().map(|&id| self.parts.chunks.own(id).byte_len()).sum();
+            self.routes.on_streamed(self.identity.me, bytes, out.now_us());
+            let to_all = (self.routes.choose(bytes), None);
+            self.sending.send(&ids, &self.parts.chunks, to_all, &mut self.routes, links, out);
+        }
+    }
+
+    /// Whether a greeting with so many bytes of chunks would keep votes waiting.
+    pub fn is_heavy_greeting(&self, bytes: usize) -> bool {
+        bytes > LIGHT_GREETING_BYTES || self.identity.tuning.relay_above_bytes_per_s == 0
+    }
+
+    /// Sends a new link what the others have had of this member's tail.
+    pub fn stream_again(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
+        let (ids, chunks) = (self.parts.streamed_tail(self.identity.me), &self.parts.chunks);
+        let is_heavy =
+            self.is_heavy_greeting(ids.iter().map(|&id| chunks.own(id).byte_len()).sum());
+        let route = if is_heavy { Route::Direct } else { Route::Inline };
+        self.sending.forget_own_of(peer);
+        if !ids.is_empty() {
+            self.sending.send(&ids, chunks, (route, Some(peer)), &mut self.routes, links, out);
         }
     }
 
@@ -280,7 +305,7 @@ impl Lanes {
         self.receiving.on_slice(peer, slice, &mut self.parts, links, out)
     }
 
-    /// The link vouches for the sender, so the signature only matters when the seal is handed back.
+    /// The link vouches for the sender, so the signature only matters when the seal is passed on.
     pub fn on_seal(
         &mut self,
         peer: usize,
@@ -316,12 +341,11 @@ impl Lanes {
         if round <= executed || self.parts.has_part(round, author) || (is_own && !takes_back) {
             return Ok(None);
         }
-        if is_own {
-            let (hash, key) = (part.seal.digest(self.identity.head), self.identity.key.public());
-            let claim = Claim { domain: Domain::Seal, hash, key, signature: part.signature };
-            if !claim.is_valid() || !part.matches_seal() {
-                return Err("it handed back a part that this member never sealed");
-            }
+        if is_own
+            && !(self.identity.is_sealed_by(author, &part.seal, part.signature)
+                && part.matches_seal())
+        {
+            return Err("it handed back a part that this member never sealed");
         }
         self.parts.add_part(author, part)?;
         Ok(is_own.then_some(round))
@@ -404,6 +428,7 @@ impl Lanes {
         let Statement { final_height, proposals: said } = self.said_by(self.identity.me);
         let new = &statement.proposals;
         ledger.has_event_above(*final_height)
+            || ledger.can_force_event(*final_height)
             || (new.end && !said.end)
             || (new.checkpoint.is_some() && new.checkpoint != said.checkpoint)
             || (new.deposits != said.deposits
@@ -413,10 +438,12 @@ impl Lanes {
     pub fn seal(&mut self, round: u64, statement: Statement, links: &Links, out: &mut Outbox) {
         assert_eq!(round, self.sealed + 1, "rounds are sealed once, and in order");
         self.stream(links, out);
-        let Identity { head, me, key, .. } = &*self.identity;
+        let Identity { head, me, key, incarnation, .. } = &*self.identity;
+        let run = (incarnation.nonce, *self.run_began_us.get_or_insert(out.now_us()));
+        let salt = hash_of("run", &(key.seal_salt(*head, round), run)).0.first_chunk().copied();
         let seal = Seal {
             round,
-            salt: Some(key.seal_salt(*head, round)),
+            salt: salt.map(Salt),
             chunks: self.parts.next_part_hashes(*me),
             clock_ms: out.now().wall_ms,
             final_height: statement.final_height,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_PART_BYTES;
-use headwater_format::{Chunk, Hash, Part, Seal, Signature};
+use headwater_format::{Hash, Part, Seal, Signature};
 use headwater_mutants::mutant;
 
 use super::chunks::Chunks;
@@ -109,9 +109,9 @@ impl Parts {
         self.stream_next(peer).map(drop).ok_or("it streamed too much without sealing")
     }
 
-    pub fn streamed_tail(&self, member: usize) -> impl Iterator<Item = &Chunk> {
+    pub fn streamed_tail(&self, member: usize) -> Vec<ChunkId> {
         let Tail { chunks, streamed, .. } = &self.tails[member];
-        chunks.range(..streamed).filter_map(|&id| self.chunks.vouched(id))
+        chunks.range(..streamed).copied().collect()
     }
 
     pub fn tail_weight(&self, member: usize) -> usize {
@@ -197,6 +197,10 @@ impl Parts {
     /// The highest round that any member has sealed, among those not yet executed.
     pub fn highest_round(&self) -> u64 {
         self.rounds.last_key_value().map_or(0, |(round, _)| *round)
+    }
+
+    pub fn seal(&self, round: u64, member: usize) -> Option<&Seal> {
+        self.sealed(round, member).map(|sealed| &sealed.seal)
     }
 
     /// All the seals of `round`, once they are in.

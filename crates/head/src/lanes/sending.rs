@@ -22,6 +22,8 @@ struct Owed {
     id: ChunkId,
     chunk: Chunk,
     sender: usize,
+    /// The peer whose new link it was announced on, under a number of its own.
+    only: Option<usize>,
     /// None until it is sealed.
     round: Option<u64>,
     /// By peer.
@@ -40,21 +42,22 @@ impl Sending {
         Self { me, next_number: 0, owed: BTreeMap::new() }
     }
 
-    /// Sends the next chunks of the lane.
+    /// Sends the next chunks of the lane, to all peers or to `only` one.
     pub fn send(
         &mut self,
         ids: &[ChunkId],
         chunks: &Chunks,
+        (route, only): (Route, Option<usize>),
         routes: &mut Routes,
         links: &Links,
         out: &mut Outbox,
     ) {
-        let bytes = ids.iter().map(|&id| chunks.own(id).byte_len()).sum();
-        routes.on_streamed(self.me, bytes, out.now_us());
-        let route = routes.choose(bytes);
+        let send = |message, to: Option<usize>, out: &mut Outbox| {
+            links.broadcast_where(message, |peer| to.is_none_or(|to| to == peer), out);
+        };
         if route == Route::Inline {
             let inline = ids.iter().map(|&id| Message::Chunk(chunks.own(id).clone()));
-            return inline.for_each(|message| links.broadcast(message, out));
+            return inline.for_each(|message| send(message, only, out));
         }
         // So that what relays still have from an earlier process is seldom taken for these.
         let first = self.next_number.max(out.now().wall_ms << 10).max(1);
@@ -73,13 +76,14 @@ impl Sending {
             bytes += chunk.byte_len();
             slice.chunks.push(chunk.clone());
             announced.push(Announced::new(chunk, chunks.own_hash(id), sender));
-            let owed = Owed { id, chunk: chunk.clone(), sender, round: None, asks: <_>::default() };
+            let owed =
+                Owed { id, chunk: chunk.clone(), sender, only, round: None, asks: <_>::default() };
             self.owed.insert(self.next_number, owed);
             self.next_number += 1;
         }
-        links.broadcast(Message::Announce { first, chunks: announced }, out);
+        send(Message::Announce { first, chunks: announced }, only, out);
         for (relay, slice) in slices {
-            links.broadcast_where(Message::Slice(slice), |it| relay.is_none_or(|to| to == it), out);
+            send(Message::Slice(slice), relay.or(only), out);
         }
     }
 
@@ -89,8 +93,13 @@ impl Sending {
 
     /// The lane up to the chunk `last` is sealed.
     pub fn on_sealed(&mut self, round: u64, last: ChunkId) {
-        let unsealed = self.owed.values_mut().rev().take_while(|owed| owed.round.is_none());
+        let unsealed = self.owed.values_mut().filter(|owed| owed.round.is_none());
         unsealed.filter(|owed| owed.id <= last).for_each(|owed| owed.round = Some(round));
+    }
+
+    /// What was announced to `peer` alone ended with its last link.
+    pub fn forget_own_of(&mut self, peer: usize) {
+        self.owed.retain(|_, owed| owed.only != Some(peer));
     }
 
     /// Every member has run a certified round.

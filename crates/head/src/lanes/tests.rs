@@ -3,7 +3,6 @@
 use headwater_format::Hash;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 
-use super::routes::Route;
 use super::*;
 use crate::config::tests::{process, two_members};
 use crate::config::{Config, Now};
@@ -212,4 +211,21 @@ fn small_chunks_that_leave_together_are_joined_in_order() {
         sent.iter().map(Chunk::hash).collect::<Vec<_>>()
     );
     rig.lanes.parts.check_invariants();
+}
+
+#[test]
+fn a_heavy_tail_reaches_a_new_link_as_bulk_data_and_is_owed_once_however_often() {
+    let mut rig = rig(4);
+    rig.stream(16, SLICE_BYTES);
+    let mut firsts = Vec::new();
+    for _ in 0..2 {
+        rig.lanes.stream_again(1, &rig.links, &mut rig.out);
+        let sent = rig.sent();
+        let (_, Message::Announce { first, chunks }) = &sent[0] else { panic!("unannounced") };
+        assert!(sent.iter().all(|it| it.0 == [1]) && sent[1..].iter().all(|it| it.1.is_bulk()));
+        assert_eq!((chunks.len(), sent.len()), (16, 17));
+        firsts.push(*first);
+    }
+    rig.lanes.on_want(1, firsts, &rig.links, &mut rig.out);
+    assert_eq!(rig.sent().len(), 1);
 }

@@ -49,10 +49,6 @@ impl Duties {
         self.guard.needs_fuel(view)
     }
 
-    pub fn has_working_fuel(&self, view: &HeadView) -> bool {
-        self.guard.has_working_fuel(view)
-    }
-
     /// An operator must not be told that the head is closing, if the guard will send nothing.
     pub fn check_exit_fuel(
         &self,

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_follower::{Follower, Lapse, Sighting, Stamp};
+use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{Certificate, HeadEvent, HeadView, Header, ViewQuery};
 use headwater_mutants::mutant;
 
@@ -105,6 +106,18 @@ impl LedgerView {
 
     pub fn has_event_above(&self, height: u64) -> bool {
         self.events.back().is_some_and(|(event, _)| event.height > height)
+    }
+
+    /// Since when an event above `height` has been known.
+    pub fn event_above_since_us(&self, height: u64) -> Option<u64> {
+        let first = self.events.partition_point(|(event, _)| event.height <= height);
+        self.events.get(first).map(|(_, since_us)| *since_us)
+    }
+
+    /// Whether a seal would now take an event in against a peer's will, as none at `height` could.
+    pub fn can_force_event(&self, height: u64) -> bool {
+        let forced_at = self.events.front().map(|(event, _)| event.height + MAX_HEIGHT_LAG);
+        forced_at.is_some_and(|at| height < at && at <= self.final_height)
     }
 
     pub fn oldest_event_us(&self) -> Option<u64> {

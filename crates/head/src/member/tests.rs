@@ -15,9 +15,10 @@ use super::*;
 use crate::JobKind;
 use crate::config::tests::{process, two_members};
 use crate::config::{Identity, LinkId};
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Incarnation, Succession};
 use crate::interface::Event;
 use crate::jobs::load::LogEnd;
+use crate::jobs::{Job, Task};
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -87,7 +88,7 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
 fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     let (mut member, _) = far_behind();
     let (mut link, mut asked_us, mut records) = (LINK, 0, 0);
-    member.handle(at(0), Event::Message { link, message: Message::Synced });
+    member.handle(at(0), Event::Message { link, message: Message::Synced { in_bulk: 0 } });
     for now_us in (0..600 * SECOND_US).step_by(100_000) {
         for effect in member.poll(at(now_us)) {
             match effect {
@@ -176,17 +177,49 @@ fn a_member_left_with_a_checkpoint_of_its_newest_round_logs_that_certificate_aga
 }
 
 #[test]
-fn only_a_process_that_its_own_key_started_fences_a_member_off() {
+fn only_its_own_key_fences_a_member_off_and_only_by_naming_this_process() {
     let head = two_members().1;
-    let is_fenced_by = |by| {
-        let mut member = far_behind().0;
-        member.handle(at(0), Event::Message { link: LINK, message: Message::Superseded(by) });
+    let is_fenced_by = |signer: usize, started_ms| {
+        let (mut member, ended) = (far_behind().0, process(&head, 0, started_ms));
+        let proof = Succession::new(&ended, head.manifest.head_id(), &head.members[signer].head);
+        member.handle(at(0), Event::Message { link: LINK, message: Message::Superseded(proof) });
         member.is_fenced()
     };
-    let mut postdated = process(&head, 0, 0);
-    postdated.started_ms = 1;
-    assert!(!is_fenced_by(process(&head, 1, 1)) && !is_fenced_by(postdated));
-    assert!(is_fenced_by(process(&head, 0, 1)));
+    assert!(!is_fenced_by(1, 0) && !is_fenced_by(0, 1));
+    assert!(is_fenced_by(0, 0));
+}
+
+#[test]
+fn a_peer_that_keeps_making_new_links_gets_no_more_checked() {
+    let (mut member, mut jobs) = (far_behind().0, Vec::new());
+    let chunk = Chunk::pack(std::iter::repeat_n(&[0; 250][..], 1000)).remove(0);
+    for link in LINK + 1..LINK + 1_000 {
+        member.handle(at(0), Event::LinkUp { link, peer: 1, incarnation: peer_process() });
+        for _ in 0..4 {
+            member.handle(at(0), Event::Message { link, message: Message::Chunk(chunk.clone()) });
+        }
+        jobs.extend(member.poll(at(0)).into_iter().filter(|it| matches!(it, Effect::Run(_))));
+    }
+    let bytes = |job: &Effect| match job {
+        Effect::Run(Job(Task::CheckChunks { chunks, .. }, _)) => chunks.len() * chunk.byte_len(),
+        _ => 0,
+    };
+    assert!((1..8 << 20).contains(&jobs.iter().map(bytes).sum::<usize>()));
+    assert!(member.role.voter().unwrap().lanes.parts().backlog() <= 4 * chunk.count());
+}
+
+#[test]
+fn a_peer_that_is_not_read_must_still_answer_pings() {
+    let mut member = far_behind().0;
+    let chunk = Chunk::pack(std::iter::repeat_n(&[0; 250][..], 1000)).remove(0);
+    let mut link = LINK;
+    while !member.poll(at(0)).iter().any(|it| matches!(it, Effect::Reading { .. })) {
+        link += 1;
+        member.handle(at(0), Event::LinkUp { link, peer: 1, incarnation: peer_process() });
+        member.handle(at(0), Event::Message { link, message: Message::Chunk(chunk.clone()) });
+    }
+    let mut effects = (0..60).flat_map(|seconds| member.poll(at(seconds * SECOND_US)));
+    assert!(effects.any(|it| matches!(it, Effect::Disconnect { .. })));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use super::keeper::Keeper;
 use crate::config::{Identity, LinkId};
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Incarnation, Succession};
 use crate::intake::Mail;
 use crate::interface::Effect;
 use crate::jobs::Task;
@@ -16,9 +16,8 @@ use crate::jobs::state::Ran;
 use crate::lanes::{HEAVY_ROUND_TRANSFERS, Lanes, Statement};
 use crate::message::{Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
-use crate::report::STALL_US;
-use crate::stall::{QUIET_US, Stalls};
-use crate::sync::{Source, greeting};
+use crate::stall::{QUIET_US, STALL_US, Stalls};
+use crate::sync::{Source, greet, part_messages};
 
 pub(super) struct Voter {
     pub lanes: Lanes,
@@ -56,6 +55,7 @@ impl Voter {
             return keeper.out.push(Effect::Disconnect { link, why: why.to_owned() });
         }
         self.lanes.on_new_link(peer);
+        self.stalls.standings.on_new_link(peer);
         keeper.votes.on_new_link(peer);
         keeper.filling.on_new_link(Source::Peer(peer));
     }
@@ -68,7 +68,7 @@ impl Voter {
         keeper: &mut Keeper,
     ) -> Result<(), Offence> {
         let Self { lanes, stalls, .. } = self;
-        let Keeper { out, life, links, votes, .. } = keeper;
+        let Keeper { identity, out, life, links, votes, .. } = keeper;
         match message {
             Message::Certificates(all) => votes.on_certificates(peer, all, life, links, out)?,
             Message::Chunk(chunk) => lanes.on_chunk(peer, chunk, out.now_us())?,
@@ -80,13 +80,25 @@ impl Voter {
             Message::Seal { seal, signature } => {
                 lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
             }
-            Message::Part { member, part } => {
+            Message::Part { member, part, after } => {
+                let is_awaited = after.is_some() && usize::from(member) == identity.me;
+                if !after.is_none_or(|best| votes.learn(best, life, links, out)) {
+                    return Err("it sent a false certificate");
+                }
                 let (from, executed) = ((peer, member.into()), keeper.executor.executed());
                 let taken_back =
                     lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
                 taken_back.into_iter().for_each(|round| keeper.reads.raise_floor(round));
+                if is_awaited {
+                    links.on_handed_back_in_bulk(peer);
+                }
             }
-            Message::Synced => links.on_synced(peer),
+            Message::Synced { in_bulk } => links.on_synced(peer, in_bulk),
+            Message::Seals(shown) => {
+                if let Some(round) = votes.signing().rounds().next() {
+                    stalls.versions.compare((peer, shown), round, identity, links, out);
+                }
+            }
             Message::Signature { number, signature } => {
                 votes.on_signature(peer, number, signature)?
             }
@@ -98,10 +110,26 @@ impl Voter {
                 keeper.reads.on_pong(peer, sent_us);
                 stalls.silence.on_pong(peer, sent_us, out.now_us());
             }
-            Message::Superseded(by) => self.on_superseded(peer, by, keeper)?,
-            Message::Standing(standing) => stalls.standings.on_heard(peer, link, standing)?,
+            Message::LaterTerm(leader) => self.on_later_term(leader, keeper)?,
+            Message::Displaced(other) => {
+                let proof = identity.incarnation.supersede(&other, identity.head, &identity.key);
+                proof.into_iter().for_each(|it| links.send(peer, Message::Supersedes(it), out));
+            }
+            Message::Supersedes(proof) => links.on_succession(peer, proof),
+            Message::Superseded(proof) => self.on_superseded(peer, proof, keeper)?,
+            Message::Standing(standing) => stalls.standings.on_heard(peer, standing)?,
             Message::Fetch(asked) => keeper.serving.on_fetch(Some(peer), link, asked, out)?,
             Message::Fetched { asked, found } => keeper.on_fetched(link, asked, found),
+        }
+        Ok(())
+    }
+
+    fn on_later_term(&mut self, leader: Incarnation, keeper: &Keeper) -> Result<(), Offence> {
+        if !leader.is_signed_by(keeper.identity.head, keeper.identity.key.public()) {
+            return Err("it named a process that this member's key never started");
+        }
+        if let Some(own) = &mut self.term {
+            own.outranked_by = own.outranked_by.max(leader.term.filter(|&it| it >= own.number));
         }
         Ok(())
     }
@@ -109,19 +137,16 @@ impl Voter {
     fn on_superseded(
         &mut self,
         peer: usize,
-        by: Incarnation,
+        proof: Succession,
         keeper: &mut Keeper,
     ) -> Result<(), Offence> {
-        if !by.is_signed_by(keeper.identity.head, keeper.identity.key.public()) {
-            return Err("it named a process that this member's key never started");
+        let Identity { head, key, incarnation, .. } = &*keeper.identity;
+        let is_for_this_one = proof.ends(incarnation) || mutant("fence-on-old-proof");
+        if !is_for_this_one || !proof.is_signed_by(*head, key.public()) {
+            return Err("it has no proof that another process has this one's place");
         }
-        if let Some((own, remembered)) = self.term.as_mut().zip(by.term) {
-            own.outranked_by =
-                own.outranked_by.max(Some(remembered).filter(|&it| it >= own.number));
-        } else if by > keeper.identity.incarnation {
-            keeper.halt(Halt::Superseded { peer });
-            self.disconnect_all("this process is fenced off", keeper);
-        }
+        keeper.halt(Halt::Superseded { peer });
+        self.disconnect_all("this process is fenced off", keeper);
         Ok(())
     }
 
@@ -151,9 +176,9 @@ impl Voter {
         for peer in keeper.identity.peers() {
             let Keeper { identity, links, votes, out, .. } = keeper;
             if links.awaits_greeting(peer) && keeper.executor.is_loaded() {
-                links.greet(peer, greeting(identity.me, peer, votes, self.lanes.parts()), out);
+                greet((identity.me, peer), votes, &mut self.lanes, links, out);
             }
-            let is_excused = links.link_to(peer) == awaited || self.lanes.is_reading_paused(peer);
+            let is_excused = links.link_to(peer) == awaited;
             if links.ping_or_give_up(peer, is_stalled, is_excused, out) {
                 self.disconnect(peer, "it has gone silent", keeper);
             }
@@ -163,8 +188,9 @@ impl Voter {
     /// Only one peer may have had each part that was taken back.
     pub fn on_caught_up(&self, keeper: &mut Keeper) {
         let me = keeper.identity.me;
-        for part in self.lanes.parts().parts_of(me) {
-            keeper.links.broadcast(Message::Part { member: me as u8, part }, &mut keeper.out);
+        let parts = self.lanes.parts().parts_of(me).collect();
+        for message in part_messages(me, parts, &keeper.votes, &self.lanes) {
+            keeper.links.broadcast(message, &mut keeper.out);
         }
     }
 
@@ -186,15 +212,14 @@ impl Voter {
         let statement = Statement { final_height: keeper.ledger.final_height(), proposals };
         loop {
             let round = self.lanes.next_to_seal(executed);
-            let has_news = keeper.intake.wants_round()
-                || self.lanes.is_news(&statement, &keeper.ledger)
-                || self.stalls.heights.wants_round(statement.final_height);
+            let has_news =
+                keeper.intake.wants_round() || self.lanes.is_news(&statement, &keeper.ledger);
             if !self.lanes.should_seal(round, has_news, &keeper.votes, &mut keeper.out) {
                 return;
             }
             self.lanes.seal(round, statement.clone(), &keeper.links, &mut keeper.out);
             keeper.intake.post(Mail::Sealed { round });
-            self.stalls.heights.on_sealed(statement.final_height);
+            self.stalls.standings.on_sealed(round);
         }
     }
 
@@ -223,7 +248,6 @@ impl Voter {
         let (round, out) = (&executed.round, &mut keeper.out);
         let logged_at = keeper.executor.on_ran(&executed, view, out);
         keeper.intake.post(Mail::Executed(self.lanes.on_executed(round)));
-        self.stalls.heights.on_executed(round, keeper.identity.me, out.now_us());
         if round.results.ids.len() > HEAVY_ROUND_TRANSFERS {
             out.run(Task::Free(checked));
         }
@@ -267,10 +291,14 @@ impl Voter {
     }
 
     fn watch_peers(&mut self, keeper: &mut Keeper) {
+        self.lanes.watch(&keeper.links, &mut keeper.out);
+        let are_stopped =
+            keeper.report(Some(self)).debts().is_some_and(|it| it.are_rounds_stopped());
+        let executed = keeper.life.is_caught_up().then(|| keeper.executor.executed());
         let Keeper { identity, votes, links, out, .. } = keeper;
-        self.lanes.watch(links, out);
+        self.stalls.watch(executed, are_stopped, (&self.lanes, votes), out.now_us());
         let delay_us = self.lanes.pacer().save_delay_us();
-        self.stalls.reminders.remind(identity, votes, delay_us, links, out);
+        self.stalls.remind(identity, votes, delay_us, links, out);
         let report = keeper.report(Some(self));
         let (standing, oldest_us) = (report.standing(), report.oldest_work_us());
         self.stalls.standings.tell(standing, &keeper.links, &mut keeper.out);
@@ -286,7 +314,7 @@ impl Voter {
         let has_waited = !keeper.life.is_closing()
             && since_us.is_some_and(|it| keeper.out.reached_or_wake(it + QUIET_US));
         for peer in watched {
-            let waited = has_waited && keeper.report(Some(self)).round_debt(peer).is_some();
+            let waited = has_waited && keeper.report(Some(self)).is_awaited(peer);
             self.stalls.silence.watch(peer, waited, &keeper.links, &mut keeper.out);
         }
     }

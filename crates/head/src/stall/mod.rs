@@ -1,35 +1,85 @@
-//! Whatever a member owes and withholds is a stall in its name. These parts find the debts that
-//! no round shows, and keep an honest member from being blamed for another's.
+//! Whatever a member owes and withholds is a stall in its name. These parts find the debts, and keep
+//! an honest member from being blamed for another's.
 
-mod heights;
+mod debts;
 mod proposals;
 mod reminders;
 mod silence;
 mod standings;
+mod steps;
+mod versions;
 
-use heights::OwedHeights;
+pub(crate) use debts::{Debts, STALL_US};
 use proposals::OwedProposals;
-use reminders::Reminders;
+use reminders::{PATIENCE_US, Reminders};
 pub(crate) use silence::{QUIET_US, Silence};
 use standings::Standings;
+use steps::Steps;
+pub(crate) use versions::Finding;
+use versions::Versions;
+
+use crate::config::Identity;
+use crate::lanes::Lanes;
+use crate::links::Links;
+use crate::outbox::Outbox;
+use crate::votes::Votes;
 
 pub(crate) struct Stalls {
-    pub heights: OwedHeights,
     pub proposals: OwedProposals,
-    pub reminders: Reminders,
+    reminders: Reminders,
     pub silence: Silence,
     pub standings: Standings,
+    steps: Steps,
+    pub versions: Versions,
 }
 
 impl Stalls {
     pub fn new(members: usize) -> Self {
-        let (heights, proposals, reminders) = Default::default();
-        Self {
-            heights,
-            proposals,
-            reminders,
-            silence: Silence::new(members),
-            standings: Standings::new(members),
+        let (proposals, reminders, steps, versions) = Default::default();
+        let (silence, standings) = (Silence::new(members), Standings::new(members));
+        Self { proposals, reminders, silence, standings, steps, versions }
+    }
+
+    /// Notes what has begun to wait. `executed` is None until this member has caught up.
+    pub fn watch(
+        &mut self,
+        executed: Option<u64>,
+        are_rounds_stopped: bool,
+        (lanes, votes): (&Lanes, &Votes),
+        now_us: u64,
+    ) {
+        let steps = &mut self.steps;
+        let Some(executed) = executed else { return *steps = Steps::default() };
+        let (saved, certified) = (votes.holds().saved(), votes.certificates().certified());
+        steps.sealed.watch(executed + 1..lanes.sealed() + 1, now_us);
+        steps.executed.watch(votes.signing().oldest().map_or(0..0, |it| it..executed + 1), now_us);
+        steps.certified.watch(saved + 1..certified + 1, now_us);
+        steps.moving_since_us =
+            steps.moving_since_us.or(Some(now_us)).filter(|_| !are_rounds_stopped);
+    }
+
+    /// Gives a peer whose vote is overdue what a liar may have kept from it.
+    pub fn remind(
+        &mut self,
+        identity: &Identity,
+        votes: &Votes,
+        delay_us: u64,
+        links: &Links,
+        out: &mut Outbox,
+    ) {
+        self.reminders.remind(identity, votes, delay_us, links, out);
+        let Some(round) = votes.signing().rounds().next() else { return };
+        let (number, patience_us) = (round.header.number, delay_us + PATIENCE_US);
+        if self
+            .steps
+            .executed
+            .since_us(number)
+            .is_some_and(|it| out.reached_or_wake(it + patience_us))
+        {
+            let owes = |&peer: &usize| !votes.signing().has_signature(number, peer);
+            for peer in identity.peers().filter(owes).filter(|&it| !links.awaits_greeting(it)) {
+                self.versions.show(peer, round, links, out);
+            }
         }
     }
 }

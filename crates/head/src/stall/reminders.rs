@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 use crate::votes::Votes;
 
 /// On top of the time that votes take to cross the network.
-const HOLD_PATIENCE_US: u64 = 200_000;
+pub(super) const PATIENCE_US: u64 = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Reminders {
@@ -32,7 +32,7 @@ impl Reminders {
         let Some(since_us) = holds.oldest_unsaved_us().filter(|_| certified > holds.saved()) else {
             return;
         };
-        let due_us = since_us.max(holds.saved_us()) + delay_us + HOLD_PATIENCE_US;
+        let due_us = since_us.max(holds.saved_us()) + delay_us + PATIENCE_US;
         if out.reached_or_wake(due_us) && !mutant("no-passing-on") {
             let mut is_owed = |peer: usize| {
                 votes.is_hold_owed_by(peer)

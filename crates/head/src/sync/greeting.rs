@@ -1,22 +1,54 @@
 //! The first messages on a new link.
 
+use headwater_format::{Chunk, Part};
 use headwater_mutants::mutant;
 
-use crate::lanes::Parts;
+use crate::lanes::Lanes;
+use crate::links::Links;
 use crate::message::Message;
+use crate::outbox::Outbox;
 use crate::votes::Votes;
 
-/// All that `peer` may have lost with its last link, or with its disk.
-pub(crate) fn greeting(me: usize, peer: usize, votes: &Votes, parts: &Parts) -> Vec<Message> {
-    let mut messages = vec![Message::Certificates(votes.certificates().recent())];
-    for member in [me, peer].into_iter().filter(|&it| it == me || !mutant("no-taking-back")) {
+/// Sends all that `peer` may have lost with its last link, or with its disk.
+pub(crate) fn greet(
+    (me, peer): (usize, usize),
+    votes: &Votes,
+    lanes: &mut Lanes,
+    links: &mut Links,
+    out: &mut Outbox,
+) {
+    let sealed_by = |member: usize| {
         let executed = votes.signing().rounds().map(|round| round.inputs.parts[member].clone());
-        let sealed = executed.chain(parts.parts_of(member));
-        messages.extend(sealed.map(|part| Message::Part { member: member as u8, part }));
-    }
-    messages.extend(parts.streamed_tail(me).cloned().map(Message::Chunk));
+        part_messages(
+            member,
+            executed.chain(lanes.parts().parts_of(member)).collect(),
+            votes,
+            lanes,
+        )
+    };
+    let handed_back = if mutant("no-taking-back") { Vec::new() } else { sealed_by(peer) };
+    let in_bulk = handed_back.iter().filter(|it| it.is_bulk()).count() as u32;
+    let mut messages = vec![Message::Certificates(votes.certificates().recent())];
+    messages.extend(sealed_by(me).into_iter().chain(handed_back));
     let signatures = votes.signing().own_signatures();
     messages.extend(signatures.map(|(number, signature)| Message::Signature { number, signature }));
-    messages.push(Message::Synced);
-    messages
+    messages.push(Message::Synced { in_bulk });
+    links.greet(peer, messages, out);
+    lanes.stream_again(peer, links, out);
+}
+
+/// If they are heavy together, they travel as bulk data, and votes overtake them.
+pub(crate) fn part_messages(
+    member: usize,
+    parts: Vec<Part>,
+    votes: &Votes,
+    lanes: &Lanes,
+) -> Vec<Message> {
+    let bytes = parts.iter().flat_map(|part| &part.chunks).map(Chunk::byte_len).sum();
+    let best = votes.certificates().best().filter(|_| lanes.is_heavy_greeting(bytes));
+    let message = |part: Part| {
+        let after = best.filter(|_| !part.chunks.is_empty()).cloned();
+        Message::Part { member: member as u8, part, after }
+    };
+    parts.into_iter().map(message).collect()
 }

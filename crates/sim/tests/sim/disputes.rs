@@ -102,7 +102,7 @@ fn a_member_that_signs_on_with_a_frozen_ledger_height_is_closed_on() -> Verdict 
     let mut setup = Setup { liars: 1, ..Setup::default() };
     setup.terms.stall_limit_blocks = 10;
     let mut world = World::funded(setup, 1)?;
-    world.inject(lie(Lie::FrozenHeight))?;
+    world.inject(lie(Lie::LowHeight))?;
     let deposit = world.deposit_for(0, 100);
     for _ in 0..18 {
         world.trade(2)?;

@@ -2,16 +2,17 @@
 
 use headwater_format::{Operation, Phase};
 use headwater_head::Request;
-use headwater_sim::{BadEndpoint, Fault, Setup, Verdict, World};
+use headwater_sim::{BadEndpoint, Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded};
 
-/// Node 1 lies, and will go on saving after a close.
+/// Node 1 lies, and will go on saving after a close. No height in its seals gives it away.
 fn against_a_liar() -> Verdict<World> {
     let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
     world.heads[0].plot.ignores_close = true;
     world.trade(1)?;
+    world.inject(Fault::Lie { head: 0, lie: Lie::FrozenHeight, victims: u16::MAX })?;
     Ok(world)
 }
 

@@ -1,7 +1,7 @@
 //! Transfers expire on time, and only unsaved ones, whatever height a member admits.
 
-use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Answer, EntryId, Hold, Refusal, Rejection, Terms, Transfer, encode};
+use headwater_format::limits::{FINALITY_BLOCKS, MAX_HEIGHT_LAG};
+use headwater_format::{Answer, EntryId, Hold, Rejection, Terms, Transfer, encode};
 use headwater_head::{Condition, Debt, Message, Owed};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
@@ -11,6 +11,7 @@ use crate::script::Script;
 const LIAR: usize = 2;
 const LIMIT_BLOCKS: u64 = 20;
 const FROZEN: Fault = Fault::Lie { head: 0, lie: Lie::FrozenHeight, victims: u16::MAX };
+const LOW: Fault = Fault::Lie { head: 0, lie: Lie::LowHeight, victims: u16::MAX };
 
 fn with_short_limit() -> Verdict<World> {
     let usual = Setup::default();
@@ -66,52 +67,92 @@ fn an_idle_head_proves_that_a_transfer_expired_long_ago() -> Verdict {
 }
 
 #[test]
-fn a_frozen_height_gets_no_expired_transfer_into_an_honest_lane() {
+fn a_transfer_that_expired_long_ago_enters_no_honest_lane() {
     assert_script_catches("stream-late-transfers", || {
         let mut world = with_short_limit()?;
-        world.inject(FROZEN)?;
+        world.inject(LOW)?;
         let late = lasting(&mut world, None, 5);
         world.run_blocks(100)?;
-        assert_eq!(world.answer_to(0, &late)?, Answer::Refused(Refusal::Stalled));
-        world.heal(FROZEN)?;
-        world.run_blocks(2)?;
         assert_eq!(world.answer_to(0, &late)?, Answer::Rejected(Rejection::Expired));
+        assert!(!world.heads[0].model.offered_in.contains_key(&late.id()));
         Ok(())
     });
 }
 
-/// One round has run since the liar fell too far behind, and the head has been idle since.
-fn owing_its_height() -> Verdict<World> {
+#[test]
+fn a_low_height_does_not_save_it_in_the_liars_own_lane() -> Verdict {
     let mut world = with_short_limit()?;
-    world.inject(FROZEN)?;
-    world.run_blocks(MAX_HEIGHT_LAG + 2)?;
-    world.trade(1)?;
-    world.run_blocks(6)?;
+    world.inject(LOW)?;
+    let late = lasting(&mut world, None, 5);
+    world.run_blocks(5 + MAX_HEIGHT_LAG + 2)?;
+    world.send_transfer(LIAR, &late);
+    world.run_blocks(1)?;
+    let model = &world.heads[0].model;
+    assert!(model.offered_in.contains_key(&late.id()) && !model.saved_in.contains_key(&late.id()));
+    assert_eq!(world.answer_to(0, &late)?, Answer::Rejected(Rejection::Expired));
+    Ok(())
+}
+
+fn assert_named(world: &mut World, what: Owed) -> Verdict {
     for node in [0, 1] {
         let status = world.status_of(node)?;
         assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![LIAR]));
-        assert_eq!(status.owed, [Debt { member: LIAR, what: Owed::FinalHeight }]);
+        assert_eq!(status.owed, [Debt { member: LIAR, what }]);
     }
-    Ok(world)
+    Ok(())
 }
 
 #[test]
-fn a_frozen_height_is_a_stall_in_its_name_that_closes_the_head() {
-    assert_script_catches("height-is-no-debt", || {
-        let mut world = owing_its_height()?;
-        world.run_blocks(LIMIT_BLOCKS)?;
-        assert_eq!(world.status_of(0)?.condition, Condition::Closing);
-        world.await_payouts(0).map(drop)
-    });
+fn a_low_height_delays_a_final_event_by_ten_blocks_in_its_own_name() -> Verdict {
+    let mut world = with_short_limit()?;
+    let deposit = world.deposit_for(0, 200);
+    world.wait_for("the absorption", |world| world.is_absorbed(deposit))?;
+    world.inject(LOW)?;
+    world.run_blocks(FINALITY_BLOCKS + 6)?;
+    assert_named(&mut world, Owed::FinalHeight)?;
+    world.run_blocks(MAX_HEIGHT_LAG - 3)?;
+    assert!(world.is_credited(deposit));
+    Ok(())
+}
+
+/// A round has begun whose height the liar has yet to see, and the head has been idle since.
+fn unable_to_sign() -> Verdict<World> {
+    let mut world = with_short_limit()?;
+    world.inject(FROZEN)?;
+    world.run_blocks(MAX_HEIGHT_LAG + 2)?;
+    assert_eq!(world.pay(0, 6)?, None);
+    assert_named(&mut world, Owed::Signature).map(|()| world)
+}
+
+#[test]
+fn a_frozen_height_is_a_stall_in_its_name_that_closes_the_head() -> Verdict {
+    let mut world = unable_to_sign()?;
+    world.run_blocks(LIMIT_BLOCKS)?;
+    assert_eq!(world.status_of(0)?.condition, Condition::Closing);
+    world.await_payouts(0).map(drop)
 }
 
 #[test]
 fn a_member_that_catches_up_with_the_ledger_owes_nothing_though_no_transfer_comes() -> Verdict {
-    let mut world = owing_its_height()?;
+    let mut world = unable_to_sign()?;
     world.heal(FROZEN)?;
     world.run_blocks(3)?;
     let saved = world.saved();
     world.run_blocks(2 * LIMIT_BLOCKS)?;
     assert_eq!((world.status_of(0)?.condition, world.saved()), (Condition::Saving, saved));
     Ok(())
+}
+
+#[test]
+fn a_height_that_is_not_final_expires_nothing_and_is_a_stall_in_its_name() -> Verdict {
+    let mut world = with_short_limit()?;
+    world.inject(Fault::Lie { head: 0, lie: Lie::InflatedHeight, victims: u16::MAX })?;
+    // Each fifth seal names a height that never comes.
+    for _ in 0..5 {
+        world.pay(0, 3)?;
+    }
+    assert!(
+        world.heads[0].model.last_saved().header.ledger_height <= world.ledger.last_final().height
+    );
+    assert_named(&mut world, Owed::FinalHeight)
 }

@@ -6,6 +6,7 @@ mod disputes;
 mod endpoints;
 mod excuses;
 mod expiry;
+mod framing;
 mod funding;
 mod groups;
 mod history;

@@ -165,3 +165,23 @@ fn random_worlds_notice_bytes_that_were_not_announced() {
         |seed| with_mutant("trust-relayed-bytes", || simulate(seed).verdict) != Some(Ok(()));
     assert!(SEEDS.into_iter().any(fails));
 }
+
+#[test]
+fn a_member_seals_nothing_before_the_heavy_parts_that_are_handed_back_have_come() {
+    assert_script_catches("sync-ahead-of-parts", || {
+        let (mut world, cut) = (relaying(2, 0)?, Fault::Cut { from: 1, to: 0 });
+        // Whether bulk data is overtaken is a matter of chance.
+        for _ in 0..20 {
+            world.inject(cut)?;
+            let payment = world.payment();
+            world.send_transfer(0, &payment);
+            world.run_us(50_000)?;
+            world.crash(0, true);
+            world.heal(cut)?;
+            world.start(0)?;
+            world.run_blocks(2)?;
+            assert!(matches!(world.pay(0, 8)?, Some(Answer::Saved { .. })));
+        }
+        Ok(())
+    });
+}

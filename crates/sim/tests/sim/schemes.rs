@@ -12,10 +12,11 @@ const PATHS: &[&str] = &[
     "answer: refused, stalled",
     "lie: version 1 seal",
     "lie: hidden header shown",
+    "a liar was named for a stall",
     "a watchtower was taken away",
     "a member with a watchtower signed a round anew",
 ];
-const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 240;
+const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 300;
 
 fn assert_schemes_catch(rule: &'static str) {
     let fails = |seed| !matches!(with_mutant(rule, || simulate(seed).verdict), Some(Ok(())));

@@ -128,17 +128,39 @@ fn a_deposit_is_credited_once_in_its_turn_and_leaves_the_approved_list() {
 }
 
 #[test]
-fn one_liar_moves_neither_height_nor_time_nor_the_end() {
+fn one_liar_moves_neither_time_nor_the_end() {
     let mut state = State::new(&manifest(100, 1_000), 0);
     let mut run = |seals: [(u64, bool); MEMBERS]| {
         let mut inputs = empty_round(state.header(), 0);
         for (Part { seal, .. }, (value, end)) in inputs.parts.iter_mut().zip(seals) {
-            (seal.final_height, seal.clock_ms, seal.proposals.end) = (value, value, end);
+            (seal.clock_ms, seal.proposals.end) = (value, end);
         }
         let header = state.replay(inputs).header;
-        (header.ledger_height, header.time_ms, header.last)
+        (header.time_ms, header.last)
     };
-    assert_eq!(run([(u64::MAX, true), (5, false), (7, false)]), (5, 7, false));
-    assert_eq!(run([(0, false), (6, true), (6, true)]), (5, 7, false));
-    assert_eq!(run([(u64::MAX, true); 3]), (u64::MAX, u64::MAX, true));
+    assert_eq!(run([(u64::MAX, true), (5, false), (7, false)]), (7, false));
+    assert_eq!(run([(0, false), (6, true), (6, true)]), (7, false));
+    assert_eq!(run([(u64::MAX, true); 3]), (u64::MAX, true));
+}
+
+fn round_at(state: &State, heights: [u64; MEMBERS]) -> RoundInputs {
+    let mut inputs = empty_round(state.header(), 0);
+    inputs.parts.iter_mut().zip(heights).for_each(|(part, it)| part.seal.final_height = it);
+    inputs
+}
+
+#[test]
+fn the_height_is_the_lowest_but_never_falls_and_lags_ten_blocks_at_most() {
+    let mut state = State::new(&manifest(100, 1_000), 0);
+    let mut run = |heights| state.replay(round_at(&state, heights)).header.ledger_height;
+    assert_eq!([[15, 5, 7], [0, 6, 6], [0, 16, 6], [5, 100, 99]].map(&mut run), [5, 5, 6, 90]);
+    assert_eq!(run([u64::MAX; 3]), u64::MAX);
+}
+
+#[test]
+fn a_round_that_was_stored_with_its_lowest_height_keeps_it() {
+    let new = || State::new(&manifest(100, 1_000), 0);
+    let inputs = round_at(&new(), [5, 100, 99]);
+    let stored = Header { ledger_height: 5, ..new().replay(inputs.clone()).header };
+    assert_eq!(new().execute_again(inputs.parts, Vec::new(), &[], &stored).header, stored);
 }

@@ -1,0 +1,123 @@
+//! What each peer owes this member, and since when. Every debt has its own age.
+
+use headwater_api::{Debt, Owed};
+use headwater_format::limits::MAX_HEIGHT_LAG;
+use headwater_mutants::mutant;
+
+use super::{Finding, Stalls};
+use crate::config::Identity;
+use crate::executor::Executor;
+use crate::lanes::Lanes;
+use crate::ledger::{Duties, LedgerView};
+use crate::outbox::Outbox;
+use crate::votes::Votes;
+
+/// Work that has waited this long is reported as a stall.
+pub(crate) const STALL_US: u64 = 1_000_000;
+/// The oldest round's first: without them, an honest peer may be unable to pay the later ones.
+const ROUND_DEBTS: [Owed; 5] =
+    [Owed::Hold, Owed::OneSeal, Owed::Signature, Owed::Seal, Owed::FinalHeight];
+
+pub(crate) struct Debts<'a> {
+    pub identity: &'a Identity,
+    pub out: &'a Outbox,
+    pub lanes: &'a Lanes,
+    pub executor: &'a Executor,
+    pub votes: &'a Votes,
+    pub ledger: &'a LedgerView,
+    pub duties: &'a Duties,
+    pub stalls: &'a Stalls,
+}
+
+impl Debts<'_> {
+    /// Since when this member has done its own share of the step that takes `what`.
+    fn due_since_us(&self, what: Owed) -> Option<u64> {
+        let steps = &self.stalls.steps;
+        let since_us = match what {
+            Owed::Hold => steps.certified.since_us(self.votes.holds().saved() + 1),
+            Owed::OneSeal | Owed::Signature => {
+                steps.executed.since_us(self.votes.signing().oldest()?)
+            }
+            _ => steps.sealed.since_us(self.executor.executed() + 1),
+        };
+        match mutant("one-age-for-all-debts") {
+            true => since_us.map(|it| it.min(self.ledger.oldest_event_us().unwrap_or(it))),
+            false => since_us,
+        }
+    }
+
+    fn lacks(&self, what: Owed, peer: usize) -> bool {
+        let (signing, parts) = (self.votes.signing(), self.lanes.parts());
+        let next = self.executor.executed() + 1;
+        match what {
+            Owed::Hold => self.votes.is_hold_owed_by(peer),
+            Owed::OneSeal => self.finding(peer) == Some(Finding::Guilty),
+            Owed::Signature => signing.oldest().is_some_and(|it| !signing.has_signature(it, peer)),
+            Owed::Seal => parts.is_owed_by(next, peer),
+            // The round cannot run before the height that the seal names is final.
+            _ => parts.seal(next, peer).is_some_and(|seal| {
+                let height = seal.final_height.saturating_sub(MAX_HEIGHT_LAG);
+                self.ledger.view().is_some_and(|view| height > view.last_final.height)
+                    && self.ledger.is_leased(self.out)
+            }),
+        }
+    }
+
+    pub fn finding(&self, peer: usize) -> Option<Finding> {
+        self.stalls.versions.finding(peer, self.votes.signing().rounds().next()?)
+    }
+
+    fn has_lasted(&self, since_us: Option<u64>, age_us: u64) -> bool {
+        since_us.is_some_and(|since_us| since_us + age_us <= self.out.now_us())
+    }
+
+    /// Whether this member waits for `peer` at all, however briefly so far.
+    pub fn is_awaited(&self, peer: usize) -> bool {
+        let is_owed = |what| self.due_since_us(what).is_some() && self.lacks(what, peer);
+        ROUND_DEBTS.into_iter().any(is_owed) || self.unadmitted_since_us(peer).is_some()
+    }
+
+    fn unadmitted_since_us(&self, peer: usize) -> Option<u64> {
+        self.ledger.event_above_since_us(self.lanes.said_by(peer).final_height)
+    }
+
+    /// What `peer` can go on owing while rounds are saved, and since when it has.
+    pub fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+        let parts = (self.lanes, self.duties, self.executor);
+        let debts = [
+            self.stalls.proposals.owed_by(peer, parts, self.out.now_us()),
+            self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us)),
+            self.unadmitted_since_us(peer).map(|since_us| (Owed::FinalHeight, since_us)),
+        ];
+        debts.into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
+    }
+
+    pub fn are_rounds_stopped(&self) -> bool {
+        let rounds = [self.lanes.open_since_us(), self.votes.holds().oldest_unsaved_us()];
+        rounds.into_iter().any(|since_us| self.has_lasted(since_us, STALL_US))
+    }
+
+    /// Under load some member is always a moment behind, so a debt counts only from some age.
+    pub fn older_than(&self, age_us: u64) -> Vec<Debt> {
+        let peers = self.identity.peers();
+        let debts_of = |what| {
+            let debtors = peers.clone().filter(|&peer| self.lacks(what, peer));
+            debtors.map(|member| Debt { member, what }).collect::<Vec<_>>()
+        };
+        let due =
+            ROUND_DEBTS.into_iter().filter(|&it| self.has_lasted(self.due_since_us(it), age_us));
+        if let Some(debts) = due.map(debts_of).find(|debts| !debts.is_empty()) {
+            return debts;
+        }
+        // While rounds stand still, nobody can seal a tail, admit an event or propose.
+        if self.are_rounds_stopped() || !self.has_lasted(self.stalls.steps.moving_since_us, age_us)
+        {
+            return Vec::new();
+        }
+        let side_debt = |member| {
+            let (what, since_us) = self.side_debt(member)?;
+            self.has_lasted(Some(since_us), age_us).then_some(Debt { member, what })
+        };
+        peers.filter_map(side_debt).collect()
+    }
+}

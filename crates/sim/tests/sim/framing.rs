@@ -1,0 +1,192 @@
+//! Liars that try to stop a head in an honest member's name, or in nobody's.
+
+use headwater_format::{Answer, Terms};
+use headwater_head::{Condition, Debt, Owed};
+use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
+
+use crate::mutants::assert_script_catches;
+use crate::script::{Script, funded, with_liar};
+
+const LIAR: usize = 2;
+const HONEST: [usize; 2] = [0, 1];
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn lie(lie: Lie) -> Fault {
+    Fault::Lie { head: 0, lie, victims: u16::MAX }
+}
+
+/// A payment has waited for four seconds.
+fn stalled_by(lie: Fault) -> Verdict<World> {
+    let mut world = with_liar()?;
+    world.trade(2)?;
+    world.run_blocks(1)?;
+    world.inject(lie)?;
+    assert_eq!(world.pay(0, 8)?, None);
+    Ok(world)
+}
+
+fn assert_names(world: &mut World, node: usize, owed: (usize, Owed), named: &[usize]) -> Verdict {
+    let (status, (member, what)) = (world.status_of(node)?, owed);
+    assert_eq!((status.condition, &status.waiting_for[..]), (Condition::Stalled, named));
+    assert_eq!(status.owed, [Debt { member, what }]);
+    Ok(())
+}
+
+fn assert_only_the_liar_owes(mut world: World, what: Owed) -> Verdict {
+    HONEST.into_iter().try_for_each(|node| assert_names(&mut world, node, (LIAR, what), &[LIAR]))
+}
+
+#[test]
+fn two_versions_of_one_seal_are_a_stall_in_their_authors_name() {
+    assert_script_catches("hide-seals", || {
+        assert_only_the_liar_owes(stalled_by(lie(Lie::TwoLeaders))?, Owed::OneSeal)
+    });
+}
+
+#[test]
+fn whoever_was_given_an_unsigned_version_knows_its_author() -> Verdict {
+    assert_only_the_liar_owes(stalled_by(lie(Lie::UnsignedSeals))?, Owed::OneSeal)?;
+    // The other has only its word for it, as for a seal that is kept from it.
+    let mut world = stalled_by(Fault::Lie { head: 0, lie: Lie::UnsignedSeals, victims: 1 << 1 })?;
+    assert_names(&mut world, 1, (LIAR, Owed::OneSeal), &[LIAR])?;
+    assert_names(&mut world, 0, (1, Owed::Signature), &[1, LIAR])
+}
+
+#[test]
+fn a_liar_that_feigns_a_restart_between_its_seals_is_still_named() -> Verdict {
+    let mut world = stalled_by(lie(Lie::TwoRuns))?;
+    assert_names(&mut world, 0, (1, Owed::Signature), &[1, LIAR])?;
+    assert_names(&mut world, 1, (0, Owed::Signature), &[0, LIAR])
+}
+
+#[test]
+fn a_seal_that_its_author_never_signed_proves_nothing() {
+    assert_script_catches("trust-shown-seals", || {
+        let mut world = World::funded(Setup { members: 5, liars: 1, ..Setup::default() }, 1)?;
+        world.inject(lie(Lie::FalseSeals))?;
+        assert_eq!(world.pay(0, 8)?, None);
+        for node in 0..4 {
+            assert_eq!(world.status_of(node)?.owed, [Debt { member: 4, what: Owed::Signature }]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_seal_from_before_a_restart_puts_no_debt_on_its_author() {
+    assert_script_catches("blame-resealing", || {
+        let mut world = with_liar()?;
+        world.run_blocks(20)?;
+        world.back_up(LIAR);
+        // Only the liar gets both seals, and its core then forgets them.
+        world.inject(Fault::Cut { from: 0, to: 1 })?;
+        world.inject(Fault::Cut { from: 1, to: 0 })?;
+        assert_eq!(world.pay(0, 1)?, None);
+        HONEST
+            .into_iter()
+            .try_for_each(|node| world.inject(Fault::Crash { node, loses_power: true }))?;
+        world.inject(Fault::LoseData { node: LIAR, damage: Damage::OldCopy })?;
+        world.heal_all()?;
+        world.inject(lie(Lie::FalseSeals))?;
+        assert_eq!(world.pay(0, 8)?, None);
+        for node in HONEST {
+            assert_eq!(world.status_of(node)?.owed, [Debt { member: LIAR, what: Owed::Signature }]);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn under_traffic_a_frozen_height_is_never_put_on_an_honest_member() {
+    assert_script_catches("one-age-for-all-debts", || {
+        for told in [Lie::FrozenHeight, Lie::LowHeight] {
+            let usual = Setup::default();
+            let terms = Terms { stall_limit_blocks: 20, ..usual.terms };
+            let mut world = World::funded(Setup { liars: 1, delay_us: 10_000, terms, ..usual }, 1)?;
+            let withdrawal = world.withdrawal(&[5]);
+            world.answer_to(0, &withdrawal)?;
+            world.run_blocks(5)?;
+            world.inject(lie(told))?;
+            world.watch_names(told, 40)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_that_a_process_with_a_clock_ahead_has_left_behind_halts_a_later_one() {
+    assert_script_catches("fence-on-old-proof", || {
+        let mut world = with_liar()?;
+        let ahead = Fault::ClockJump { node: 0, by_ms: YEAR_MS };
+        world.inject(ahead)?;
+        world.restart(0)?;
+        world.run_blocks(2)?;
+        world.heal(ahead)?;
+        for _ in 0..3 {
+            world.inject(lie(Lie::ReplayedTwin))?;
+            world.restart(0)?;
+            world.run_blocks(4)?;
+            let status = world.status_of(0)?;
+            assert_eq!(status.halted, None);
+            world.heal(lie(Lie::ReplayedTwin))?;
+            world.trade(2)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn of_two_live_processes_the_one_that_started_earlier_by_its_clock_is_fenced_off() -> Verdict {
+    let mut world = funded()?;
+    world.inject(Fault::ClockJump { node: 0, by_ms: YEAR_MS })?;
+    world.restart(0)?;
+    world.run_blocks(2)?;
+    world.start_twin(0, true)?;
+    world.run_blocks(4)?;
+    let twin = world.heads[0].seats[0];
+    assert!(world.status_of(twin)?.halted.is_some_and(|why| why.contains("newer process")));
+    assert!(matches!(world.pay(0, 8)?, Some(Answer::Saved { .. })));
+    Ok(())
+}
+
+#[test]
+fn a_false_report_about_another_member_makes_nobody_unready() {
+    assert_script_catches("believe-reports", || {
+        let mut world = with_liar()?;
+        world.inject(lie(Lie::FalseBlame))?;
+        world.restart(LIAR)?;
+        world.run_blocks(20)?;
+        for node in HONEST {
+            let status = world.status_of(node)?;
+            assert_eq!((status.condition, status.waiting_for), (Condition::Saving, vec![]));
+            assert_eq!(status.peer_reports[0].member, LIAR);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_says_it_cannot_vote_is_named_until_it_does() -> Verdict {
+    let mut world = with_liar()?;
+    world.run_blocks(20)?;
+    world.inject(lie(Lie::FalseTrouble))?;
+    world.restart(LIAR)?;
+    world.run_blocks(4)?;
+    let status = world.status_of(0)?;
+    assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![LIAR]));
+    world.trade(1)?;
+    let status = world.status_of(0)?;
+    assert_eq!((status.condition, status.waiting_for), (Condition::Saving, vec![]));
+    Ok(())
+}
+
+#[test]
+fn two_members_that_both_say_that_they_have_no_link_are_believed() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(20)?;
+    world.inject(Fault::Cut { from: 1, to: 2 })?;
+    world.run_blocks(50)?;
+    let status = world.status_of(0)?;
+    assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![1, 2]));
+    world.heal_and_finish()
+}
