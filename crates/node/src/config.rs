@@ -65,6 +65,9 @@ pub struct TowerConfig {
 pub struct Testing {
     /// Holds the milliseconds to add to each sync. Read again and again.
     pub sync_delay_file: Option<PathBuf>,
+    /// Has peers pass this member's lane on, however light it is.
+    #[serde(default)]
+    pub always_relay: bool,
 }
 
 fn default_cores() -> usize {

@@ -107,13 +107,17 @@ async fn start(
     let now = clock::now();
     let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
     let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
+    let mut tuning = Tuning::default();
+    if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
+        tuning.relay_above_bytes_per_s = 0;
+    }
     let core_config = headwater_head::Config {
         manifest: (*manifest).clone(),
         head_key: head_key.clone(),
         fuel_key,
         incarnation,
         has_tower: tower.is_some(),
-        tuning: Tuning::default(),
+        tuning,
     };
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
     let mut beats = None;
