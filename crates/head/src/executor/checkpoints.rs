@@ -1,5 +1,5 @@
 //! Writes the frozen state to a checkpoint: gently while there is time, and else as fast as the
-//! disk goes.
+//! disk goes. One that was hurried is proposed late, which puts the next one off.
 
 #[cfg(test)]
 mod tests;
@@ -8,7 +8,7 @@ use headwater_format::CheckpointRef;
 
 use super::turns::DiskTurns;
 use crate::jobs::Task;
-use crate::jobs::state::{Image, NextPieces, SharedState};
+use crate::jobs::state::{Image, NextPieces, SharedState, View};
 use crate::outbox::Outbox;
 
 /// Writing more often would slow the log's syncs. Each write has at least one piece.
@@ -17,6 +17,8 @@ const WRITE_GAP_US: u64 = 15_000;
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;
 const MAX_PIECES_PER_JOB: usize = 32;
+/// A checkpoint this old is proposed at once, as a restart replays all the work since.
+const OLDEST_UNPROPOSED_AGE: f64 = 3.0;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
@@ -25,6 +27,8 @@ pub(super) struct CheckpointWriter {
     /// One at a time, because they all append to one file.
     is_job_running: bool,
     wrote_us: u64,
+    /// When the newest would have been finished, had it been written gently.
+    rests_until_us: Option<u64>,
 }
 
 struct Writing {
@@ -36,7 +40,7 @@ struct Writing {
 
 impl CheckpointWriter {
     pub fn on_loaded(&mut self, on_disk: Vec<CheckpointRef>) {
-        (self.on_disk, self.writing) = (on_disk, None);
+        (self.on_disk, self.writing, self.rests_until_us) = (on_disk, None, None);
     }
 
     pub fn on_disk(&self) -> &[CheckpointRef] {
@@ -47,29 +51,43 @@ impl CheckpointWriter {
         self.on_disk.iter().copied().find(|checkpoint| checkpoint.number == number)
     }
 
+    pub fn to_propose(&self, number: u64) -> Option<CheckpointRef> {
+        self.find(number).filter(|_| self.rests_until_us.is_none())
+    }
+
+    /// No checkpoint falls due until the last is agreed. Without a rest, heavy traffic would have one
+    /// every few seconds, each at the cost of a second's rounds. See `journal/following-the-peak.md`.
+    pub fn rest(&mut self, age: f64, is_log_over_limit: bool, out: &mut Outbox) {
+        let is_needed = is_log_over_limit || age >= OLDEST_UNPROPOSED_AGE;
+        if self.rests_until_us.take_if(|at_us| is_needed || out.reached_or_wake(*at_us)).is_some() {
+            out.poll_again();
+        }
+    }
+
     pub fn is_job_running(&self) -> bool {
         self.is_job_running
     }
 
     /// Takes up the state's frozen image. A member that catches up may drop one for the next.
-    pub fn follow(&mut self, state: &SharedState, image: &mut Option<Image>) {
-        let Some(Image { number, age, .. }) = *image else { return };
+    pub fn follow(&mut self, state: &SharedState, view: &mut View) {
+        let Some(Image { number, .. }) = view.image else { return };
         if self.find(number).is_some() {
             // If a job has the state, a later poll does this.
             if let Some(mut state) = state.try_write().filter(|it| it.frozen() <= Some(number)) {
                 state.thaw();
-                *image = None;
+                view.image = None;
             }
             self.writing = None;
         } else if self.writing.as_ref().is_none_or(|it| it.number != number) {
-            self.writing = Some(Writing { number, taken: 0, first_age: age });
+            self.writing = Some(Writing { number, taken: 0, first_age: view.checkpoint_age });
         }
     }
 
     pub fn write_more(
         &mut self,
         state: &SharedState,
-        Image { number, pieces, age }: Image,
+        Image { number, pieces }: Image,
+        age: f64,
         is_log_over_limit: bool,
         turns: DiskTurns,
         out: &mut Outbox,
@@ -87,6 +105,9 @@ impl CheckpointWriter {
         let (count, is_first) =
             (owed.clamp(1, MAX_PIECES_PER_JOB).min(pieces - *taken), *taken == 0);
         *taken += count;
+        if is_first {
+            self.rests_until_us = Some(out.now_us() + (pieces as u64 - 1) * WRITE_GAP_US);
+        }
         let (state, is_last) = (state.clone(), *taken == pieces);
         (self.wrote_us, self.is_job_running) = (out.now_us(), true);
         let next = NextPieces { state, number, count, is_first, is_last, is_pressing };

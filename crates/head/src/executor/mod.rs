@@ -271,7 +271,7 @@ impl Executor {
     }
 
     pub fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
-        self.checkpoints.find(self.loaded()?.view.pending_checkpoint?)
+        self.checkpoints.to_propose(self.loaded()?.view.pending_checkpoint?)
     }
 
     pub fn checkpoints(&self) -> &[CheckpointRef] {
@@ -292,10 +292,12 @@ impl Executor {
     ) {
         if let Slot::Ready(loaded) = &mut self.slot {
             let Loaded { state, view, .. } = &mut **loaded;
-            self.checkpoints.follow(state, &mut view.image);
+            self.checkpoints.follow(state, view);
+            let age = view.checkpoint_age;
             if let Some(image) = view.image.filter(|image| may_write(image.number, out)) {
-                self.checkpoints.write_more(state, image, is_log_over_limit, turns, out);
+                self.checkpoints.write_more(state, image, age, is_log_over_limit, turns, out);
             }
+            self.checkpoints.rest(age, is_log_over_limit, out);
         }
     }
 

@@ -27,6 +27,8 @@ pub(crate) struct View {
     pub entry_count: u64,
     pub rooms: Vec<LaneRoom>,
     pub pending_checkpoint: Option<u64>,
+    /// The work since the last one fell due, as a share of what makes the next one due.
+    pub checkpoint_age: f64,
     pub image: Option<Image>,
 }
 
@@ -35,8 +37,6 @@ pub(crate) struct View {
 pub(crate) struct Image {
     pub number: u64,
     pub pieces: usize,
-    /// The work since, as a share of what makes the next checkpoint due.
-    pub age: f64,
 }
 
 impl View {
@@ -47,13 +47,13 @@ impl View {
             let can_withdraw = state.has_room(member, Room { entries: 0, withdrawals: 1 });
             LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw }
         };
-        let (pieces, age) = (state.frozen_pieces(), state.checkpoint_age());
         Self {
             header: state.header().clone(),
             entry_count: state.entry_count(),
             rooms: (0..state.header().member_totals.len()).map(room).collect(),
             pending_checkpoint: state.pending_checkpoint(),
-            image: state.frozen().map(|number| Image { number, pieces, age }),
+            checkpoint_age: state.checkpoint_age(),
+            image: state.frozen().map(|number| Image { number, pieces: state.frozen_pieces() }),
         }
     }
 }

@@ -26,8 +26,11 @@ fn run_round(state: &mut State, work: usize, events: Vec<HeadEvent>) {
     state.replay(RoundInputs { number, parts, events, forged: Vec::new() });
 }
 
-/// Returns the writes that the checkpoint took, the time, and its age at the end.
-fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, u64, f64) {
+/// The time, and the checkpoint's age.
+type Moment = (u64, f64);
+
+/// Returns the writes that the checkpoint took, when it was finished, and when it was proposed.
+fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Moment, Moment) {
     let key = SecretKey::from_seed([1; 32]);
     let ((ledger, nonce, terms), members) =
         (Default::default(), [MemberCard::new(&key, &key, &key)]);
@@ -39,16 +42,20 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, u6
 
     let (mut writer, mut out) = (CheckpointWriter::default(), Outbox::new(Now::default()));
     let state = Arc::new(RwLock::new(state));
-    let (mut writes, mut written) = (0, 0);
+    let (mut writes, mut written, mut finished) = (0, 0, None);
     for mono_us in (0..).step_by(STEP_US as usize) {
         if work_per_step > 0 {
             run_round(&mut state.write(), work_per_step, Vec::new());
         }
         writer.on_written(None, 0);
         out.begin_poll(Now { mono_us, ..Now::default() });
-        let mut image = View::of(&state.read()).image;
-        writer.follow(&state, &mut image);
-        writer.write_more(&state, image.unwrap(), is_log_over_limit, DiskTurns::ALONE, &mut out);
+        let mut view = View::of(&state.read());
+        let age = view.checkpoint_age;
+        writer.follow(&state, &mut view);
+        if let Some(image) = view.image {
+            writer.write_more(&state, image, age, is_log_over_limit, DiskTurns::ALONE, &mut out);
+        }
+        writer.rest(age, is_log_over_limit, &mut out);
         for effect in out.take_effects() {
             let Effect::Run(Job(Task::WriteCheckpoint(job), _)) = effect else { continue };
             let (job, state) = (job.list().unwrap(), state.read());
@@ -56,8 +63,12 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, u6
             (writes, written) = (writes + 1, written + job.pieces.len());
             if job.is_last {
                 assert_eq!((written, state.frozen()), (PIECES, None));
-                return (writes, mono_us, state.checkpoint_age());
+                finished = Some((mono_us, age));
+                writer.on_written(Some(CheckpointRef { number: 1, digest: Hash::default() }), 0);
             }
+        }
+        if writer.to_propose(1).is_some() {
+            return (writes, finished.unwrap(), (mono_us, age));
         }
     }
     unreachable!("time does not end")
@@ -65,13 +76,14 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, u6
 
 #[test]
 fn with_time_to_spare_each_turn_writes_one_piece() {
-    assert_eq!(write_checkpoint(0, false), (PIECES, PIECES as u64 * WRITE_GAP_US, 0.0));
+    let end = (PIECES as u64 * WRITE_GAP_US, 0.0);
+    assert_eq!(write_checkpoint(0, false), (PIECES, end, end));
 }
 
 #[test]
 fn writing_keeps_up_with_any_traffic() {
     for work_per_step in [30, 300, 3_000] {
-        let (_, _, age) = write_checkpoint(work_per_step, false);
+        let (_, (_, age), _) = write_checkpoint(work_per_step, false);
         assert!((0.3..0.6).contains(&age), "{age} at {work_per_step}");
     }
 }
@@ -79,7 +91,17 @@ fn writing_keeps_up_with_any_traffic() {
 #[test]
 fn a_checkpoint_that_holds_up_the_log_waits_only_for_the_disk() {
     for work_per_step in [0, 30] {
-        let (writes, took_us, _) = write_checkpoint(work_per_step, true);
-        assert_eq!((writes, took_us), (4, 3 * STEP_US));
+        let (writes, finished, proposed) = write_checkpoint(work_per_step, true);
+        assert_eq!((writes, finished.0, proposed), (4, 3 * STEP_US, finished));
     }
+}
+
+#[test]
+fn a_hurried_checkpoint_is_proposed_late_but_before_it_is_old() {
+    let gentle_us = (PIECES as u64 - 1) * WRITE_GAP_US;
+    let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(100, false);
+    assert!(finished_us < gentle_us / 2 && proposed_us >= gentle_us, "{finished_us} {proposed_us}");
+
+    let (_, _, (proposed_us, age)) = write_checkpoint(3_000, false);
+    assert!(proposed_us < gentle_us && (3.0..3.1).contains(&age), "{proposed_us} {age}");
 }
