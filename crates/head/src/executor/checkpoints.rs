@@ -17,8 +17,8 @@ const WRITE_GAP_US: u64 = 15_000;
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;
 const MAX_PIECES_PER_JOB: usize = 32;
-/// A checkpoint this old is proposed at once, as a restart replays all the work since.
-const OLDEST_UNPROPOSED_AGE: f64 = 3.0;
+/// A checkpoint this old is proposed at once, as the log must keep all the work since the last.
+const OLDEST_UNPROPOSED_AGE: f64 = 2.0;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
@@ -105,7 +105,8 @@ impl CheckpointWriter {
         let (count, is_first) =
             (owed.clamp(1, MAX_PIECES_PER_JOB).min(pieces - *taken), *taken == 0);
         *taken += count;
-        if is_first {
+        // One that a single job can write costs too little to be worth a longer log.
+        if is_first && pieces > MAX_PIECES_PER_JOB {
             self.rests_until_us = Some(out.now_us() + (pieces as u64 - 1) * WRITE_GAP_US);
         }
         let (state, is_last) = (state.clone(), *taken == pieces);

@@ -99,9 +99,9 @@ fn a_checkpoint_that_holds_up_the_log_waits_only_for_the_disk() {
 #[test]
 fn a_hurried_checkpoint_is_proposed_late_but_before_it_is_old() {
     let gentle_us = (PIECES as u64 - 1) * WRITE_GAP_US;
-    let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(100, false);
+    let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(80, false);
     assert!(finished_us < gentle_us / 2 && proposed_us >= gentle_us, "{finished_us} {proposed_us}");
 
     let (_, _, (proposed_us, age)) = write_checkpoint(3_000, false);
-    assert!(proposed_us < gentle_us && (3.0..3.1).contains(&age), "{proposed_us} {age}");
+    assert!(proposed_us < gentle_us && (2.0..2.1).contains(&age), "{proposed_us} {age}");
 }
