@@ -9,7 +9,7 @@ use headwater_mutants::mutant;
 
 use crate::Context;
 use crate::fuel::{cover, cover_with, spend};
-use crate::outbox::{Job, Outbox};
+use crate::offering::{Job, Offering};
 
 /// The number of the first contest of some kind that this guard offered.
 #[derive(Default, Clone, Copy)]
@@ -31,28 +31,28 @@ pub(crate) struct Disputes {
 }
 
 impl Disputes {
-    pub fn offer(&mut self, context: &Context, outbox: &mut Outbox) {
-        let Some(operation) = self.due(context, outbox) else {
-            return outbox.forget(|job| job == Job::Dispute);
+    pub fn offer(&mut self, context: &Context, offering: &mut Offering) {
+        let Some(operation) = self.due(context, offering) else {
+            return offering.forget(|job| job == Job::Dispute);
         };
-        if let Some(inputs) = inputs_for(&operation, context, outbox) {
+        if let Some(inputs) = inputs_for(&operation, context, offering) {
             let fee = context.fees.dispute_fee;
-            outbox.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
+            offering.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
         }
     }
 
-    fn due(&mut self, context: &Context, outbox: &Outbox) -> Option<Operation> {
+    fn due(&mut self, context: &Context, offering: &Offering) -> Option<Operation> {
         let (head, knows, on_ledger) = (context.head, context.knows, context.view.head.as_ref()?);
         let higher = knows.highest_accepted(on_ledger);
         let highest = higher.unwrap_or(&on_ledger.certificate);
-        let can_spare = outbox.can_spare(Job::Dispute, &context.fuel, context.fees.dispute_fee);
+        let can_spare = offering.can_spare(Job::Dispute, &context.fuel, context.fees.dispute_fee);
         let blocks_left = match on_ledger.phase {
             Phase::Settled { .. } => return None,
             _ if highest.header.last => {
                 return Some(Operation::Settle { head, last: Some(highest.clone()) });
             }
             Phase::Open => {
-                let by = outbox.closer().filter(|_| knows.closing && can_spare)?;
+                let by = offering.closer().filter(|_| knows.closing && can_spare)?;
                 return Some(Operation::Close { head, by, certificate: higher.cloned() });
             }
             Phase::Closed { blocks_left: 0, .. } => {
@@ -93,9 +93,13 @@ pub(crate) fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 
 
 /// The reserve if it can pay, and otherwise whatever there is: a dispute outbids any routine offer
 /// that was using it.
-fn inputs_for(dispute: &Operation, context: &Context, outbox: &Outbox) -> Option<Vec<FuelEntry>> {
+fn inputs_for(
+    dispute: &Operation,
+    context: &Context,
+    offering: &Offering,
+) -> Option<Vec<FuelEntry>> {
     let (fuel, fee) = (&context.fuel, context.fees.dispute_fee);
-    outbox
+    offering
         .former_fuel(Job::Dispute, fuel.all(), fee)
         .or_else(|| {
             // Heads that share a fuel key start at different entries.

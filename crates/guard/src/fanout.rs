@@ -5,7 +5,7 @@ use headwater_format::{Operation, Phase};
 use crate::Context;
 use crate::bidding::DutyOrder;
 use crate::fuel::{spend, total};
-use crate::outbox::{Job, Outbox};
+use crate::offering::{Job, Offering};
 
 pub(crate) const MAX_PAGES_IN_FLIGHT: usize = 48;
 /// Change is split for more pages in flight only while each half pays for this many.
@@ -26,7 +26,7 @@ impl Default for Fanout {
 
 impl Fanout {
     /// Call once for each tip.
-    pub fn offer(&mut self, context: &Context, duty: DutyOrder, outbox: &mut Outbox) {
+    pub fn offer(&mut self, context: &Context, duty: DutyOrder, offering: &mut Offering) {
         let offered = std::mem::take(&mut self.offered);
         let Some(on_ledger) = &context.view.head else { return };
         let Phase::Settled { height, paid_pages } = &on_ledger.phase else { return };
@@ -44,7 +44,7 @@ impl Fanout {
         let in_turn = (0..reach).map(|step| (start + step) % pages);
         let due: Vec<_> =
             in_turn.filter(|index| !paid_pages.contains(index)).take(self.limit).collect();
-        outbox.forget(|job| matches!(job, Job::Fanout(index) if !due.contains(&index)));
+        offering.forget(|job| matches!(job, Job::Fanout(index) if !due.contains(&index)));
 
         let unpaid = (pages as usize).saturating_sub(paid_pages.len());
         let wanted_entries = (2 * self.limit).min(unpaid).min(MAX_PAGES_IN_FLIGHT);
@@ -52,8 +52,8 @@ impl Fanout {
         let fee = context.fees.min_fee;
         for index in due {
             let job = Job::Fanout(index);
-            if !outbox.repeat_if_bidding(job, fee) {
-                let Some(inputs) = outbox.draw(job, &context.fuel, fee) else { continue };
+            if !offering.repeat_if_bidding(job, fee) {
+                let Some(inputs) = offering.draw(job, &context.fuel, fee) else { continue };
                 let page = (context.knows.page)(index);
                 let Some(page) = page.filter(|page| page.index == index && page.belongs_to(owners))
                 else {
@@ -63,7 +63,8 @@ impl Fanout {
                     missing_entries > 0 && total(&inputs) / (2 * MIN_PAGES_PER_ENTRY) > fee;
                 missing_entries -= usize::from(splits);
                 let operation = Operation::Fanout { head: context.head, page };
-                outbox.send(job, spend(&inputs, fee, Some(operation), &[], 1 + u64::from(splits)));
+                offering
+                    .send(job, spend(&inputs, fee, Some(operation), &[], 1 + u64::from(splits)));
             }
             self.offered.push(index);
         }

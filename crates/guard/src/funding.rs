@@ -7,7 +7,7 @@ use headwater_format::{
 
 use crate::bidding::{DutyOrder, Wait, Waits, Work};
 use crate::fuel::{WORKING_ENTRIES, reserve_amount, spend, total};
-use crate::outbox::{Job, Outbox};
+use crate::offering::{Job, Offering};
 use crate::{Context, rival};
 
 /// Each costs a higher fee, and a withdrawal that misses out only waits for the next block.
@@ -36,14 +36,14 @@ pub(crate) fn approvable(view: &HeadView, terms: &Terms, entry_count: u64) -> Ve
 }
 
 /// Nothing can start without it, so every member offers it.
-pub(crate) fn offer_open(context: &Context, outbox: &mut Outbox, waits: &mut Waits) {
+pub(crate) fn offer_open(context: &Context, offering: &mut Offering, waits: &mut Waits) {
     let knows = context.knows;
     let Some(first) = knows.first.into_iter().chain(knows.best).find(|first| first.number() == 0)
     else {
         return;
     };
     let fee = context.fees.routine_bid(waits.of(Work::Open));
-    offer_routine(context, outbox, Job::Open, fee, || Operation::Open {
+    offer_routine(context, offering, Job::Open, fee, || Operation::Open {
         manifest: context.manifest.clone(),
         certificate: first.clone(),
     });
@@ -53,19 +53,19 @@ pub(crate) fn offer_open(context: &Context, outbox: &mut Outbox, waits: &mut Wai
 pub(crate) fn offer_header(
     context: &Context,
     on_ledger: &HeadOnLedger,
-    outbox: &mut Outbox,
+    offering: &mut Offering,
     waits: &mut Waits,
 ) {
     let (knows, number) = (context.knows, on_ledger.certificate.number());
     let has_rival = knows.own.is_some_and(|own| rival(context.view, own).is_some());
     let least = if has_rival { number.checked_add(1) } else { knows.publish };
     let least = least.filter(|&least| least > number);
-    outbox.forget(|job| matches!(job, Job::Publish(other) if Some(other) != least));
+    offering.forget(|job| matches!(job, Job::Publish(other) if Some(other) != least));
     if let Some((least, certificate)) = least.zip(knows.highest_accepted(on_ledger))
         && certificate.number() >= least
     {
         let fee = context.fees.routine_bid(waits.of(Work::Publish));
-        offer_routine(context, outbox, Job::Publish(least), fee, || Operation::Sync {
+        offer_routine(context, offering, Job::Publish(least), fee, || Operation::Sync {
             certificate: certificate.clone(),
             approved: Vec::new(),
             absorb: Vec::new(),
@@ -75,17 +75,17 @@ pub(crate) fn offer_header(
 
 fn offer_routine(
     context: &Context,
-    outbox: &mut Outbox,
+    offering: &mut Offering,
     job: Job,
     fee: u64,
     operation: impl FnOnce() -> Operation,
 ) {
-    if outbox.repeat_if_bidding(job, fee) {
+    if offering.repeat_if_bidding(job, fee) {
         return;
     }
-    match outbox.draw(job, &context.fuel, fee) {
-        Some(inputs) => outbox.send(job, spend(&inputs, fee, Some(operation()), &[], 1)),
-        None => outbox.repeat(job),
+    match offering.draw(job, &context.fuel, fee) {
+        Some(inputs) => offering.send(job, spend(&inputs, fee, Some(operation()), &[], 1)),
+        None => offering.repeat(job),
     }
 }
 
@@ -193,7 +193,7 @@ impl Funding {
         context: &Context,
         on_ledger: &HeadOnLedger,
         duty: DutyOrder,
-        outbox: &mut Outbox,
+        offering: &mut Offering,
         waits: &mut Waits,
     ) {
         let Some(plan) = SyncPlan::new(context, on_ledger) else { return };
@@ -205,7 +205,7 @@ impl Funding {
         }
         let mut fee = fees.routine_bid(wait);
         let queued = self.offered.as_ref().filter(|earlier| plan.effect.includes(earlier, paid));
-        if let (Some(earlier), Some(queued)) = (queued, outbox.in_flight(Job::Sync))
+        if let (Some(earlier), Some(queued)) = (queued, offering.in_flight(Job::Sync))
             && queued.fee >= fee
         {
             let absorbs_more = plan.effect.absorbs.len() > earlier.absorbs.len();
@@ -214,17 +214,17 @@ impl Funding {
             // A replacement must bid more, which on a crowded ledger would jump the queue.
             let may_replace = !fees.is_crowded() && queued.fee < fees.max_routine_fee;
             if !(may_replace && (absorbs_more || pays_more)) {
-                return outbox.repeat(Job::Sync);
+                return offering.repeat(Job::Sync);
             }
             fee = queued.fee + 1;
             self.replacements += 1;
         }
-        match outbox.draw(Job::Sync, &context.fuel, fee) {
+        match offering.draw(Job::Sync, &context.fuel, fee) {
             Some(inputs) => {
-                outbox.send(Job::Sync, spend(&inputs, fee, Some(plan.operation()), &[], 1));
+                offering.send(Job::Sync, spend(&inputs, fee, Some(plan.operation()), &[], 1));
                 self.offered = Some(plan.effect);
             }
-            None => outbox.repeat(Job::Sync),
+            None => offering.repeat(Job::Sync),
         }
     }
 }
@@ -239,7 +239,7 @@ fn turn(hash: &[u8; 32]) -> u64 {
 pub(crate) fn offer_refunds(
     context: &Context,
     duty: DutyOrder,
-    outbox: &mut Outbox,
+    offering: &mut Offering,
     waits: &mut Waits,
 ) {
     let (view, terms) = (context.view, &context.manifest.terms);
@@ -264,9 +264,9 @@ pub(crate) fn offer_refunds(
     }
     due.sort_by_key(|(is_strangers, ..)| *is_strangers);
     due.truncate(MAX_REFUNDS_IN_FLIGHT);
-    outbox.forget(|job| matches!(job, Job::Recover(id) if due.iter().all(|due| due.1 != id)));
+    offering.forget(|job| matches!(job, Job::Recover(id) if due.iter().all(|due| due.1 != id)));
     for (_, deposit, fee) in due {
-        offer_routine(context, outbox, Job::Recover(deposit), fee, || Operation::Recover {
+        offer_routine(context, offering, Job::Recover(deposit), fee, || Operation::Recover {
             deposit,
         });
     }

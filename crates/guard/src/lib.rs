@@ -10,7 +10,7 @@ mod dispute;
 mod fanout;
 mod fuel;
 mod funding;
-mod outbox;
+mod offering;
 mod reshape;
 mod rival;
 mod tower;
@@ -25,7 +25,7 @@ use crate::dispute::Disputes;
 use crate::fanout::Fanout;
 use crate::fuel::FuelSplit;
 use crate::funding::Funding;
-use crate::outbox::Outbox;
+use crate::offering::Offering;
 
 pub use crate::fuel::{ExitFuel, RESERVE_DISPUTES, fuel_plan, pay_for, reserve_amount};
 pub use crate::rival::{Rival, rival};
@@ -70,7 +70,7 @@ pub struct Guard {
     head: HeadId,
     /// None for a watchtower, which leaves routine work to the members.
     duty: Option<DutyOrder>,
-    outbox: Outbox,
+    offering: Offering,
     waits: Waits,
     disputes: Disputes,
     funding: Funding,
@@ -144,7 +144,7 @@ impl Guard {
             head: manifest.head_id(),
             duty: member.map(|member| DutyOrder::new(member, manifest.members.len())),
             manifest,
-            outbox: Outbox::new(fuel, closer),
+            offering: Offering::new(fuel, closer),
             waits: Waits::default(),
             disputes: Disputes::default(),
             funding: Funding::default(),
@@ -164,34 +164,34 @@ impl Guard {
         }
         let context = Context::new(&self.manifest, self.head, view, knows);
         let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
-        let (outbox, waits) = (&mut self.outbox, &mut self.waits);
+        let (offering, waits) = (&mut self.offering, &mut self.waits);
         if is_new_tip {
-            outbox.begin_tip(&context.fuel);
+            offering.begin_tip(&context.fuel);
             waits.begin_tip(&context.fees);
             self.funding.begin_tip();
         }
 
-        self.disputes.offer(&context, outbox);
+        self.disputes.offer(&context, offering);
         if let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) {
-            funding::offer_header(&context, head, outbox, waits);
+            funding::offer_header(&context, head, offering, waits);
         }
         if !knows.closing && !view.shows_close() {
-            reshape::offer(&context, outbox, waits);
+            reshape::offer(&context, offering, waits);
         }
         if let Some(duty) = self.duty {
             match &view.head {
-                None => funding::offer_open(&context, outbox, waits),
+                None => funding::offer_open(&context, offering, waits),
                 Some(head) if head.phase == Phase::Open => {
-                    self.funding.offer_sync(&context, head, duty, outbox, waits);
+                    self.funding.offer_sync(&context, head, duty, offering, waits);
                 }
                 Some(_) => {}
             }
             if is_new_tip {
-                funding::offer_refunds(&context, duty, outbox, waits);
-                self.fanout.offer(&context, duty, outbox);
+                funding::offer_refunds(&context, duty, offering, waits);
+                self.fanout.offer(&context, duty, offering);
             }
         }
-        outbox.take_outgoing()
+        offering.take_outgoing()
     }
 
     /// In place of [`Self::offers`], for someone who only pays a settled head's pages. Call it once
@@ -203,9 +203,9 @@ impl Guard {
     ) -> Vec<Transfer> {
         let knows = &Knowledge { page, ..Knowledge::of_certificate(None, false) };
         let context = Context::new(&self.manifest, self.head, view, knows);
-        self.outbox.begin_tip(&context.fuel);
-        self.fanout.offer(&context, DutyOrder::new(0, 1), &mut self.outbox);
-        self.outbox.take_outgoing()
+        self.offering.begin_tip(&context.fuel);
+        self.fanout.offer(&context, DutyOrder::new(0, 1), &mut self.offering);
+        self.offering.take_outgoing()
     }
 
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must

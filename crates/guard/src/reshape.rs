@@ -6,55 +6,56 @@ use crate::Context;
 use crate::bidding::{Waits, Work};
 use crate::fanout::MAX_PAGES_IN_FLIGHT;
 use crate::fuel::{MAX_FUEL_INPUTS, WORKING_ENTRIES, reserve_entry_amount, spend, total};
-use crate::outbox::{Job, Outbox};
+use crate::offering::{Job, Offering};
 
 /// A view lists only the largest entries, and must not lose sight of the reserve. The limit leaves
 /// alone what another head on the same fuel key has split for its pages.
 const MAX_WORKING_ENTRIES: usize = MAX_PAGES_IN_FLIGHT + WORKING_ENTRIES as usize;
 
-pub(crate) fn offer(context: &Context, outbox: &mut Outbox, waits: &mut Waits) {
-    if reshape(context, outbox, context.fees.min_fee).is_none() {
+pub(crate) fn offer(context: &Context, offering: &mut Offering, waits: &mut Waits) {
+    if reshape(context, offering, context.fees.min_fee).is_none() {
         return;
     }
     let fee = context.fees.routine_bid(waits.of(Work::Reshape));
-    if !outbox.repeat_if_bidding(Job::Reshape, fee) {
-        match reshape(context, outbox, fee) {
-            Some(body) => outbox.send(Job::Reshape, body),
-            None => outbox.repeat(Job::Reshape),
+    if !offering.repeat_if_bidding(Job::Reshape, fee) {
+        match reshape(context, offering, fee) {
+            Some(body) => offering.send(Job::Reshape, body),
+            None => offering.repeat(Job::Reshape),
         }
     }
 }
 
-fn reshape(context: &Context, outbox: &Outbox, fee: u64) -> Option<Body> {
-    refill_reserve(context, outbox, fee)
-        .or_else(|| split(context, outbox, fee))
-        .or_else(|| merge(context, outbox, fee))
+fn reshape(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
+    refill_reserve(context, offering, fee)
+        .or_else(|| split(context, offering, fee))
+        .or_else(|| merge(context, offering, fee))
 }
 
-fn refill_reserve(context: &Context, outbox: &Outbox, fee: u64) -> Option<Body> {
+fn refill_reserve(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
     let each = reserve_entry_amount(&context.manifest.terms);
     let amounts = vec![each; context.fuel.shortfall.div_ceil(each) as usize];
     if amounts.is_empty() {
         return None;
     }
-    let inputs = outbox.draw_with_change(Job::Reshape, &context.fuel, fee, amounts.iter().sum())?;
+    let inputs =
+        offering.draw_with_change(Job::Reshape, &context.fuel, fee, amounts.iter().sum())?;
     Some(spend(&inputs, fee, None, &amounts, WORKING_ENTRIES))
 }
 
 /// Only while the parts can each pay any routine fee, or splitting would never stop.
-fn split(context: &Context, outbox: &Outbox, fee: u64) -> Option<Body> {
+fn split(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
     let part = context.fees.dispute_fee;
     if context.fuel.working.iter().filter(|it| it.entry.amount >= part).count() != 1 {
         return None;
     }
     let parts = part.saturating_mul(WORKING_ENTRIES);
-    let inputs = outbox.draw_with_change(Job::Reshape, &context.fuel, fee, parts)?;
+    let inputs = offering.draw_with_change(Job::Reshape, &context.fuel, fee, parts)?;
     Some(spend(&inputs, fee, None, &[], WORKING_ENTRIES))
 }
 
 /// Only at a profit, so that gifts of dust cost nothing.
-fn merge(context: &Context, outbox: &Outbox, fee: u64) -> Option<Body> {
-    let mut inputs = outbox.free_fuel(Job::Reshape, &context.fuel);
+fn merge(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
+    let mut inputs = offering.free_fuel(Job::Reshape, &context.fuel);
     // A reserve that is short may be there in pieces too small to count.
     let most = if context.fuel.shortfall > 0 { MAX_FUEL_INPUTS } else { MAX_WORKING_ENTRIES };
     if inputs.len() <= most {
@@ -64,6 +65,6 @@ fn merge(context: &Context, outbox: &Outbox, fee: u64) -> Option<Body> {
     inputs.truncate(inputs.len() - WORKING_ENTRIES as usize);
     inputs.truncate(headwater_format::limits::MAX_INPUTS);
     let is_worth_it =
-        total(&inputs) / 2 > fee && outbox.can_spare(Job::Reshape, &context.fuel, fee);
+        total(&inputs) / 2 > fee && offering.can_spare(Job::Reshape, &context.fuel, fee);
     is_worth_it.then(|| spend(&inputs, fee, None, &[], 1))
 }

@@ -24,14 +24,14 @@ struct Offer {
     is_sent_at_tip: bool,
 }
 
-pub(crate) struct Outbox {
+pub(crate) struct Offering {
     fuel_key: SecretKey,
     closer: Option<SecretKey>,
     in_flight: BTreeMap<Job, Offer>,
     outgoing: Vec<Transfer>,
 }
 
-impl Outbox {
+impl Offering {
     pub fn new(fuel_key: SecretKey, closer: Option<SecretKey>) -> Self {
         Self { fuel_key, closer, in_flight: BTreeMap::new(), outgoing: Vec::new() }
     }
