@@ -14,16 +14,13 @@ use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::outbox::Outbox;
+use crate::timing::{LONGEST_ALONE_US, WORKING_US};
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
 const RETRY_GAPS: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(20))
     .with_max_delay(Duration::from_secs(2))
     .without_max_times();
-/// A leader that has answered this recently is working through this node's transfers.
-const WORKING_US: u64 = 1_500_000;
-/// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
-const LONGEST_ALONE_US: u64 = 30_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {

@@ -6,17 +6,11 @@ use headwater_mutants::mutant;
 use crate::consensus::{Consensus, Seat};
 use crate::mates::Mates;
 use crate::outbox::Outbox;
+use crate::timing::{
+    LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_MEMORY_US, SLOW_DISK_US,
+    SLOW_WRITE_US,
+};
 
-/// A write that trails a follower's by less than this shows a sound disk.
-const SLOW_WRITE_US: u64 = 50_000;
-/// Slow writes in a row may hold the head up for this long in all.
-const SLOW_DISK_US: u64 = 400_000;
-/// Only a leader can compare its disk with another, so the finding lapses.
-const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
-/// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
-const PASSING_TROUBLE_US: u64 = 500_000;
-/// A peer that was only held up answers its follower and its leader at about the same time.
-const LATE_PONG_US: u64 = 100_000;
 /// On starved machines any thread can seem to have failed, and each hand-over adds to the load. So
 /// those three waits grow by these multiples of the time that a follower takes to acknowledge.
 const SLOW_WRITE_PACES: u64 = 4;
@@ -25,7 +19,6 @@ const LATE_PONG_PACES: u64 = 16;
 /// A peer that was slow to answer the follower is in trouble itself. The leader gets this many times
 /// as long, up to a limit.
 const LATE_PONG_PROBES: u64 = 4;
-const LONGEST_PROBE_US: u64 = 1_000_000;
 
 /// How long the faster follower has lately taken to acknowledge an entry.
 #[derive(Default, Clone, Copy)]

@@ -23,6 +23,7 @@ mod pulse;
 mod replica;
 mod roster;
 mod start;
+mod timing;
 mod trailer;
 
 pub use self::core::Core;
@@ -30,7 +31,8 @@ pub use consensus::Position;
 pub use interface::{Config, Effect, Event, Message};
 pub use notice::Notice;
 pub use pair::{NodeId, Pair, Step};
-pub use pulse::{Beat, LOOK_US, Lead, Pulse};
+pub use pulse::{Beat, Lead, Pulse};
 pub use replica::Replica;
 pub use roster::GROUP_SIZE;
 pub use start::{Floor, Standing, terms_of_entry};
+pub use timing::LOOK_US;

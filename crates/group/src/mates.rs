@@ -12,13 +12,11 @@ use crate::outbox::Outbox;
 use crate::pair::NodeId;
 use crate::roster::Roster;
 use crate::start::Standing;
+use crate::timing::{HEALTH_US, TWIN_MEMORY_US};
 use crate::{Config, Notice};
 
-const HEALTH_US: u64 = 500_000;
 /// Counting reports, not time, keeps a node that was itself paused from dropping good links.
 const UNANSWERED_REPORTS: u32 = 6;
-/// Two nodes under one name take each other's link several times a second.
-const TWIN_MEMORY_US: u64 = 10_000_000;
 const NO_SEAT: &str = "it has no seat in this group";
 
 #[derive(Default)]

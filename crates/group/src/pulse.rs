@@ -6,11 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_mutants::mutant;
 
-/// Waking for beats is most of what an idle node costs, and a busy one does not notice it.
-pub(crate) const IDLE_GAP_US: u64 = 100_000;
-pub(crate) const BUSY_GAP_US: u64 = 20_000;
-/// A beat that is late is looked for this often.
-pub const LOOK_US: u64 = 50_000;
+use crate::timing::{IDLE_GAP_US, LOOK_US};
+
 /// Counting looks, not time, keeps a node that was itself held up from judging another.
 const LATE_LOOKS: u32 = 3;
 
@@ -84,6 +81,7 @@ impl Pulse {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::BUSY_GAP_US;
 
     /// When a follower gives up on a beat of time 0, if it is itself held up until `held_us`.
     fn silent_at_us(gap_us: u64, held_us: u64) -> u64 {

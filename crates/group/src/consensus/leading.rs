@@ -5,14 +5,7 @@ use raft::{ReadState, StateRole};
 
 use super::streams::Stream;
 use super::{Consensus, Position, Progress, RaftMessage, Seat};
-use crate::pulse::LOOK_US;
-
-/// A follower that has not taken over by then is given up on.
-const HAND_OVER_US: u64 = 500_000;
-/// Pings share the link with entries, so their answers show that replication is not stuck.
-const PING_US: u64 = 1_000_000;
-/// How long a leader goes on when no follower echoes its beats, or says anything else.
-const LONELY_US: u64 = 400_000;
+use crate::timing::{HAND_OVER_US, LONELY_US, LOOK_US, PING_US};
 
 pub(super) struct Leading {
     term: u64,

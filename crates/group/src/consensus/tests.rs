@@ -3,8 +3,8 @@
 use headwater_mutants::with_mutant;
 
 use super::*;
-use crate::pulse::LOOK_US;
 use crate::start::{Standing, terms_of_entry};
+use crate::timing::LOOK_US;
 
 const OTHER: Seat = Seat(0);
 const START_US: u64 = 1_000_000;

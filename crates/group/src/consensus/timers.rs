@@ -1,20 +1,11 @@
 //! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
 
-use crate::pulse::LOOK_US;
+use crate::timing::{
+    ELECTION_US, LOOK_US, LOYALTY_US, OVERSLEPT_US, RELUCTANCE_US, SILENCE_US, STAND_AGAIN_US,
+    TURN_US,
+};
 
-/// A follower that has heard its leader this recently helps nobody to replace it.
-const LOYALTY_US: u64 = 150_000;
-/// A little longer, so that the other follower's loyalty has ended too.
-const SILENCE_US: u64 = 160_000;
-/// Nodes stand one after another, so that votes are seldom split.
-const TURN_US: u64 = 10_000;
-/// A node that could not lead well lets the others try first.
-const RELUCTANCE_US: u64 = 300_000;
-const FIRST_RETRY_US: u64 = 10_000;
-const ELECTION_US: u64 = 150_000;
 const MAX_DOUBLINGS: u32 = 5;
-/// A node that wakes this late was held up itself, and has news to read before it judges others.
-const OVERSLEPT_US: u64 = 20_000;
 
 pub(super) struct Timers {
     /// This node's place among the three.
@@ -54,7 +45,7 @@ impl Timers {
 
     /// It asked whether it would get votes.
     pub fn on_tried(&mut self, now_us: u64) {
-        self.stand_from_us = now_us + (FIRST_RETRY_US << self.tries.min(MAX_DOUBLINGS));
+        self.stand_from_us = now_us + (STAND_AGAIN_US << self.tries.min(MAX_DOUBLINGS));
         self.tries += 1;
     }
 

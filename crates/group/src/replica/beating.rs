@@ -6,9 +6,8 @@ use headwater_mutants::mutant;
 use super::Replica;
 use crate::Effect;
 use crate::consensus::Seat;
-use crate::pulse::{BUSY_GAP_US, Beat, IDLE_GAP_US, Lead};
-
-const RENEWAL_US: u64 = STUCK_US / 8;
+use crate::pulse::{Beat, Lead};
+use crate::timing::{BUSY_GAP_US, IDLE_GAP_US, RENEWAL_US};
 
 #[derive(Default)]
 pub(super) struct Beating {

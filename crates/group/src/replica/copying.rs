@@ -16,8 +16,7 @@ use crate::content::{Admitted, Batch, Reach};
 use crate::health::Health;
 use crate::interface::Body;
 use crate::notice::Notice;
-
-const JOIN_AGAIN_US: u64 = 20_000;
+use crate::timing::JOIN_AGAIN_US;
 
 #[derive(Default)]
 pub(super) struct Copying {

@@ -4,9 +4,7 @@ use super::Replica;
 use crate::Notice;
 use crate::consensus::{Consensus, Seat};
 use crate::pair::{NodeId, Pair, Step};
-
-/// A node that is back sooner is never out. While it is, the loss of another stops the group.
-const AWAY_US: u64 = 500_000;
+use crate::timing::AWAY_US;
 
 #[derive(Default)]
 pub(super) struct Pairing {

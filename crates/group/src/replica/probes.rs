@@ -3,8 +3,7 @@
 use super::Replica;
 use crate::Effect;
 use crate::interface::Body;
-
-const PROBE_AGAIN_US: u64 = 2_000_000;
+use crate::timing::PROBE_AGAIN_US;
 
 /// By bit, of the peers that the leader may have no path to.
 #[derive(Default)]

@@ -11,12 +11,7 @@ use super::Replica;
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
-
-const STATUS_US: u64 = 500_000;
-/// A node trails if it lacks what another had this long ago. Its report may be 500 ms old.
-const TRAILING_US: u64 = 1_500_000;
-/// The shell asks a watchtower each second.
-const TOWER_SILENCE_US: u64 = 5_000_000;
+use crate::timing::{STATUS_US, TOWER_SILENCE_US, TRAILING_US};
 
 #[derive(Default)]
 pub(super) struct Reports {

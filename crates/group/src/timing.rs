@@ -1,0 +1,76 @@
+//! Every time that a group waits for, in one table. None bears on safety.
+
+use headwater_head::STUCK_US;
+
+// Heartbeats
+
+/// Waking for beats is most of what an idle node costs, and a busy one does not notice it.
+pub const IDLE_GAP_US: u64 = 100_000;
+pub const BUSY_GAP_US: u64 = 20_000;
+/// A beat that is late is looked for this often.
+pub const LOOK_US: u64 = 50_000;
+/// How often the main loop lets the beats go on.
+pub const RENEWAL_US: u64 = STUCK_US / 8;
+/// Pings share the link with entries, so their answers show that replication is not stuck.
+pub const PING_US: u64 = 1_000_000;
+/// How long a leader goes on when no follower echoes its beats, or says anything else.
+pub const LONELY_US: u64 = 400_000;
+
+// Elections
+
+/// A follower that has heard its leader this recently helps nobody to replace it.
+pub const LOYALTY_US: u64 = 150_000;
+/// A little longer, so that the other follower's loyalty has ended too.
+pub const SILENCE_US: u64 = 160_000;
+/// Nodes stand one after another, so that votes are seldom split.
+pub const TURN_US: u64 = 10_000;
+/// A node that could not lead well lets the others try first.
+pub const RELUCTANCE_US: u64 = 300_000;
+pub const STAND_AGAIN_US: u64 = 10_000;
+pub const ELECTION_US: u64 = 150_000;
+/// A node that wakes this late was held up itself, and has news to read before it judges others.
+pub const OVERSLEPT_US: u64 = 20_000;
+
+// Handing over
+
+/// A follower that has not taken over by then is given up on.
+pub const HAND_OVER_US: u64 = 500_000;
+/// A write that trails a follower's by less than this shows a sound disk.
+pub const SLOW_WRITE_US: u64 = 50_000;
+/// Slow writes in a row may hold the head up for this long in all.
+pub const SLOW_DISK_US: u64 = 400_000;
+/// Only a leader can compare its disk with another, so the finding lapses.
+pub const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
+/// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
+pub const PASSING_TROUBLE_US: u64 = 500_000;
+/// A peer that was only held up answers its follower and its leader at about the same time.
+pub const LATE_PONG_US: u64 = 100_000;
+pub const LONGEST_PROBE_US: u64 = 1_000_000;
+pub const PROBE_AGAIN_US: u64 = 2_000_000;
+
+// Mates
+
+pub const JOIN_AGAIN_US: u64 = 20_000;
+/// A node that is back sooner is never out. While it is, the loss of another stops the group.
+pub const AWAY_US: u64 = 500_000;
+pub const HEALTH_US: u64 = 500_000;
+/// Two nodes under one name take each other's link several times a second.
+pub const TWIN_MEMORY_US: u64 = 10_000_000;
+pub const STATUS_US: u64 = 500_000;
+/// A node trails if it lacks what another had this long ago. Its report may be 500 ms old.
+pub const TRAILING_US: u64 = 1_500_000;
+/// The shell asks a watchtower each second.
+pub const TOWER_SILENCE_US: u64 = 5_000_000;
+
+// Clients' calls
+
+/// A leader that has answered this recently is working through this node's transfers.
+pub const WORKING_US: u64 = 1_500_000;
+/// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
+pub const LONGEST_ALONE_US: u64 = 30_000_000;
+
+const _: () = {
+    assert!(IDLE_GAP_US < LOYALTY_US && LOYALTY_US < SILENCE_US, "a live leader is not deposed");
+    assert!(PING_US < STUCK_US, "an idle leader does not count as stuck");
+    assert!(HEALTH_US < TRAILING_US, "an old report does not count as lag");
+};
