@@ -60,5 +60,5 @@ One rule was left out on purpose. "No signature after a close" is false as seen 
 
 ## What is still not good
 
-The voter's methods take the whole keeper. `Archive` still means both the store's reader and a folder of saved history, *part* both a
-share of a round and a file of history, and *mark* both a watchtower's note and a wallet's. Those names are in file formats and the API.
+The voter's methods take the whole keeper. The store's reader is still called `Archive`, though to users that is a folder of saved history. *Part* still means both a
+share of a round and a file of history, and *mark* both a watchtower's note and a wallet's. The last two are in file names and the API.

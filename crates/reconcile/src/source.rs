@@ -10,7 +10,7 @@ use headwater_format::{AppliedRound, Certificate, Header, Manifest};
 use headwater_store::{Cursor, Party};
 use tokio::time::{Instant, sleep};
 
-use crate::{Archive, chain::Chain};
+use crate::{ArchiveFolder, chain::Chain};
 
 /// For a round that is saved, and whose certificate the member is about to have.
 const GAP_WAIT_MS: u64 = 5000;
@@ -23,7 +23,7 @@ const CURRENT_PAUSE: Duration = Duration::from_millis(100);
 
 pub enum Source {
     Member(Client),
-    Archive(Archive),
+    Archive(ArchiveFolder),
 }
 
 /// The proof that every member signed a header.
