@@ -1,5 +1,6 @@
 """Who may spend an entry, and who is paid for it when a head ends."""
 
+from functools import lru_cache
 from typing import Self
 
 from bech32m import codecs
@@ -23,22 +24,8 @@ class Address(str):
     """If it names a head, the start of that head's id. It can then be paid in no other."""
 
     def __new__(cls, text: str) -> Self:
-        text = text.strip()
-        require(text.lower().startswith(f"{_PREFIX}1"), "Foreign", _FOREIGN)
-        prefix, data = _from_bech32m(text)
-        require(prefix == _PREFIX, "Foreign", _FOREIGN)
-        head = None
-        if data.startswith(_NAMED_KIND):
-            data, head = b"\0" + data[1:-_TAG_BYTES], data[-_TAG_BYTES:].hex()
-        try:
-            fields = wire.decode(wire.ADDRESS, data, "address")
-        except Invalid:
-            raise Invalid("Foreign", _FOREIGN) from None
-        keys = [key for key in (fields.owner, fields.account) if key is not None]
-        is_weak = any(map(has_small_order, keys))
-        require(not is_weak, "SmallOrder", "the address has a key that anyone could sign for")
-        address = super().__new__(cls, text.lower())
-        address.owner, address.account, address.head = fields.owner, fields.account, head
+        address = super().__new__(cls, text.strip().lower())
+        address.owner, address.account, address.head = _parse(text.strip())
         return address
 
     @classmethod
@@ -58,6 +45,26 @@ class Address(str):
         is_here = self.head is None or head.lower().startswith(self.head)
         require(is_here, "OtherHead", f"the address is for head {self.head}..., not for {head}")
         return self.of(self.owner, self.account)
+
+
+# Parsing costs far more than all else in a reply, and replies repeat the same few addresses.
+@lru_cache(maxsize=4096)
+def _parse(text: str) -> tuple[str, str | None, str | None]:
+    """The owner, the account key and the head."""
+    require(text.lower().startswith(f"{_PREFIX}1"), "Foreign", _FOREIGN)
+    prefix, data = _from_bech32m(text)
+    require(prefix == _PREFIX, "Foreign", _FOREIGN)
+    head = None
+    if data.startswith(_NAMED_KIND):
+        data, head = b"\0" + data[1:-_TAG_BYTES], data[-_TAG_BYTES:].hex()
+    try:
+        fields = wire.decode(wire.ADDRESS, data, "address")
+    except Invalid:
+        raise Invalid("Foreign", _FOREIGN) from None
+    keys = [key for key in (fields.owner, fields.account) if key is not None]
+    is_weak = any(map(has_small_order, keys))
+    require(not is_weak, "SmallOrder", "the address has a key that anyone could sign for")
+    return fields.owner, fields.account, head
 
 
 def _from_bech32m(text: str) -> tuple[str, bytes]:

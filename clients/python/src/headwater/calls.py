@@ -52,13 +52,13 @@ def call(
     given = {name: value for name, value in query.items() if value is not None}
     response = nodes.request(path, given, body, (wait_ms or 0) / 1000)
     try:
-        if response.is_success:
-            return reply.model_validate_json(response.content)
-        problem = ErrorBody.model_validate_json(response.content).error
+        if response.status < 300:
+            return reply.model_validate_json(response.data)
+        problem = ErrorBody.model_validate_json(response.data).error
     except ValidationError as error:
-        message = f"the reply (HTTP {response.status_code}) is not Headwater's: check the URL"
+        message = f"the reply (HTTP {response.status}) is not Headwater's: check the URL"
         raise Unreachable(message) from error
-    raise ApiError(response.status_code, **problem.model_dump())
+    raise ApiError(response.status, **problem.model_dump())
 
 
 def segment(text: str) -> str:

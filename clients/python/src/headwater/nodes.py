@@ -5,12 +5,18 @@ import os
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from urllib.parse import urlencode
 
-import httpx
+from urllib3 import BaseHTTPResponse, PoolManager
+from urllib3.exceptions import HTTPError, NewConnectionError
+from urllib3.exceptions import TimeoutError as TimedOut
+from urllib3.util import parse_url
 
 from .errors import Unreachable
 
 _FIRST_PATIENCE_S = 0.25
+_KEPT_CONNECTIONS = 64
+_BYTES = {"Content-Type": "application/octet-stream"}
 
 
 class Nodes:
@@ -33,15 +39,16 @@ class Nodes:
             raise ValueError("a token is one word: the contents of its file")
         self.are_several = len(self._urls) > 1
         self._current, self._timeout_s = 0, timeout_s
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
-            verify=ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)),
-            # A proxy named in the environment must not see the token.
-            trust_env=False,
+        self._headers = {"Authorization": f"Bearer {token}"}
+        # It follows no redirect and uses no proxy, so only these nodes see the token.
+        self._http = PoolManager(
+            maxsize=_KEPT_CONNECTIONS,
+            retries=False,
+            ssl_context=ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)),
         )
 
     def close(self) -> None:
-        self._http.close()
+        self._http.clear()
 
     def move_on(self) -> None:
         """Starts the next request at another node."""
@@ -49,25 +56,26 @@ class Nodes:
 
     def request(
         self, path: str, query: Mapping[str, str | int], body: bytes | None, wait_s: float
-    ) -> httpx.Response:
+    ) -> BaseHTTPResponse:
         """Patience doubles while nodes are slow. A server's error is given only if all fail."""
         first, count = self._current, len(self._urls)
         order = [(first + step) % count for step in range(count)]
         patience_s = _FIRST_PATIENCE_S if self.are_several else self._timeout_s
         deadline = time.monotonic() + wait_s + self._timeout_s
-        failure: httpx.Response | None = None
-        cause: httpx.HTTPError | None = None
+        failure: BaseHTTPResponse | None = None
+        cause: HTTPError | None = None
         while True:
             slow: set[int] = set()
             for index in order:
                 try:
                     response = self._send(index, path, query, body, wait_s + patience_s)
-                except httpx.HTTPError as error:
+                except HTTPError as error:
                     cause = error
-                    if isinstance(error, httpx.TimeoutException):
+                    # The library counts a refused connection among its time-outs.
+                    if isinstance(error, TimedOut) and not isinstance(error, NewConnectionError):
                         slow.add(index)
                     continue
-                if not response.is_server_error:
+                if response.status < 500:
                     self._current = index
                     return response
                 failure = response
@@ -85,22 +93,22 @@ class Nodes:
         query: Mapping[str, str | int],
         body: bytes | None,
         timeout_s: float,
-    ) -> httpx.Response:
-        return self._http.request(
+    ) -> BaseHTTPResponse:
+        return self._http.urlopen(
             "GET" if body is None else "POST",
-            self._urls[index] + path,
-            params=query,
-            content=body,
-            headers=None if body is None else {"Content-Type": "application/octet-stream"},
+            self._urls[index] + path + (f"?{urlencode(query)}" if query else ""),
+            redirect=False,
+            body=body,
+            headers=self._headers | ({} if body is None else _BYTES),
             timeout=timeout_s,
         )
 
 
 def _checked(text: str) -> str:
-    url = httpx.URL(text)
+    url = parse_url(text)
     if url.scheme not in ("http", "https"):
         raise ValueError(f"{text!r} is not a member's URL: start it with http:// or https://")
-    if url.scheme == "http" and not _is_loopback(url.host):
+    if url.scheme == "http" and not _is_loopback((url.host or "").strip("[]")):
         raise ValueError(f"{text} would send the token unencrypted: use https")
     return text.rstrip("/")
 
