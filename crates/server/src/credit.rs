@@ -71,6 +71,9 @@ struct Account {
     forgery_weight: u64,
     /// How many it has paid for, until one is saved.
     untried: Option<usize>,
+    /// Until then it gets [`FREE`] a step at a time, and failures use up this rest of it. So junk
+    /// is found out before much of it is in.
+    held_back: u64,
     /// The cost of failures, less the interest earned since. At most [`FREE`].
     lost: u64,
     /// The last time that it could not pay for all.
@@ -122,11 +125,12 @@ impl Repayment {
 impl Credit {
     pub fn new() -> Self {
         let account = Account {
-            balance: FREE,
+            balance: FREE_AFTER_LOSSES,
             for_resends: MOST_FOR_RESENDS,
             updated: Instant::now(),
             forgery_weight: 0,
             untried: Some(0),
+            held_back: FREE - FREE_AFTER_LOSSES,
             lost: 0,
             short_at: None,
             earning: None,
@@ -160,10 +164,13 @@ impl Credit {
         let undue = refund.min(account.unpaid);
         account.unpaid -= undue;
         account.untried = account.untried.filter(|_| saved + resent == 0);
+        account.held_back = account.held_back.saturating_sub(lost * (FREE / FREE_AFTER_LOSSES));
+        let released =
+            if account.untried.is_none() { std::mem::take(&mut account.held_back) } else { 0 };
         if saved > 0 {
             account.on_saved();
         }
-        let amount = refund - undue + interest + forgiven;
+        let amount = refund - undue + interest + forgiven + released;
         account.balance = MOST.min(account.balance + amount);
         let weight = (account.forgery_weight + forged * FORGERY_WEIGHT).saturating_sub(saved);
         account.forgery_weight = weight.min(MOST_WEIGHT);
@@ -226,8 +233,11 @@ impl Account {
                 FREE + (earned as f64 * (-passed.div_duration_f64(FADING)).exp()) as u64
             }
             None => {
-                let free = FREE_AFTER_LOSSES.max(FREE - self.lost).max(self.balance);
-                free.min(self.balance + (passed.as_secs_f64() * TRICKLE as f64) as u64)
+                let unlost = if self.untried.is_some() { 0 } else { FREE - self.lost };
+                let free = FREE_AFTER_LOSSES.max(unlost).max(self.balance);
+                let lent = self.held_back.min(free - self.balance);
+                self.held_back -= lent;
+                free.min(self.balance + lent + (passed.as_secs_f64() * TRICKLE as f64) as u64)
             }
         };
     }
@@ -277,7 +287,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_new_token_can_resend_much_and_fail_little() {
         assert!(passed(&Credit::new(), 1, RESENT).await > 100_000);
-        assert!(passed(&Credit::new(), 1, MISSING).await < 5_500);
+        let idle = Credit::new();
+        tokio::time::sleep(FADING).await;
+        assert!(passed(&idle, 1, MISSING).await < 1_300);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_token_gets_a_frames_worth_in_steps_or_with_its_first_save() {
+        assert!((4_096..5_500).contains(&passed(&Credit::new(), 1, Answer::Pending).await));
+        let (credit, mut repayment) = (Credit::new(), Repayment::default());
+        assert!(credit.pay(&[USUAL; 4_096]).await < 200);
+        repayment.add(USUAL, FRESH, 7);
+        credit.repay(repayment);
+        assert!(credit.pay(&[USUAL; 4_096]).await > 3_900);
     }
 
     #[tokio::test(start_paused = true)]
