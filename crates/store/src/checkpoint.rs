@@ -15,6 +15,9 @@ use crate::{Archive, Disk, DiskFile, damaged, is_damage, misuse};
 const MAX_PIECE_BYTES: usize = 16 << 20;
 /// The list's offset and checksum, which end a complete file.
 const FOOTER_BYTES: u64 = 16;
+/// A longer file is kept out of the page cache. Filling that with fresh memory slows the whole
+/// machine: see `journal/large-checkpoints.md`.
+const MOST_CACHED_BYTES: u64 = 128 << 20;
 const COMPLETE: &str = "checkpoint-";
 const PARTIAL: &str = "partial-";
 /// An outdated checkpoint, for the next to overwrite. Freeing that much and allocating it again
@@ -92,6 +95,9 @@ impl Partial {
         if self.unsynced_bytes >= STEP_BYTES / 2 {
             self.unsynced_bytes = 0;
             self.file.sync()?;
+            if self.end > MOST_CACHED_BYTES {
+                self.file.uncache();
+            }
         }
         Ok(())
     }
