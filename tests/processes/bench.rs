@@ -132,14 +132,24 @@ fn rule_4_catches_double_spends_and_false_rejections() {
         let step = head.plan.steps_of(Kind::WrongKey).next().unwrap();
         append(head, step);
     });
-    assert_breaks(4, "0 were saved", |head| {
+    assert_breaks(4, "and its rival were saved", |head| {
         let step = head.plan.steps_of(Kind::Contested).next().unwrap();
-        head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = NEVER);
+        head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = 1);
     });
     assert_breaks(4, "it was saved", |head| {
         let step = saved(head, Kind::Payment) as u32;
         head.heard.push(Heard { at_us: 0, step, member: 0, verdict: Verdict::Spent });
     });
+}
+
+#[test]
+fn a_rival_pair_with_no_winner_misses_a_limit() {
+    let report = audit_file(|history| {
+        let head = &mut history.heads[0];
+        let step = head.plan.steps_of(Kind::Contested).next().unwrap();
+        head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = NEVER);
+    });
+    assert!(report["missed"].to_string().contains("1 valid transfers due before"), "{report}");
 }
 
 #[test]

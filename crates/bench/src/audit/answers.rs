@@ -56,12 +56,9 @@ fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
 }
 
 fn rivals(case: Case, breaches: &mut Breaches) {
-    let (head, until_us) = (case.head, micros(case.workload.expect.saved_until_s));
-    for step in head.plan.steps_of(Kind::Contested) {
-        let winners = head.traces[step..=step + 1].iter().filter(|trace| trace.is_saved()).count();
-        if winners == 2 || winners == 0 && head.plan.steps[step].due_us < until_us {
-            let name = case.name(step);
-            breaches.add(4, format_args!("of {name} and its rival, {winners} were saved"));
+    for step in case.head.plan.steps_of(Kind::Contested) {
+        if case.head.traces[step..=step + 1].iter().all(|trace| trace.is_saved()) {
+            breaches.add(4, format_args!("both {} and its rival were saved", case.name(step)));
         }
     }
 }
@@ -103,9 +100,11 @@ fn expected(case: Case, findings: &mut Findings) {
         }
     };
     report(&format!("valid transfers due before {until_s} s were not saved"), &|step| {
-        let kind = plan.steps[step].kind;
-        matches!(kind, Kind::Payment | Kind::Chained | Kind::Withdrawal)
-            && plan.steps[step].due_us < micros(until_s)
+        let is_owed = match plan.steps[step].kind {
+            Kind::Contested => !head.traces[step + 1].is_saved(),
+            kind => matches!(kind, Kind::Payment | Kind::Chained | Kind::Withdrawal),
+        };
+        is_owed && plan.steps[step].due_us < micros(until_s)
     });
     report("of the last transfers through each member were not saved", &|step| {
         plan.steps[step].kind == Kind::Farewell
