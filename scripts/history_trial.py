@@ -78,7 +78,8 @@ def disturb(configs: list[Path]) -> str:
 
 
 def main() -> None:
-    text = workload(list(SPANS.values()), settings=["block_s=1"], overload=True)
+    # With more entries, no checkpoint would be certified before the loss, and nothing be missing.
+    text = workload(list(SPANS.values()), settings=["block_s=1", "entries=400000"], overload=True)
     if STORE:
         # The restart makes members read their new configuration.
         text += fault(1, "kill", list(range(16)))
