@@ -4,11 +4,11 @@ use bytes::Bytes;
 use headwater_format::{Answer, Entry, Transfer, encode};
 use headwater_head::{Event, Reply, Request, Status, Ticket};
 
-use crate::Verdict;
 use crate::history::{Question, Truth};
 use crate::node::Task;
 use crate::traffic::{Errand, Wallets};
 use crate::world::World;
+use crate::{Fault, Verdict};
 
 const PAGE_ENTRIES: usize = 100;
 /// A group's node may say `unknown` for a transfer that has waited this long.
@@ -143,6 +143,14 @@ impl World {
     pub fn use_head(&mut self, head: usize) {
         let node = self.any_seat(head);
         let address = self.dice.one_of(&self.heads[head].cast.addresses);
+        // Some clients have yet to hear that a second process has taken their member's place.
+        for fault in self.faults.clone() {
+            if let Fault::Twin { node: replaced, .. } = fault
+                && self.nodes[replaced].head == head
+            {
+                self.ask(replaced, Request::Balance { address });
+            }
+        }
         let sent = &self.heads[head].history.submissions;
         let how_many = if self.dice.percent(50) { 6 } else { sent.len() };
         let old = self.dice.pick(sent.values().rev().take(how_many));
