@@ -85,7 +85,7 @@ fn an_overload_is_cut_to_the_capacity_with_a_short_wait_and_bounded_memory() {
     for (capacity, times) in [(100, 2), (100, 5), (1500, 2), (1500, 5)] {
         let outcome = run(|_| capacity * times, |_| capacity, |_| 20);
         assert_eq!(outcome.saved, capacity * STEPS / 3, "{outcome:?}");
-        assert!(outcome.longest_wait <= 50, "{outcome:?}");
+        assert!(outcome.longest_wait <= 43, "{outcome:?}");
         let all_but_one = outcome.most_open - 1;
         assert!(Tuning::default().has_room(all_but_one, all_but_one * TRANSFER_BYTES));
     }
@@ -94,14 +94,14 @@ fn an_overload_is_cut_to_the_capacity_with_a_short_wait_and_bounded_memory() {
 #[test]
 fn refusals_end_with_the_overload() {
     let outcome = run(|step| if step < 500 { 200 } else { 40 }, |_| 100, |_| 2);
-    assert!(outcome.refusals > 0 && outcome.last_refusal < 1500, "{outcome:?}");
+    assert!(outcome.refusals > 0 && outcome.last_refusal < 1300, "{outcome:?}");
     assert_eq!(outcome.longest_wait, 2);
 }
 
 #[test]
 fn a_short_queue_is_given_up_if_it_is_what_limits_the_rate() {
     let outcome = run(|step| if step < 500 { 200 } else { 50 }, |_| 100, |step| step.min(800) / 4);
-    assert!(outcome.refusals > 0 && outcome.last_refusal < 2000, "{outcome:?}");
+    assert!(outcome.refusals > 0 && outcome.last_refusal < 500, "{outcome:?}");
 }
 
 #[test]
