@@ -60,6 +60,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--runs", type=int, default=1, help="how many seeds; eight cover every ending")
     running.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about two cores")
     running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
+    running.add_argument("--least-faults", type=int, default=0, help="go on until so many have struck")
     running.add_argument("--ending", choices=[*ENDINGS, GROUP_ENDING], help="instead of the seed's")
     running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
@@ -101,6 +102,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         groups=min(arguments.groups, members),
         tower=arguments.tower or plan.tower,
         history_mib=arguments.history_mib or plan.history_mib,
+        least_faults=arguments.least_faults,
         crowd_per_s=arguments.crowd_per_s,
         dust_entries=arguments.dust_entries,
         object_store=arguments.object_store,

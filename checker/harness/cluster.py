@@ -38,6 +38,7 @@ class Plan:
     ending: str
     faults: list[str]
     traders: int
+    least_faults: int = 0
     crowd_per_s: int = 0
     dust_entries: int = DUST_ENTRIES
     groups: int = 0

@@ -36,6 +36,7 @@ class Faults:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.readers, self.rng = traders, traders.cluster, traders.readers, rng
         self.recorder = traders.recorder
+        self._struck = 0
 
     async def _a_while(self) -> None:
         await asyncio.sleep(self.rng.choice([0.05, 0.3, 1.0, 2.0, 3.0, 6.5]))
@@ -415,6 +416,7 @@ class Faults:
             log.write(f"{t0:.3f} {name} at {node.folder.name}\n")
         fault: Callable[[Node], Awaitable[None]] = getattr(self, name)
         await fault(node)
+        self._struck += 1
         self.recorder.write("fault", t0=t0, name=name, node=node.index)
 
     def _open_to(self, name: str) -> list[Node]:
@@ -458,6 +460,7 @@ class Faults:
             await self._deal(self.rng.choice(BRIEF), faults)
             await upgrade.next_step()
         deck, dealt, end = list[str](), 0, self.recorder.now() + seconds
-        while faults and (self.recorder.now() < end or dealt < len(faults)):
+        least = self.cluster.plan.least_faults
+        while faults and (self.recorder.now() < end or dealt < len(faults) or self._struck < least):
             deck, dealt = deck or self.rng.sample(faults, len(faults)), dealt + 1
             await self._deal(deck.pop(), faults)
