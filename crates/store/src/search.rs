@@ -103,7 +103,8 @@ impl Search<'_> {
         key: history::Key,
         is_it: impl Fn(&Body) -> bool,
     ) -> io::Result<Option<Sighting>> {
-        let (archive, (places, mut seen)) = (self.archive, self.archive.history().places_of(key)?);
+        let archive = self.archive;
+        let (places, mut seen) = archive.history().places_of(key, &self.logged)?;
         for place in places {
             let snapshot = place.round();
             if snapshot >= self.end || self.logged.contains(&snapshot) {

@@ -99,10 +99,18 @@ impl History {
     }
 
     /// Every place that may have a transfer's id or a spent entry, and the rounds searched.
-    pub(crate) fn places_of(&self, key: Key) -> io::Result<(Vec<Place>, RangeSet<u64>)> {
+    /// Those among the rounds `searched_already` may be left out.
+    pub(crate) fn places_of(
+        &self,
+        key: Key,
+        searched_already: &Range<u64>,
+    ) -> io::Result<(Vec<Place>, RangeSet<u64>)> {
         'again: loop {
             let (index, mut places) = (self.index(), Vec::new());
-            for run in &index.runs {
+            let is_new = |rounds: Range<u64>| {
+                rounds.start < searched_already.start || rounds.end > searched_already.end
+            };
+            for run in index.runs.iter().filter(|run| run.rounds().any(is_new)) {
                 let found =
                     find(run, key.hash(index.secret), Place(0)..Place(u64::MAX), usize::MAX);
                 let Some(found) = self.unless_damaged(run, found)? else { continue 'again };
