@@ -55,7 +55,7 @@ groups:
         expr: headwater_closes_in_blocks * headwater_ledger_block_seconds < 900 and headwater_stall_seconds > 15
         labels: { severity: page }
         annotations:
-          summary: This member closes the stalled head in {{ $value | humanizeDuration }}, unless you postpone that.
+          summary: A member closes the stalled head in {{ $value | humanizeDuration }}. The status says which.
 
       - alert: HeadwaterHalted
         expr: headwater_condition{condition="halted"} == 1

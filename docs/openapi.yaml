@@ -824,7 +824,7 @@ components:
         member: { $ref: "#/components/schemas/Count" }
         what:
           type: string
-          enum: [greeting, seal, one_seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal]
+          enum: [greeting, seal, one_seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal, pong]
     Status:
       type: object
       required:
@@ -832,7 +832,7 @@ components:
          unreachable, stall_ms,
          signed, certified, saved, history_from, snapshot_height, ledger, entries,
          open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
-         group, version, recent, disk, history]
+         closed_by, group, version, recent, disk, history, is_limited, summary]
       properties:
         head: { $ref: "#/components/schemas/Bytes32" }
         member: { $ref: "#/components/schemas/Count" }
@@ -879,6 +879,15 @@ components:
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
+        closed_by:
+          description: The members that say that they decided to close the head.
+          type: array
+          items:
+            type: object
+            required: [member, why]
+            properties:
+              member: { $ref: "#/components/schemas/Count" }
+              why: { enum: [operator, stalled, finality_broken, rival, agreed] }
         group: { oneOf: [{ $ref: "#/components/schemas/GroupStatus" }, { type: "null" }] }
         version: { type: string }
         recent: { $ref: "#/components/schemas/Recent" }
@@ -886,6 +895,23 @@ components:
         link_bytes_sent: { $ref: "#/components/schemas/Count" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         history: { $ref: "#/components/schemas/HistoryStatus" }
+        is_limited:
+          description: The token has `accounts`, so the firm's and the head's figures are zeroed.
+          type: boolean
+        summary:
+          description: The status in words, as its page shows it. The wording may change.
+          type: object
+          required: [tone, headline, sentences, countdown]
+          properties:
+            tone: { enum: [bad, warn, good, plain] }
+            headline: { type: string }
+            sentences: { type: array, items: { type: string } }
+            countdown:
+              type: [object, "null"]
+              properties:
+                tone: { enum: [bad, warn] }
+                title: { type: string }
+                note: { type: string }
     GroupStatus:
       type: object
       required: [node, role, term, has_slack, is_tower_out, nodes, retired]
@@ -915,7 +941,8 @@ components:
       type: object
       required:
         [height, final_height, block_ms, lag_ms, fuel, has_dispute_reserve, needs_fuel,
-         deposits_waiting, deposits_uncredited, window_blocks_left, closes_in_blocks]
+         deposits_waiting, deposits_uncredited, window_blocks_left, closes_in_blocks, is_lost,
+         paid_height]
       properties:
         height: { $ref: "#/components/schemas/Count" }
         final_height: { $ref: "#/components/schemas/Count" }
@@ -930,6 +957,8 @@ components:
         deposits_uncredited: { $ref: "#/components/schemas/Count" }
         window_blocks_left: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         closes_in_blocks: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        is_lost: { type: boolean }
+        paid_height: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
     Recent:
       description: This member's own clients' transfers, over the last 5 to 10 seconds.
       type: object

@@ -105,6 +105,7 @@ fn describe(devnet: &Devnet) -> Value {
     json!({
         "folder": devnet.root().display().to_string(),
         "ledger_url": plan.ledger_url(),
+        "ledger_pid": devnet.ledger().and_then(|ledger| ledger.pid()),
         "ledger_admin_token_file": devnet.root().join("ledger/admin.token").display().to_string(),
         "members": members.collect::<Vec<_>>(),
     })

@@ -6,16 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use axum::extract::{Path, State};
 use axum::{Json, Router, routing::get};
 use futures_util::future::join_all;
-use headwater_http::{Scope, Server, problem};
+use headwater_client::api::{ApiError, ErrorCode, SummarizedStatus};
+use headwater_http::problem::{self, Problem};
+use headwater_http::{Scope, Server};
+use serde::Serialize;
 use tokio::sync::watch;
 
-use self::heads::{Head, HeadList};
-use self::row::Row;
+use self::heads::{Head, HeadList, News};
 use crate::output::Output;
 
 const POLL_GAP: Duration = Duration::from_secs(2);
+
+type Newest = Arc<[watch::Receiver<News>]>;
 
 /// Show all the heads that you list, the worst first: in a table, or on a page.
 #[derive(clap::Args)]
@@ -34,7 +39,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         if args.serve {
             return serve(list, &args, out).await;
         }
-        let rows = row::worst_first(join_all(list.heads.iter().map(Head::ask)).await);
+        let rows = row::worst_first(join_all(list.heads.iter().map(Head::ask)).await.iter());
         out.result(&rows, row::table(&rows));
         Ok(())
     })
@@ -46,11 +51,9 @@ async fn serve(list: HeadList, args: &Args, out: Output) -> Result<()> {
     let server = Server::bind(&api).await.context("`api`")?;
     server.reload_tokens_from(&args.file)?;
     // Each head is asked by a task of its own, so that a silent one delays no other.
-    let newest: Arc<[_]> = join_all(list.heads.into_iter().map(follow)).await.into();
-    let rows = move || async move {
-        Json(row::worst_first(newest.iter().map(|row| row.borrow().clone()).collect()))
-    };
-    let data = server.access().guard(Scope::Read, Router::new().route("/v1/heads", get(rows)));
+    let newest: Newest = join_all(list.heads.into_iter().map(follow)).await.into();
+    let data = Router::new().route("/v1/heads", get(rows)).route("/v1/heads/{place}", get(details));
+    let data = server.access().guard(Scope::Read, data.with_state(newest));
     let router = problem::with_fallbacks(headwater_server::overview_page().merge(data));
     let url = server.url();
     out.result(&serde_json::json!({ "url": url }), format_args!("The overview is at {url}"));
@@ -58,7 +61,30 @@ async fn serve(list: HeadList, args: &Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-async fn follow(head: Head) -> watch::Receiver<Row> {
+async fn rows(State(newest): State<Newest>) -> Json<Vec<row::Row>> {
+    Json(row::worst_first(newest.iter().map(watch::Receiver::borrow)))
+}
+
+#[derive(Serialize)]
+struct Details {
+    listed_as: String,
+    #[serde(flatten)]
+    status: SummarizedStatus,
+}
+
+async fn details(
+    State(newest): State<Newest>,
+    Path(place): Path<String>,
+) -> Result<Json<Details>, Problem> {
+    let head = place.parse().ok().and_then(|place: usize| newest.get(place));
+    let news = head.ok_or_else(|| Problem::new(ErrorCode::NotFound, "no such head is listed"))?;
+    let News { name, status } = &*news.borrow();
+    let named = |error: &_| ApiError { message: format!("{name}: {error}"), ..Clone::clone(error) };
+    let status = status.as_ref().map_err(|error| Problem(named(error)))?.clone().into();
+    Ok(Json(Details { listed_as: name.clone(), status }))
+}
+
+async fn follow(head: Head) -> watch::Receiver<News> {
     let (newest, receiver) = watch::channel(head.ask().await);
     tokio::spawn(async move {
         loop {

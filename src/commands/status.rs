@@ -3,7 +3,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use headwater_client::api::{
     Condition, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus,
-    PeerReport, Recent, Status,
+    PeerReport, Recent, Status, Tone, blocks_and_time, duration,
 };
 use headwater_files::fingerprint;
 
@@ -24,8 +24,9 @@ type Row = (&'static str, String);
 pub fn run(args: Args, out: Output) -> Result<()> {
     let client = args.node.client()?;
     let status = super::block_on(async { Ok(client.status().await?) })?;
-    let lines: Vec<_> =
-        rows(&status).iter().map(|(name, text)| format!("{name:<12}{text}")).collect();
+    // A store's or a peer's words must not reach the terminal as control codes.
+    let line = |(name, text): &Row| format!("{name:<12}{}", text.replace(char::is_control, " "));
+    let lines: Vec<_> = rows(&status).iter().map(line).collect();
     out.result(&status, lines.join("\n"));
     Ok(())
 }
@@ -35,8 +36,11 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     let (member, members) = (node.name_of(status.member), status.members);
     let mut rows = vec![
         ("head", format!("{} ({member}, one of {members})", fingerprint(status.head))),
-        ("condition", condition(status)),
+        ("condition", condition(node)),
     ];
+    rows.extend(node.who_closed().into_iter().map(|sentence| ("", sentence)));
+    let alarms = node.alarms().into_iter().filter(|alarm| alarm.tone == Tone::Bad);
+    rows.extend(alarms.map(|it| ("ALARM", format!("{}. {}", it.brief, it.advice))));
     rows.extend(status.obstacle.clone().map(|obstacle| ("obstacle", obstacle)));
     // Under load some member is always a moment behind.
     if status.condition != Condition::Saving {
@@ -53,16 +57,15 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     }
     let Status { saved, signed, history_from, open_transfers, .. } = status;
     rows.push(("snapshot", format!("{saved} saved, {signed} signed")));
+    rows.extend(status.ledger.iter().flat_map(|ledger| ledger_rows(node, ledger)));
+    if node.is_limited {
+        rows.push(("", "this token is limited to some accounts, and sees no other figures".into()));
+        return rows;
+    }
     rows.push(("history", extent(*history_from, history)));
-    rows.extend(
-        history.troubles.iter().map(|trouble| ("trouble", trouble.escape_debug().to_string())),
-    );
     rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
     rows.extend(room_rows(node));
-    match &status.ledger {
-        Some(ledger) => rows.extend(ledger_rows(status, ledger)),
-        None => rows.push(("ledger", "NO ANSWER YET: check the node's `ledger` setting".into())),
-    }
+    rows.extend(status.ledger.iter().flat_map(|ledger| money_rows(status, ledger)));
     rows.extend(disk.map(|disk| {
         let (free, size) = (disk.free_bytes as f64 / GIB, disk.total_bytes as f64 / GIB);
         let full = history.days_until_full.map(|days| format!(", full in {days:.1} days"));
@@ -70,14 +73,12 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     }));
     let (amount, pages) = (status.exit_amount, status.fanout_pages);
     let payout = format!("{amount} to this member's funds key; pages for other owners: {pages}");
-    rows.push((
-        if status.condition == Condition::Settled { "paid out" } else { "on exit" },
-        payout,
-    ));
+    rows.push((if node.has_paid() { "paid out" } else { "on exit" }, payout));
     rows
 }
 
-fn condition(status: &Status) -> String {
+fn condition(node: &NodeStatus) -> String {
+    let status = &node.member;
     match status.condition {
         Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),
         Condition::Opening => "opening: waiting for the main ledger".into(),
@@ -87,6 +88,7 @@ fn condition(status: &Status) -> String {
         Condition::Halted => {
             format!("HALTED: {}", status.halted.as_deref().unwrap_or("see its log"))
         }
+        Condition::Closing if node.has_paid() => "paid out: the node has yet to settle".into(),
         Condition::Closing => "closing".into(),
         Condition::Settled => "settled: the head has ended".into(),
     }
@@ -163,40 +165,34 @@ fn room_rows(node: &NodeStatus) -> Vec<Row> {
     rows
 }
 
-fn ledger_rows(status: &Status, ledger: &LedgerStatus) -> Vec<Row> {
-    let LedgerStatus { height, final_height, fuel, deposits_waiting, deposits_uncredited, .. } =
-        ledger;
-    let lag = duration(ledger.lag_ms);
+fn ledger_rows(node: &NodeStatus, ledger: &LedgerStatus) -> Vec<Row> {
+    let LedgerStatus { height, final_height, .. } = ledger;
+    let (lag, blocks) = (duration(ledger.lag_ms), |count| blocks_and_time(count, ledger.block_ms));
+    let mut rows =
+        vec![("ledger", format!("height {height}, final {final_height}, as of {lag} ago"))];
+    rows.extend(ledger.window_blocks_left.map(|left| ("window", format!("{} left", blocks(left)))));
+    rows.extend(node.member.soonest_close().map(|(member, left)| {
+        let unless = match member == node.member.member {
+            true => "you run `headwater close --postpone`".to_owned(),
+            false => format!("{} postpones its own close", node.name_of(member)),
+        };
+        ("closes in", format!("{}, unless {unless}", blocks(left)))
+    }));
+    rows
+}
+
+fn money_rows(status: &Status, ledger: &LedgerStatus) -> [Row; 2] {
+    let LedgerStatus { fuel, deposits_waiting, deposits_uncredited, .. } = ledger;
     let reserve = if ledger.has_dispute_reserve { "enough" } else { "NO FINAL RESERVE" };
     let in_transit = format!(
         "{deposits_waiting} in deposits not yet taken, {deposits_uncredited} deposits taken and \
          not yet final, {} in withdrawals",
         status.withdrawals_in_transit
     );
-    let blocks = |count: u64| {
-        format!("{count} blocks (about {})", duration(count.saturating_mul(ledger.block_ms)))
-    };
-    let mut rows = vec![
-        ("ledger", format!("height {height}, final {final_height}, as of {lag} ago")),
-        ("fuel", format!("{fuel}: {reserve} for a dispute")),
-        ("in transit", in_transit),
-    ];
-    rows.extend(ledger.window_blocks_left.map(|left| ("window", format!("{} left", blocks(left)))));
-    rows.extend(ledger.closes_in_blocks.map(|left| {
-        ("closes in", format!("{}, unless you run `headwater close --postpone`", blocks(left)))
-    }));
-    rows
+    [("fuel", format!("{fuel}: {reserve} for a dispute")), ("in transit", in_transit)]
 }
 
 fn list(members: &[usize], node: &NodeStatus) -> Option<String> {
     let names: Vec<_> = members.iter().map(|&member| node.name_of(member)).collect();
     (!names.is_empty()).then(|| names.join(", "))
-}
-
-fn duration(ms: u64) -> String {
-    match ms {
-        ..120_000 => format!("{:.1} s", ms as f64 / 1000.0),
-        120_000..172_800_000 => format!("{} min", ms / 60_000),
-        _ => format!("{} days", ms / 86_400_000),
-    }
 }

@@ -1,67 +1,33 @@
-// The status page in Chromium, against real members. SCREENSHOTS names a folder for pictures.
+// The status page in Chromium, against real members.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import * as http from "node:http";
 import { createServer } from "node:https";
 import { tmpdir } from "node:os";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 
-import { chromium } from "playwright-core";
-
 import { startDevnet, whilePaused } from "../../clients/typescript/test/devnet.js";
+import {
+  DESK,
+  PHONE,
+  browser,
+  looksWhole,
+  open,
+  operator,
+  sees,
+  serveOverview,
+} from "./browser.js";
 
-const PHONE = { viewport: { width: 360, height: 740 } };
-const DESK = { viewport: { width: 1100, height: 600 } };
-
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-after(() => browser.close());
 // Slow blocks keep a withdrawal in transit for long enough to be seen.
 const { members, ledger_url, stop } = await startDevnet("--groups", "--block-ms", "3000");
 after(stop);
 const [me, payee, third] = members;
 
-async function headwater(...command) {
-  const env = {
-    HEADWATER_URL: me.url,
-    HEADWATER_LEDGER_URL: ledger_url,
-    HEADWATER_TOKEN_FILE: me.token_file,
-    HEADWATER_KEY_FILE: me.key_file,
-    HOME: me.key_file.replace(/[^/]+$/, ""),
-  };
-  return (await promisify(execFile)(process.env.HEADWATER_BIN, command, { env })).stdout;
-}
-
-/** The test fails on any script error, breach of the page's policy, or request to elsewhere. */
-async function open(context, url, options = DESK) {
-  const page = await browser.newPage(options);
-  const faults = [];
-  page.setDefaultTimeout(60_000);
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
-  page.on("request", (request) => {
-    const isOwnRead = request.method() === "GET" && request.url().startsWith(`${me.url}/`);
-    if (!isOwnRead) faults.push(request.url());
-  });
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(faults, []);
-  });
-  const response = await page.goto(url);
-  assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
-  return page;
-}
-
-const sees = (page, selector, hasText) => page.locator(selector, { hasText }).waitFor();
-
-async function looksWhole(page, name) {
-  const overflow = await page.locator("html").evaluate((all) => all.scrollWidth - all.clientWidth);
-  assert.equal(overflow, 0);
-  const folder = process.env.SCREENSHOTS;
-  if (folder) await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
-}
+const headwater = operator(me, ledger_url);
 
 test("devnet's link shows a saving head, as `headwater status` does", async (context) => {
   const page = await open(context, me.status_page);
@@ -147,16 +113,35 @@ test("a silent node is not shown as saving", async (context) => {
   await sees(page, "#headline", "Saving");
 });
 
+test("a group with no leader says so, also in the overview", async (context) => {
+  const page = await open(context, me.status_page, PHONE);
+  const overview = await open(context, await serveOverview(context, [["Pool", me]]));
+  await whilePaused({ nodes: me.nodes.slice(1) }, async () => {
+    await sees(page, "#headline", /^Stopped: the group has no leader$/);
+    await sees(overview, "tr[data-tone=bad]", "the group has no leader");
+    await looksWhole(page, "no-leader");
+    assert.match(await headwater("status"), /ALARM +the group has no leader/);
+  });
+  await sees(page, "#headline", /^Saving$/);
+});
+
 test("the worst status fits a phone, with text as text and amounts exact", async (context) => {
   const status = JSON.parse(await headwater("status", "--json"));
   const [markup, largest] = ["<img src=x><b>disk</b>", "18446744073709551615"];
   Object.assign(status, { condition: "halted", halted: markup, exit_amount: largest, members: 16 });
   Object.assign(status, { unreachable: [3], waiting_for: [3, 7], withdrawals_in_transit: largest });
-  Object.assign(status.ledger, { has_dispute_reserve: false, needs_fuel: true, lag_ms: 600_000 });
+  Object.assign(status.ledger, { has_dispute_reserve: false, needs_fuel: true, is_lost: true });
   status.disk = { free_bytes: 2 ** 30, total_bytes: 2 ** 40 };
-  const page = await open(context, me.status_page, PHONE);
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-  await sees(page, "#headline", "Halted: waiting for members 3 and 7");
+  status.group = null;
+  // No real node is this ill, so the overview gets the status from a stand-in.
+  const node = http.createServer((_, response) => response.end(JSON.stringify(status)));
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  context.after(() => node.close().closeAllConnections());
+  const url = `http://127.0.0.1:${node.address().port}`;
+  const page = await open(context, await serveOverview(context, [["Ill", { ...me, url }]]), PHONE);
+  await page.getByRole("link", { name: "Ill" }).click();
+  const alarms = "the main ledger is lost; fuel is low";
+  await sees(page, "#headline", `Halted: ${alarms}; waiting for member 3 and member 7`);
   await sees(page, "#explanation", markup);
   await sees(page, "#exit p", "18,446,744,073,709,551,615");
   await sees(page, "#fuel", "Too little");
@@ -164,7 +149,7 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   await sees(page, "#disk", "Low");
   await looksWhole(page, "halted");
   status.names[3] = markup;
-  await sees(page, "#headline", `Halted: waiting for ${markup} and member 7`);
+  await sees(page, "#headline", `waiting for ${markup} and member 7`);
   status.ledger.needs_fuel = false;
   await sees(page, "#fuel", "once it is final");
   Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });
@@ -180,6 +165,7 @@ test("a close shows the contest window", async (context) => {
   });
   assert.equal(closed.status, 200);
   await sees(page, "#headline", "Closing");
+  await sees(page, "#explanation", "Member 0 closed the head, because its operator asked for it.");
   await sees(page, "#countdown", /contest window ends in \d+ blocks/);
   await looksWhole(page, "closing");
 });

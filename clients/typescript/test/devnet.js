@@ -10,13 +10,13 @@ export async function startDevnet(...options) {
   const exited = once(child, "exit");
   const { value: line } = await createInterface(child.stdout)[Symbol.asyncIterator]().next();
   if (!line) throw new Error("the devnet did not start");
-  const { members, ledger_url } = JSON.parse(line);
+  const { members, ledger_url, ledger_pid } = JSON.parse(line);
   for (const member of members) member.token = readFileSync(member.token_file, "utf8").trim();
   const stop = async () => {
     child.kill();
     await exited;
   };
-  return { members, ledger_url, stop };
+  return { members, ledger_url, ledger_pid, stop };
 }
 
 /** Pauses one node, or every node of a member. */

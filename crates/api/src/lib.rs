@@ -12,6 +12,7 @@ mod reads;
 mod stall;
 mod status;
 mod stream;
+mod summary;
 
 pub use answer::*;
 pub use control::*;
@@ -25,6 +26,7 @@ pub use reads::*;
 pub use stall::*;
 pub use status::*;
 pub use stream::*;
+pub use summary::*;
 
 /// The longest that a request may ask to wait.
 pub const MAX_WAIT_MS: u64 = 60_000;

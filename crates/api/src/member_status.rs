@@ -5,7 +5,7 @@ use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Debt, GroupStatus, PeerReport};
+use crate::{Closer, Debt, GroupStatus, PeerReport};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -65,7 +65,7 @@ pub struct Status {
     pub lanes: Vec<LaneRoom>,
     /// This member's clients' transfers that have no outcome yet.
     pub open_transfers: usize,
-    /// What this member's funds key would be paid by the best certificate.
+    /// What this member's funds key would be paid by the best certificate, or what it was paid.
     #[serde_as(as = "DisplayFromStr")]
     pub exit_amount: u64,
     /// `Fanout` transactions needed to pay all other owners.
@@ -75,8 +75,21 @@ pub struct Status {
     pub withdrawals_in_transit: u128,
     /// Whether this member proposes to end the head.
     pub proposes_end: bool,
+    /// Those that say so, this one included. A restart forgets its own reason.
+    #[serde(default)]
+    pub closed_by: Vec<Closer>,
     /// None at a lone node.
     pub group: Option<GroupStatus>,
+}
+
+impl Status {
+    /// The member that a stall will make close first, and in how many blocks. On a tie, this one.
+    pub fn soonest_close(&self) -> Option<(usize, u64)> {
+        let own = (self.member, self.ledger.as_ref().and_then(|it| it.closes_in_blocks));
+        let said = self.peer_reports.iter().map(|it| (it.member, it.standing.closes_in_blocks));
+        let all = [own].into_iter().chain(said);
+        all.filter_map(|(member, blocks)| Some((member, blocks?))).min_by_key(|(_, blocks)| *blocks)
+    }
 }
 
 #[serde_as]
@@ -87,6 +100,9 @@ pub struct LedgerStatus {
     pub block_ms: u64,
     /// Since the tip was last seen to move.
     pub lag_ms: u64,
+    /// That is too long ago to rely on.
+    #[serde(default)]
+    pub is_lost: bool,
     #[serde_as(as = "DisplayFromStr")]
     pub fuel: u64,
     pub has_dispute_reserve: bool,
@@ -101,6 +117,9 @@ pub struct LedgerStatus {
     pub window_blocks_left: Option<u64>,
     /// Until this member closes by itself, during a stall.
     pub closes_in_blocks: Option<u64>,
+    /// The block that paid the members, final or not.
+    #[serde(default)]
+    pub paid_height: Option<u64>,
 }
 
 /// How much of the head's room the transfers sent through one member take.

@@ -21,6 +21,8 @@ pub enum Owed {
     TailSeal,
     DepositProposal,
     CheckpointProposal,
+    /// Its answer to the ping that a read waits for.
+    Pong,
 }
 
 #[derive(
@@ -43,8 +45,48 @@ impl Owed {
             Self::TailSeal => "the seal for its transfers",
             Self::DepositProposal => "its approval of a deposit",
             Self::CheckpointProposal => "its checkpoint",
+            Self::Pong => "its word for a read",
         }
     }
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum CloseReason {
+    #[error("its operator asked for it")]
+    Operator,
+    #[error("the main ledger shows a close")]
+    OnLedger,
+    #[error("its group has decided to")]
+    Group,
+    #[error("it has stalled for longer than the manifest allows")]
+    Stalled,
+    #[error("the main ledger erased a final block")]
+    FinalityBroken,
+    #[error("a rival snapshot could undo saved transfers")]
+    Rival,
+    #[error("all members agreed to end it")]
+    Agreed,
+}
+
+/// A member that decided by itself to close the head. The main ledger does not record that.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Closer {
+    pub member: usize,
+    pub why: CloseReason,
 }
 
 /// What a member tells its peers about itself. They cannot check it.
@@ -56,6 +98,9 @@ pub struct Standing {
     pub owed: Vec<Debt>,
     /// Until it closes the head, unless the stall ends.
     pub closes_in_blocks: Option<u64>,
+    /// Why it has decided to close. None if it only follows another's close.
+    #[serde(skip)]
+    pub closed_because: Option<CloseReason>,
 }
 
 impl Standing {

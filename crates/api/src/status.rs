@@ -20,12 +20,19 @@ pub struct NodeStatus {
     pub disk: Option<DiskSpace>,
     #[serde(default)]
     pub history: HistoryStatus,
+    /// The token is limited to some accounts, so the firm's and the head's figures are zeroed.
+    #[serde(default)]
+    pub is_limited: bool,
 }
 
 impl NodeStatus {
     pub fn name_of(&self, member: usize) -> String {
-        self.names.get(member).cloned().flatten().unwrap_or_else(|| format!("member {member}"))
+        name_of(&self.names, member)
     }
+}
+
+pub fn name_of(names: &[Option<String>], member: usize) -> String {
+    names.get(member).cloned().flatten().unwrap_or_else(|| format!("member {member}"))
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,8 @@ pub(crate) struct Barrier {
     me: usize,
     /// By member, when the newest ping was sent that it has answered.
     answered_us: Vec<Option<u64>>,
+    /// By member, the first ping that it has left unanswered. That outlasts the read.
+    owed_us: Vec<Option<u64>>,
     pinged_us: Option<u64>,
     vouched_us: Option<u64>,
     asks_peers: bool,
@@ -25,8 +27,16 @@ pub(crate) struct Barrier {
 
 impl Barrier {
     pub fn new(identity: &Identity) -> Self {
-        let answered_us = vec![None; identity.members()];
-        Self { me: identity.me, answered_us, pinged_us: None, vouched_us: None, asks_peers: true }
+        let (answered_us, owed_us) =
+            (vec![None; identity.members()], vec![None; identity.members()]);
+        Self {
+            me: identity.me,
+            answered_us,
+            owed_us,
+            pinged_us: None,
+            vouched_us: None,
+            asks_peers: true,
+        }
     }
 
     pub fn rely_on_tower(&mut self) {
@@ -46,7 +56,12 @@ impl Barrier {
         by_peers.flatten().filter(|_| self.asks_peers).max(self.vouched_us)
     }
 
+    pub fn owed_since_us(&self, peer: usize) -> Option<u64> {
+        self.owed_us[peer]
+    }
+
     pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
+        self.owed_us[peer].take_if(|owed_us| *owed_us <= sent_us);
         self.answered_us[peer] = self.answered_us[peer].max(Some(sent_us));
     }
 
@@ -64,6 +79,9 @@ impl Barrier {
             let is_needed =
                 |peer: usize| self.asks_peers && self.answered_us[peer] < Some(since_us);
             links.broadcast_where(Message::Ping(now_us), is_needed, out);
+            for peer in (0..self.owed_us.len()).filter(|&peer| peer != self.me && is_needed(peer)) {
+                self.owed_us[peer].get_or_insert(now_us);
+            }
             self.pinged_us = Some(now_us);
             out.wake_by(now_us + PING_AGAIN_US);
         }

@@ -1,5 +1,6 @@
 //! What a member has to tell its operator.
 
+pub use headwater_api::CloseReason;
 use thiserror::Error;
 
 use crate::message::Offence;
@@ -100,22 +101,6 @@ pub enum Halt {
     FinalityBroken,
     #[error("all members have signed a snapshot {number} that is not on its chain")]
     Rival { number: u64 },
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
-pub enum CloseReason {
-    #[error("its operator asked for it")]
-    Operator,
-    #[error("the main ledger shows a close")]
-    OnLedger,
-    #[error("its group has decided to")]
-    Group,
-    #[error("it has stalled for longer than the manifest allows")]
-    Stalled,
-    #[error("the main ledger erased a final block")]
-    FinalityBroken,
-    #[error("a rival snapshot could undo saved transfers")]
-    Rival,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

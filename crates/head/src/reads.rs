@@ -24,6 +24,8 @@ use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
 const MAX_WAITING_READS: usize = 8_192;
 /// Rounds wait while a job reads the state, so it reads about this many records at most.
 const RECORDS_PER_JOB: usize = 4_000;
+/// Longer than a ping takes across the world.
+const ROUND_AFTER_US: u64 = 500_000;
 
 struct Read {
     ticket: Ticket,
@@ -62,6 +64,7 @@ pub(crate) struct Reads {
     /// An earlier process sealed this round, and so may have signed it.
     floor: u64,
     barrier: Barrier,
+    sealed_us: Option<u64>,
     /// While a job reads the state, whether what it finds will count.
     is_reading_counted: Option<bool>,
     /// Operators' requests, whose replies wait for a record to be durable.
@@ -77,6 +80,7 @@ impl Reads {
             looking_up: BTreeMap::new(),
             lookups_made: 0,
             floor: 0,
+            sealed_us: None,
             is_reading_counted: None,
             acceptances: Vec::new(),
         }
@@ -122,6 +126,24 @@ impl Reads {
 
     pub fn on_pong(&mut self, peer: usize, sent_us: u64) {
         self.barrier.on_pong(peer, sent_us);
+    }
+
+    /// Since when `peer` has left a read's ping unanswered.
+    pub fn owed_since_us(&self, peer: usize) -> Option<u64> {
+        self.barrier.owed_since_us(peer)
+    }
+
+    /// A read that is held up starts one round, as a transfer would. Every member then sees for
+    /// itself what stands in the way.
+    pub fn wants_round(&self, now_us: u64) -> bool {
+        self.waiting.front().is_some_and(|read| {
+            Some(read.arrived_us) > self.sealed_us.max(self.barrier.confirmed_us())
+                && read.arrived_us + ROUND_AFTER_US <= now_us
+        })
+    }
+
+    pub fn on_sealed(&mut self, now_us: u64) {
+        self.sealed_us = Some(now_us);
     }
 
     /// Replies `Accepted` once all that has been logged so far is durable.

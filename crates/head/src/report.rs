@@ -1,8 +1,10 @@
 //! Works out what the member waits for, and its status. It reads every part, and changes none.
 
-use headwater_api::{Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status};
-use headwater_follower::Lapse;
-use headwater_format::{Phase as LedgerPhase, Refusal};
+use headwater_api::{
+    CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status,
+};
+use headwater_follower::{LEASE_BLOCKS, Lapse};
+use headwater_format::{HeadView, Phase as LedgerPhase, Refusal};
 
 use crate::config::Identity;
 use crate::executor::Executor;
@@ -12,6 +14,7 @@ use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
+use crate::reads::Reads;
 use crate::stall::{Debts, QUIET_US, STALL_US, Stalls};
 use crate::sync::Filling;
 use crate::votes::Votes;
@@ -22,6 +25,7 @@ pub(crate) struct Report<'a> {
     pub life: &'a Lifecycle,
     pub links: &'a Links,
     pub intake: &'a IntakeStage,
+    pub reads: &'a Reads,
     pub executor: &'a Executor,
     pub filling: &'a Filling,
     pub votes: &'a Votes,
@@ -46,9 +50,9 @@ impl Report<'_> {
     }
 
     pub fn debts(&self) -> Option<Debts<'_>> {
-        let Self { identity, out, executor, votes, ledger, duties, .. } = *self;
+        let Self { identity, out, executor, votes, ledger, duties, reads, .. } = *self;
         let (lanes, stalls) = self.lanes.zip(self.stalls)?;
-        Some(Debts { identity, out, lanes, executor, votes, ledger, duties, stalls })
+        Some(Debts { identity, out, lanes, executor, votes, ledger, duties, reads, stalls })
     }
 
     pub fn oldest_work_us(&self) -> Option<u64> {
@@ -131,7 +135,32 @@ impl Report<'_> {
         };
         let named = || self.identity.peers().filter(has_excuse).filter_map(said);
         let is_blamed = |peer| named().any(|it| it.owed.iter().any(|debt| debt.member == peer));
-        self.identity.peers().filter(|&peer| is_named(peer) || is_blamed(peer)).collect()
+        let peers = self.identity.peers().filter(|&peer| self.may_blame(peer));
+        peers.filter(|&peer| is_named(peer) || is_blamed(peer)).collect()
+    }
+
+    /// Without the ledger nobody holds, and this member cannot tell whether its peers have it.
+    fn may_blame(&self, peer: usize) -> bool {
+        !self.has_lost_ledger() || !self.links.is_linked(peer)
+    }
+
+    /// A node that has just started has no lease either, but has lost nothing.
+    fn has_lost_ledger(&self) -> bool {
+        let lease_ms = |view: &HeadView| view.block_ms.saturating_mul(LEASE_BLOCKS);
+        self.ledger.view().is_some_and(|view| self.ledger.lag_ms(self.out) >= lease_ms(view))
+    }
+
+    fn closed_by(&self) -> Vec<Closer> {
+        let me = self.identity.me;
+        if self.votes.certificates().best().is_some_and(|best| best.header.last) {
+            return vec![Closer { member: me, why: CloseReason::Agreed }];
+        }
+        let reason = |member| match member == me {
+            true => self.duties.own_reason(),
+            false => self.stalls?.standings.closed_because(member),
+        };
+        let closer = |member| Some(Closer { member, why: reason(member)? });
+        (0..self.identity.members()).filter_map(closer).collect()
     }
 
     /// What this member tells its peers.
@@ -141,6 +170,7 @@ impl Report<'_> {
             can_vote: self.life.may_vote() && self.obstacle().is_none(),
             owed: self.owed(STALL_US),
             closes_in_blocks: is_counting.then(|| self.closes_in_blocks()).flatten(),
+            closed_because: self.duties.own_reason(),
         }
     }
 
@@ -206,8 +236,13 @@ impl Report<'_> {
         let best = certificates.best();
         let header = best.map(|best| &best.header);
         let signed = self.votes.signing().own_signatures().last();
+        let on_ledger = self.ledger.view().and_then(|view| view.head.as_ref());
+        let paid = on_ledger
+            .filter(|head| matches!(head.phase, LedgerPhase::Settled { .. }))
+            .map(|head| &head.certificate.header);
         // A close waits for nobody.
         let waits = !self.life.is_closing() && !is_settled;
+        let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
         Status {
             head: self.identity.head,
             member: self.identity.me,
@@ -216,7 +251,7 @@ impl Report<'_> {
             halted: self.life.halted().map(ToString::to_string),
             obstacle: self.obstacle().map(str::to_owned),
             waiting_for: if waits { self.waiting_for() } else { Vec::new() },
-            owed: if waits { self.owed(STALL_US) } else { Vec::new() },
+            owed: self.owed(STALL_US).into_iter().filter(is_shown).collect(),
             peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
             stall_ms: self.stall_us() / 1000,
@@ -229,12 +264,13 @@ impl Report<'_> {
             entries: self.executor.entry_count(),
             lanes: self.executor.lane_rooms(),
             open_transfers: self.intake.open_transfers(),
-            exit_amount: header.map_or(0, |header| header.member_totals[self.identity.me]),
+            exit_amount: paid.or(header).map_or(0, |header| header.member_totals[self.identity.me]),
             fanout_pages: header.map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: best
                 .filter(|_| !is_settled)
                 .map_or(0, |best| best.unpaid.iter().map(|it| u128::from(it.amount)).sum()),
             proposes_end: self.proposes_end,
+            closed_by: self.closed_by(),
             group: None,
         }
     }
@@ -249,6 +285,7 @@ impl Report<'_> {
             final_height: view.last_final.height,
             block_ms: view.block_ms,
             lag_ms: self.ledger.lag_ms(self.out),
+            is_lost: self.has_lost_ledger(),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
             needs_fuel: self.duties.needs_fuel(view),
@@ -259,6 +296,10 @@ impl Report<'_> {
                 _ => None,
             },
             closes_in_blocks: self.standing().closes_in_blocks,
+            paid_height: match view.phase() {
+                Some(LedgerPhase::Settled { height, .. }) => Some(*height),
+                _ => None,
+            },
         })
     }
 }

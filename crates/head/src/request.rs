@@ -107,7 +107,7 @@ pub enum ReadValue {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
-    #[error("the head is not saving (waiting for members {waiting_for:?}); try again later")]
+    #[error("the head is not saving")]
     Stalled { waiting_for: Vec<usize> },
     #[error("the member has too many requests waiting; try again shortly")]
     Busy,

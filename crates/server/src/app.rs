@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use headwater_api::{ApiError, ErrorCode, Status};
+use headwater_api::{ApiError, ErrorCode, Status, name_of};
 use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
@@ -116,9 +116,9 @@ impl App {
             };
             tokio::spawn(waiting).await.ok()?
         };
-        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy))? {
+        match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, &[]))? {
             None => Err(Problem::stopping()),
-            Some(Reply::Failed(failure)) => Err(failed(failure)),
+            Some(Reply::Failed(failure)) => Err(failed(failure, &self.backend.names)),
             Some(reply) => pick(reply).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
@@ -199,13 +199,15 @@ impl App {
     }
 }
 
-fn failed(failure: Failure) -> Problem {
+fn failed(failure: Failure, names: &[Option<String>]) -> Problem {
     let text = failure.to_string();
     match failure {
-        Failure::Stalled { waiting_for } => Problem(ApiError {
-            waiting_for: Some(waiting_for),
-            ..ApiError::new(ErrorCode::Stalled, text)
-        }),
+        Failure::Stalled { waiting_for } => {
+            let named: Vec<_> = waiting_for.iter().map(|&it| name_of(names, it)).collect();
+            let text = format!("{text}: it is waiting for {}", named.join(", "));
+            let error = ApiError::new(ErrorCode::Stalled, text);
+            Problem(ApiError { waiting_for: Some(waiting_for), ..error })
+        }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
         Failure::Behind => Problem::new(ErrorCode::NotReady, text),
         Failure::Group(_) | Failure::NoFuel { .. } => Problem::new(ErrorCode::Conflict, text),

@@ -57,6 +57,7 @@ pub fn require_own_witnesses(grant: &Grant, transfer: &[u8]) -> Result<()> {
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.
 pub fn hide_figures(status: &mut NodeStatus) {
     (status.recent, status.link_bytes_sent, status.disk, status.history) = Default::default();
+    status.is_limited = true;
     let member = &mut status.member;
     (member.exit_amount, member.withdrawals_in_transit) = (0, 0);
     (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);

@@ -1,7 +1,5 @@
-// Puts a member's status into words. Amounts stay exact: they are never made into floats.
+// Puts a member's figures into words; its node words the headline. Amounts are never made into floats.
 
-/** A member stops saving when its view of the ledger is older than this. */
-const LEASE_BLOCKS = 5;
 const LOW_DISK_SHARE = 0.1;
 const LOW_DISK_DAYS = 7;
 const GIB = 2 ** 30;
@@ -9,11 +7,7 @@ const GIB = 2 ** 30;
 const whole = (value) => BigInt(value).toLocaleString("en");
 const rough = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
-const listed = (items) => new Intl.ListFormat("en").format(items);
-const named = (members, { names }) =>
-  members.some((member) => names[member])
-    ? listed(members.map((member) => names[member] ?? `member ${member}`))
-    : `member${members.length === 1 ? "" : "s"} ${listed(members.map(String))}`;
+const named = (member, { names }) => names[member] ?? `Member ${member}`;
 
 export function duration(ms) {
   if (ms < 10_000) return `${(ms / 1000).toFixed(1)} s`;
@@ -24,95 +18,28 @@ export function duration(ms) {
 
 export function describe(status) {
   const fingerprint = status.head.slice(0, 40).match(/.{5}/g).join("-");
+  const identity = [status.listed_as, named(status.member, status), `head ${fingerprint}`];
+  const { tone, headline, sentences, countdown } = status.summary;
+  const size = status.is_limited
+    ? "This token is limited to some accounts, and sees no other figures"
+    : `Entries: ${whole(status.entries)}`;
   return {
-    identity: `${sentence(named([status.member], status))} · head ${fingerprint}`,
-    verdict: verdict(status),
+    identity: identity.filter(Boolean).join(" · "),
+    verdict: { tone, headline, explanation: sentences.join(" ") },
     members: Array.from({ length: status.members }, (_, index) => member(status, index)),
     nodes: status.group?.nodes.map((one) => node(status.group, one)) ?? [],
-    countdown: status.ledger && countdown(status.ledger),
+    countdown,
     cards: cards(status),
     details:
       `Snapshot ${whole(status.saved)} saved, ${whole(status.signed)} signed, history from ` +
-      `${whole(status.history_from)} · Entries: ${whole(status.entries)} · Version ${status.version}`,
+      `${whole(status.history_from)} · ${size} · Version ${status.version}`,
   };
 }
 
 /** Under load some member is always a moment behind, which is not worth showing. */
 const awaited = (status) => (status.condition === "saving" ? [] : status.waiting_for);
 
-const OWED = {
-  greeting: "a link",
-  seal: "a seal",
-  signature: "a signature",
-  hold: "a hold",
-  final_height: "its word on a final block",
-  tail_seal: "the seal for its transfers",
-  deposit_proposal: "its approval of a deposit",
-  checkpoint_proposal: "its checkpoint",
-};
-
-const owes = ({ member, what }, status) => `${named([member], status)} owes ${OWED[what] ?? what}`;
-const sentence = (text) => text[0].toUpperCase() + text.slice(1);
-
-function peerReport({ member, can_vote, owed, closes_in_blocks }, status) {
-  const said = [
-    !can_vote && "it cannot sign or hold now",
-    ...owed.map((debt) => owes(debt, status)),
-    closes_in_blocks !== null && `it closes the head in ${counted(closes_in_blocks, "block")}`,
-  ];
-  return `${sentence(named([member], status))} says: ${said.filter(Boolean).join("; ")}.`;
-}
-
-const lacksSlack = ({ group, condition }) => group && !group.has_slack && condition !== "settled";
-const lacksTower = ({ group, condition }) => group?.is_tower_out && condition !== "settled";
-
-function verdict(status) {
-  const [tone, state, meaning] = condition(status);
-  const late = awaited(status);
-  const headline = late.length > 0 ? `${state}: waiting for ${named(late, status)}` : state;
-  const sentences = [
-    meaning,
-    ...(late.length > 0 ? status.owed : []).map((debt) => `${sentence(owes(debt, status))}.`),
-    ...status.peer_reports.map((report) => peerReport(report, status)),
-    lacksSlack(status) && "The group has no slack: losing another node can stop the head.",
-    lacksTower(status) && "The watchtower is not answering, or is not ready.",
-    status.obstacle && `This member is held up: ${status.obstacle}.`,
-    status.history.missing_snapshots > 0 &&
-      `History is being filled in: ${counted(status.history.missing_snapshots, "snapshot")} to go.`,
-    ...status.history.troubles.map((trouble) => `Trouble: ${trouble}.`),
-    status.proposes_end &&
-      status.condition !== "settled" &&
-      "This member proposes to end the head.",
-  ];
-  const shown = tone === "good" && (lacksSlack(status) || lacksTower(status)) ? "warn" : tone;
-  return { tone: shown, headline, explanation: sentences.filter(Boolean).join(" ") };
-}
-
-function condition({ condition, unreachable, names, halted, stall_ms }) {
-  switch (condition) {
-    case "saving":
-      return ["good", "Saving", "Every member is linked, and nothing is overdue."];
-    case "stalled":
-      if (stall_ms >= 1000) return ["bad", "Stalled", `Work has waited for ${duration(stall_ms)}.`];
-      if (unreachable.length > 0) {
-        const meaning = `No link to ${named(unreachable, { names })}. Nothing new is saved without everyone.`;
-        return ["warn", "A member is out of reach", meaning];
-      }
-      return ["warn", "Held up", "New transfers will wait."];
-    case "halted":
-      return ["bad", "Halted", `This member has stopped signing: ${halted ?? "see its log"}.`];
-    case "recovering":
-      return ["warn", "Recovering", "This member must hear from every peer, and catch up."];
-    case "opening":
-      return ["warn", "Opening", "The head is not yet open on the main ledger."];
-    case "closing":
-      return ["warn", "Closing", "The head takes no more transfers. The main ledger will pay out."];
-    case "settled":
-      return ["plain", "Settled", "The head has ended, and the main ledger has paid its members."];
-    default:
-      return ["warn", condition, "Reload: the node is newer than this page."];
-  }
-}
+const hasPaid = ({ condition, ledger }) => condition === "settled" || Boolean(ledger?.paid_height);
 
 function member(status, index) {
   const [isAwaited, isCut] = [awaited(status), status.unreachable].map((all) =>
@@ -123,8 +50,10 @@ function member(status, index) {
     isAwaited && "awaited",
     isCut && "no link",
   ];
-  const text = [sentence(named([index], status)), ...notes.filter(Boolean)].join(" · ");
-  if (status.condition === "settled") return { text, tone: "plain" };
+  const text = [named(index, status), ...notes.filter(Boolean)].join(" · ");
+  // Only a group's leader hears from peers.
+  const isUnknown = status.group?.nodes.every(({ role }) => role !== "leader");
+  if (hasPaid(status) || isUnknown) return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };
 }
@@ -142,27 +71,19 @@ function node(group, { name, role, lag_rounds, trouble }) {
   };
 }
 
-function countdown({ window_blocks_left, closes_in_blocks, block_ms }) {
-  const left = (blocks) => `${counted(blocks, "block")} (about ${duration(blocks * block_ms)})`;
-  if (window_blocks_left !== null) {
-    const note = "Keep this node or its watchtower running. Congested blocks do not count.";
-    return { tone: "warn", title: `The contest window ends in ${left(window_blocks_left)}`, note };
-  }
-  if (closes_in_blocks === null) return null;
-  const note =
-    "“headwater close --postpone” puts that off. If the stall ends, the head stays open.";
-  return { tone: "bad", title: `This member closes the head in ${left(closes_in_blocks)}`, note };
-}
-
+/** Those that are left out are not shown. */
 function cards(status) {
   const { recent, ledger, disk } = status;
-  const isSettled = status.condition === "settled";
+  const isEnding = status.condition === "closing" || hasPaid(status);
   const otherOwners = `Other owners take ${counted(status.fanout_pages, "more transaction")} to pay.`;
   const unanswered = { value: "No answer", note: "Check the node's ledger setting", tone: "bad" };
   const unknown = { value: "–", note: "Not known" };
+  const view = { ledger: ledger ? lag(ledger) : unanswered };
+  if (status.is_limited) return view;
   return {
+    ...view,
     exit: {
-      title: isSettled ? "Paid out" : "If I left now",
+      title: hasPaid(status) ? "Paid out" : isEnding ? "To be paid" : "If I left now",
       value: whole(status.exit_amount),
       note:
         `To this member's funds key, by snapshot ${whole(status.certified ?? 0)}.` +
@@ -177,8 +98,7 @@ function cards(status) {
         ? { value: "–", note: "Nothing saved just now" }
         : { value: `${rough(recent.p50_ms)} ms`, note: `Median\np99: ${rough(recent.p99_ms)} ms` },
     transit: ledger ? transit(status, ledger) : unknown,
-    ledger: ledger ? lag(ledger) : unanswered,
-    fuel: ledger ? fuel(ledger, isSettled) : unknown,
+    fuel: ledger ? fuel(ledger, isEnding) : unknown,
     disk: disk ? space(disk, status.history) : unknown,
   };
 }
@@ -192,15 +112,14 @@ function transit({ withdrawals_in_transit }, { deposits_waiting, deposits_uncred
   };
 }
 
-function lag({ lag_ms, block_ms, height, final_height }) {
-  const isLate = lag_ms > LEASE_BLOCKS * block_ms;
+function lag({ lag_ms, is_lost, height, final_height }) {
   const note = `Height ${whole(height)}\nFinal ${whole(final_height)}`;
-  if (isLate) return { value: duration(lag_ms), note: `Too old to save\n${note}`, tone: "bad" };
+  if (is_lost) return { value: duration(lag_ms), note: `Too old to rely on\n${note}`, tone: "bad" };
   return { value: duration(lag_ms), note };
 }
 
-function fuel({ fuel, has_dispute_reserve, needs_fuel }, isSettled) {
-  if (isSettled) return { value: whole(fuel), note: "Left on the fuel key" };
+function fuel({ fuel, has_dispute_reserve, needs_fuel }, isEnding) {
+  if (isEnding) return { value: whole(fuel), note: "Left on the fuel key" };
   if (has_dispute_reserve && needs_fuel) {
     return { value: whole(fuel), note: "Only the reserve is left: pay the fuel key", tone: "bad" };
   }

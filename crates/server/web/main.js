@@ -1,6 +1,9 @@
-// The page of one member.
+// The page of one member: at its own node, or as a row of the overview leads to it.
 
 import { clear, showSilence, showStatus } from "./render.js";
-import { watch } from "./session.js";
+import { find, watch } from "./session.js";
 
-watch({ path: "v1/status", show: showStatus, showSilence, clear });
+const place = new URLSearchParams(location.search).get("place");
+const path = place === null ? "v1/status" : `v1/heads/${Number(place)}`;
+find("#all-heads").hidden = place === null;
+watch({ path, silence: "Node unreachable", show: showStatus, showSilence, clear });

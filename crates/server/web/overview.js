@@ -4,23 +4,37 @@ import { find, showHeadline, watch, write } from "./session.js";
 
 const COLUMNS = ["name", "condition", "waiting_for", "countdown", "fuel", "disk", "note"];
 
+/** A narrow screen has no row of titles, so each cell carries its own. */
+function addRow(body) {
+  const row = body.insertRow();
+  for (const title of find("thead tr").cells) row.insertCell().dataset.title = title.textContent;
+  const link = row.cells[0].appendChild(document.createElement("a"));
+  row.addEventListener("click", ({ target }) => {
+    if (target !== link && getSelection().isCollapsed) link.click();
+  });
+  return row;
+}
+
 function show(heads) {
   const troubled = heads.filter(({ tone }) => tone === "bad" || tone === "warn").length;
   const saving = heads.filter(({ condition }) => condition === "saving").length;
+  const needs = troubled > 0 ? `; ${troubled} ${troubled === 1 ? "needs" : "need"} attention` : "";
   showHeadline({
     tone: heads[0]?.tone ?? "plain",
-    headline: `${saving} of ${heads.length} heads are saving`,
-    explanation: troubled > 0 ? `Those that need attention come first: ${troubled}.` : "",
+    headline: `${saving} of ${heads.length} heads are saving${needs}`,
+    explanation: `${troubled > 0 ? "The worst come first. " : ""}Choose a head for its details.`,
   });
   // Rows are kept and changed in place, so that a selection and the scroll position stay.
   const body = find("tbody");
   while (body.rows.length > heads.length) body.deleteRow(-1);
-  heads.forEach((head, place) => {
-    const row = body.rows[place] ?? body.insertRow();
+  heads.forEach((head, at) => {
+    const row = body.rows[at] ?? addRow(body);
+    const link = row.querySelector("a");
     row.dataset.tone = head.tone;
-    COLUMNS.forEach((column, at) => {
-      const cell = row.cells[at] ?? row.insertCell();
-      if (cell.textContent !== head[column]) cell.textContent = head[column];
+    link.href = `head?place=${head.place}`;
+    [link, ...[...row.cells].slice(1)].forEach((cell, column) => {
+      const text = head[COLUMNS[column]];
+      if (cell.textContent !== text) cell.textContent = text;
     });
   });
   write("#details", `As of ${new Date().toLocaleTimeString()}`);
@@ -29,6 +43,7 @@ function show(heads) {
 watch({
   path: "v1/heads",
   show,
-  showSilence: (explanation) => showHeadline({ tone: "bad", headline: "No answer", explanation }),
+  silence: "No answer",
+  showSilence: showHeadline,
   clear: () => find("tbody").replaceChildren(),
 });

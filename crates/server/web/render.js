@@ -17,6 +17,7 @@ export function showStatus(status) {
   showVerdict(verdict, members, nodes, countdown);
   write("#identity", identity);
   write("#details", `${details} · As of ${new Date().toLocaleTimeString()}`);
+  for (const card of find("#cards").children) card.hidden = !(card.id in cards);
   for (const [id, { title, value, note, tone = "plain" }] of Object.entries(cards)) {
     find(`#${id}`).dataset.tone = tone;
     if (title) write(`#${id} h2`, title);
@@ -28,8 +29,8 @@ export function showStatus(status) {
 }
 
 /** Old figures stay, greyed. Links and countdowns go, since old ones would mislead. */
-export function showSilence(explanation) {
-  showVerdict({ tone: "bad", headline: "Node unreachable", explanation }, [], [], null);
+export function showSilence(verdict) {
+  showVerdict(verdict, [], [], null);
 }
 
 function showVerdict(verdict, members, nodes, countdown) {

@@ -58,7 +58,7 @@ async function poll(token) {
   withStorage((storage) => storage.setItem(TOKEN_KEY, token));
   const thisWatch = ++currentWatch;
   while (thisWatch === currentWatch) {
-    const { status, isDenied, trouble } = await ask(token);
+    const { status, isDenied, trouble, ...verdict } = await ask(token);
     if (thisWatch !== currentWatch) return;
     if (isDenied) return signOut("This node does not know that token.");
     if (status) {
@@ -66,7 +66,7 @@ async function poll(token) {
       page.show(status);
     } else {
       const age = answeredAt && `The figures below are ${duration(Date.now() - answeredAt)} old. `;
-      page.showSilence(`${trouble} ${age ?? ""}Still trying.`);
+      page.showSilence({ ...verdict, explanation: `${trouble} ${age ?? ""}Still trying.` });
     }
     find("main").classList.toggle("stale", !status);
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
@@ -83,22 +83,27 @@ async function ask(token) {
     if (response.status === 401) return { isDenied: true };
     const body = await response.json();
     if (response.ok) return { status: body };
-    return { trouble: `It gives no status: ${body.error.message}.` };
+    if (response.status === 429) {
+      const trouble = "The node is up, but this token is over its limit on requests.";
+      return { tone: "warn", headline: "Too many requests", trouble };
+    }
+    return { tone: "bad", headline: "No status", trouble: `${body.error.message}.` };
   } catch {
-    return { trouble: "This page gets no answer from it, so the head's state is not known." };
+    const trouble = "This page gets no answer, so it does not know how things stand.";
+    return { tone: "bad", headline: page.silence, trouble };
   }
 }
 
 function start() {
   const linked = /^#token=(.+)$/.exec(location.hash)?.[1];
   // Keeps the token out of the address bar, and so out of screenshots and copied links.
-  if (linked) history.replaceState(null, "", location.pathname);
+  if (linked) history.replaceState(null, "", location.pathname + location.search);
   const token = linked ?? withStorage((storage) => storage.getItem(TOKEN_KEY));
   if (token) poll(token);
   else signOut();
 }
 
-/** Starts a page, which gives its `path`, and how to `show`, `showSilence` and `clear`. */
+/** Starts a page. It gives its `path`, a headline for `silence`, and how to `show`, `showSilence` and `clear`. */
 export function watch(which) {
   page = which;
   find("#sign-in").addEventListener("submit", (event) => {

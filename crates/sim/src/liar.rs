@@ -413,6 +413,7 @@ impl World {
                     can_vote: true,
                     owed,
                     closes_in_blocks: Some(0),
+                    closed_because: None,
                 })]
             }
             (Lie::FalseTrouble, Message::Standing(standing)) => {

@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use headwater_client::api::{TransferAnswer, explain};
-use headwater_client::{Client, Journal, Signed, wallet::Wallet};
+use headwater_client::api::{ErrorCode, TransferAnswer, explain};
+use headwater_client::wallet::{Wallet, WalletError};
+use headwater_client::{Client, Error, Journal, Signed};
 use headwater_files::read_key;
 use headwater_format::{
     self as format, Address, Answer, HeadAddress, HeadId, Rejection, SecretKey, Transfer,
     TransferId,
 };
+use headwater_http::retry::Backoff;
 use headwater_wallet::Time;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -186,7 +188,7 @@ impl PayerArgs {
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
-                    let prepared = wallet.prepare_with_split(output.clone(), deadline).await;
+                    let prepared = prepare(&wallet, &output, deadline, out).await;
                     let (split, transfer) = prepared.context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
                     journal.record(&signed)?;
@@ -206,6 +208,29 @@ impl PayerArgs {
                     if Instant::now() < deadline => {}
                 _ => return Err(give_up(&payment, Some(journal), out)),
             }
+        }
+    }
+}
+
+/// Reading the payer's entries needs the head too, so a stall is waited out here as well.
+async fn prepare(
+    wallet: &Wallet,
+    output: &format::Output,
+    deadline: Instant,
+    out: Output,
+) -> Result<(Transfer, Transfer), WalletError> {
+    let (mut backoff, mut told) = (Backoff::new(Duration::from_secs(1)), None);
+    loop {
+        match wallet.prepare_with_split(output.clone(), deadline).await {
+            Err(WalletError::Client(Error::Api(error)))
+                if error.code == ErrorCode::Stalled && Instant::now() < deadline =>
+            {
+                if told.as_ref() != Some(&error) {
+                    out.progress(told.insert(error));
+                }
+                backoff.wait().await;
+            }
+            prepared => return prepared,
         }
     }
 }

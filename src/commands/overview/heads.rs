@@ -4,13 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::Client;
+use headwater_client::api::{ApiError, ErrorCode, NodeStatus};
+use headwater_client::{Client, Error};
 use headwater_files::read_toml;
 use headwater_http::{ServerConfig, Token};
 use headwater_node::check_name;
 use serde::Deserialize;
-
-use super::row::Row;
 
 const MAX_HEADS: usize = 5_000;
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -41,6 +40,12 @@ pub struct Head {
     client: Client,
 }
 
+/// What a head said when it was last asked.
+pub struct News {
+    pub name: String,
+    pub status: Result<NodeStatus, ApiError>,
+}
+
 impl HeadList {
     pub fn read(path: &Path) -> Result<Self> {
         let File { heads, mut api } = read_toml(path)?;
@@ -63,11 +68,15 @@ impl Head {
         Ok(Self { name, client: Client::new(&url, token.secret(), ca_file.as_deref())? })
     }
 
-    pub async fn ask(&self) -> Row {
-        match tokio::time::timeout(PATIENCE, self.client.status()).await {
-            Ok(Ok(status)) => Row::new(&self.name, &status),
-            Ok(Err(error)) => Row::silent(&self.name, &error.to_string()),
-            Err(_) => Row::silent(&self.name, "no answer in time"),
-        }
+    pub async fn ask(&self) -> News {
+        let silence = |why: String| ApiError::new(ErrorCode::NotReady, why);
+        let status = match tokio::time::timeout(PATIENCE, self.client.status()).await {
+            Ok(Ok(status)) => Ok(status),
+            Ok(Err(Error::Api(error))) if error.code == ErrorCode::RateLimited => Err(error),
+            // The node's refusal of the listed token must not sign the page's reader out.
+            Ok(Err(error)) => Err(silence(error.to_string())),
+            Err(_) => Err(silence("no answer in time".into())),
+        };
+        News { name: self.name.clone(), status }
     }
 }

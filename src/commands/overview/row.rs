@@ -1,23 +1,20 @@
 //! One head's status in a line. The table and the page show the same words.
 
-use headwater_client::api::{Condition, NodeStatus};
+use std::ops::Deref;
+
+use headwater_client::api::{Condition, NodeStatus, Tone};
 use serde::Serialize;
+
+use super::heads::News;
 
 const GIB: f64 = (1 << 30) as f64;
 const LOW_DISK_SHARE: f64 = 0.1;
 const FEW_DAYS: f64 = 7.0;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Tone {
-    Bad,
-    Warn,
-    Good,
-    Plain,
-}
-
 #[derive(Clone, Serialize)]
 pub struct Row {
+    /// In the operator's list.
+    place: usize,
     name: String,
     tone: Tone,
     condition: String,
@@ -29,51 +26,60 @@ pub struct Row {
 }
 
 impl Row {
-    pub fn silent(name: &str, why: &str) -> Self {
-        let (waiting_for, countdown, fuel, disk) = Default::default();
-        let (name, condition, note) = (name.to_owned(), "no status".to_owned(), why.to_owned());
-        Self { name, tone: Tone::Bad, condition, waiting_for, countdown, fuel, disk, note }
+    fn new(place: usize, News { name, status }: &News) -> Self {
+        let (waiting_for, countdown, fuel, disk, note) = Default::default();
+        let (name, tone, condition) = (name.clone(), Tone::Bad, "no status".to_owned());
+        let blank = Self { place, name, tone, condition, waiting_for, countdown, fuel, disk, note };
+        match status {
+            Ok(node) => blank.filled(node),
+            Err(error) => Self { note: error.message.clone(), ..blank },
+        }
     }
 
-    pub fn new(name: &str, node: &NodeStatus) -> Self {
+    fn filled(self, node: &NodeStatus) -> Self {
         let (status, ledger) = (&node.member, node.member.ledger.as_ref());
-        let is_disk_low = node.history.days_until_full.is_some_and(|days| days < FEW_DAYS)
-            || node
-                .disk
-                .is_some_and(|it| (it.free_bytes as f64) < it.total_bytes as f64 * LOW_DISK_SHARE);
-        let lacks_slack = status.group.as_ref().is_some_and(|group| !group.has_slack);
-        let waiting = status.waiting_for.iter().filter(|_| status.condition != Condition::Saving);
         let window = ledger.and_then(|it| it.window_blocks_left).map(|it| ("window ends", it));
-        let close = ledger.and_then(|it| it.closes_in_blocks).map(|it| ("closes", it));
-        let fuel = ledger
-            .map(|it| format!("{}{}", it.fuel, if it.needs_fuel { " (too little)" } else { "" }));
+        let close = status.soonest_close().map(|(_, blocks)| ("closes", blocks));
+        let as_of = if ledger.is_some_and(|it| it.is_lost) { ", when last seen" } else { "" };
         let days = node.history.days_until_full.map(|days| format!(", full in {days:.0} days"));
         let free =
             |bytes: u64| format!("{:.0} GiB{}", bytes as f64 / GIB, days.unwrap_or_default());
-        let note = status.halted.clone().or(status.obstacle.clone());
+        let is_disk_low = node.history.days_until_full.is_some_and(|days| days < FEW_DAYS)
+            || (node.disk)
+                .is_some_and(|it| (it.free_bytes as f64) < it.total_bytes as f64 * LOW_DISK_SHARE);
+        let alarms = node.alarms();
+        let mut notes: Vec<_> = alarms.iter().map(|alarm| alarm.brief.to_owned()).collect();
+        let is_explained = alarms.first().is_some_and(|alarm| alarm.tone == Tone::Bad);
+        notes.extend(status.halted.clone().or(status.obstacle.clone().filter(|_| !is_explained)));
+        notes.extend(node.who_closed().into_iter().take(status.closed_by.len().min(1)));
+        notes.extend(is_disk_low.then(|| "the disk is filling".to_owned()));
         Self {
-            name: name.to_owned(),
-            tone: match status.condition {
-                Condition::Stalled | Condition::Halted => Tone::Bad,
-                Condition::Saving if !is_disk_low && !lacks_slack => Tone::Good,
-                Condition::Settled => Tone::Plain,
-                _ => Tone::Warn,
+            tone: match node.summary().tone {
+                _ if status.condition == Condition::Stalled => Tone::Bad,
+                Tone::Good if is_disk_low => Tone::Warn,
+                tone => tone,
             },
-            condition: format!("{:?}", status.condition).to_lowercase(),
-            waiting_for: waiting.map(|&it| node.name_of(it)).collect::<Vec<_>>().join(", "),
+            condition: match status.condition {
+                Condition::Closing if node.has_paid() => "paid out".to_owned(),
+                condition => format!("{condition:?}").to_lowercase(),
+            },
+            waiting_for: node.few_named(node.awaited()),
             countdown: window
                 .or(close)
-                .map(|(what, it)| format!("{what} in {it} blocks"))
+                .map(|(what, it)| format!("{what} in {it} blocks{as_of}"))
                 .unwrap_or_default(),
-            fuel: fuel.unwrap_or_default(),
+            fuel: (ledger.filter(|_| !node.is_limited).map(|it| it.fuel.to_string()))
+                .unwrap_or_default(),
             disk: node.disk.map(|disk| free(disk.free_bytes)).unwrap_or_default(),
-            note: note.or(lacks_slack.then(|| "its group has no slack".into())).unwrap_or_default(),
+            note: notes.join("; "),
+            ..self
         }
     }
 }
 
 /// Otherwise in the order given.
-pub fn worst_first(mut rows: Vec<Row>) -> Vec<Row> {
+pub fn worst_first(heads: impl Iterator<Item = impl Deref<Target = News>>) -> Vec<Row> {
+    let mut rows: Vec<_> = heads.enumerate().map(|(place, news)| Row::new(place, &news)).collect();
     rows.sort_by_key(|row| row.tone);
     rows
 }

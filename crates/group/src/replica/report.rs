@@ -140,6 +140,7 @@ impl Replica {
             unreachable: said.unreachable.clone(),
             owed: said.owed.clone(),
             peer_reports: said.peer_reports.clone(),
+            closed_by: said.closed_by.clone(),
             stall_ms: said.stall_ms,
             signed: said.signed.max(own.signed),
             ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),

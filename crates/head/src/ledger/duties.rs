@@ -10,6 +10,7 @@ use headwater_store::Record;
 
 use super::view::LedgerView;
 use crate::interface::Effect;
+use crate::notice::CloseReason;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::Failure;
 
@@ -25,6 +26,8 @@ enum Close {
 pub(crate) struct Duties {
     guard: Guard,
     close: Close,
+    /// Why this process decided to close, unless it only followed another's close.
+    own_reason: Option<CloseReason>,
     has_reserve: bool,
     approvable: Vec<DepositId>,
 }
@@ -32,7 +35,7 @@ pub(crate) struct Duties {
 impl Duties {
     pub fn new(guard: Guard, was_closing: bool) -> Self {
         let close = if was_closing { Close::Offered } else { Close::No };
-        Self { guard, close, has_reserve: false, approvable: Vec::new() }
+        Self { guard, close, own_reason: None, has_reserve: false, approvable: Vec::new() }
     }
 
     pub fn on_view(&mut self, view: &HeadView, entries: u64) {
@@ -68,13 +71,19 @@ impl Duties {
         &self.approvable
     }
 
-    pub fn decide_to_close(&mut self, ledger: &LedgerView, out: &mut Outbox) {
+    pub fn decide_to_close(&mut self, why: CloseReason, ledger: &LedgerView, out: &mut Outbox) {
+        self.own_reason =
+            Some(why).filter(|it| !matches!(it, CloseReason::OnLedger | CloseReason::Group));
         let offer_at_us = out.now_us() + CLOSE_GRACE_US.min(ledger.block_us().unwrap_or(0) / 4);
         self.close = Close::Decided { logged_at: out.append(Record::Closing), offer_at_us };
     }
 
     pub fn take_back_close(&mut self) {
-        self.close = Close::No;
+        (self.close, self.own_reason) = (Close::No, None);
+    }
+
+    pub fn own_reason(&self) -> Option<CloseReason> {
+        self.own_reason
     }
 
     /// Offers the ledger whatever is due. `knows.closing` is decided here.

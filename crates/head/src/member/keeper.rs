@@ -96,6 +96,7 @@ impl Keeper {
             life: &self.life,
             links: &self.links,
             intake: &self.intake,
+            reads: &self.reads,
             lanes: voter.map(|voter| &voter.lanes),
             executor: &self.executor,
             filling: &self.filling,
@@ -116,7 +117,7 @@ impl Keeper {
         self.life.begin_closing();
         self.votes.on_close();
         self.out.notify(Notice::Closing(why));
-        self.duties.decide_to_close(&self.ledger, &mut self.out);
+        self.duties.decide_to_close(why, &self.ledger, &mut self.out);
         // Each peer with a higher one replies with it.
         let best = self.votes.certificates().best().cloned();
         self.links.broadcast(Message::Certificates(best.into_iter().collect()), &mut self.out);
@@ -218,7 +219,7 @@ impl Keeper {
         for ticket in reads.take_overdue(out) {
             let mut waiting_for = self.report(voter).waiting_for();
             if waiting_for.is_empty() {
-                waiting_for.extend(self.identity.peers());
+                waiting_for.push(self.identity.me);
             }
             self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
         }

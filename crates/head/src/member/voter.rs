@@ -212,13 +212,15 @@ impl Voter {
         let statement = Statement { final_height: keeper.ledger.final_height(), proposals };
         loop {
             let round = self.lanes.next_to_seal(executed);
-            let has_news =
-                keeper.intake.wants_round() || self.lanes.is_news(&statement, &keeper.ledger);
+            let has_news = keeper.intake.wants_round()
+                || keeper.reads.wants_round(keeper.out.now_us())
+                || self.lanes.is_news(&statement, &keeper.ledger);
             if !self.lanes.should_seal(round, has_news, &keeper.votes, &mut keeper.out) {
                 return;
             }
             self.lanes.seal(round, statement.clone(), &keeper.links, &mut keeper.out);
             keeper.intake.post(Mail::Sealed { round });
+            keeper.reads.on_sealed(keeper.out.now_us());
             self.stalls.standings.on_sealed(round);
         }
     }

@@ -10,6 +10,7 @@ use crate::executor::Executor;
 use crate::lanes::Lanes;
 use crate::ledger::{Duties, LedgerView};
 use crate::outbox::Outbox;
+use crate::reads::Reads;
 use crate::votes::Votes;
 
 /// Work that has waited this long is reported as a stall.
@@ -26,6 +27,7 @@ pub(crate) struct Debts<'a> {
     pub votes: &'a Votes,
     pub ledger: &'a LedgerView,
     pub duties: &'a Duties,
+    pub reads: &'a Reads,
     pub stalls: &'a Stalls,
 }
 
@@ -88,6 +90,7 @@ impl Debts<'_> {
             self.stalls.proposals.owed_by(peer, parts, self.out.now_us()),
             self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us)),
             self.unadmitted_since_us(peer).map(|since_us| (Owed::FinalHeight, since_us)),
+            self.reads.owed_since_us(peer).map(|since_us| (Owed::Pong, since_us)),
         ];
         debts.into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
     }

@@ -3,7 +3,7 @@
 //! Invariant: a member tells only what it has seen itself, so no report keeps another alive. What
 //! it hears is shown to its operator, and starts no close.
 
-use headwater_api::{Debt, Owed, Standing};
+use headwater_api::{CloseReason, Debt, Owed, Standing};
 use headwater_mutants::mutant;
 
 use crate::config::LinkId;
@@ -50,6 +50,11 @@ impl Standings {
             || (mutant("believe-reports") && !said.is_some_and(Standing::is_well))
             || (!is_refuted
                 && (!said.is_some_and(|it| it.can_vote) || (0..self.heard.len()).any(is_cut)))
+    }
+
+    /// What the peer last said of that, also on a link that has since ended.
+    pub fn closed_because(&self, peer: usize) -> Option<CloseReason> {
+        self.heard[peer].standing.as_ref()?.closed_because
     }
 
     pub fn on_new_link(&mut self, peer: usize) {

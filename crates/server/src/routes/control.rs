@@ -38,7 +38,10 @@ async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     if blocks > MAX_POSTPONE_BLOCKS {
         return Err(Problem::bad_request(format!("blocks must be at most {MAX_POSTPONE_BLOCKS}")));
     }
-    let message = format!("a stall will not make this member close in the next {blocks} blocks");
+    let message = format!(
+        "a stall will not make this member close in the next {blocks} blocks; every other member \
+         still may, and `headwater status` shows the soonest"
+    );
     order(&app, Request::Postpone { blocks }, message).await
 }
 

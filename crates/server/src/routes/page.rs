@@ -12,6 +12,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
+const MEMBER_PAGE: &str = include_str!("../../web/index.html");
 const FILES: [(&str, &str, &str); 7] = [
     ("/web/session.js", SCRIPT, include_str!("../../web/session.js")),
     ("/web/overview.js", SCRIPT, include_str!("../../web/overview.js")),
@@ -23,16 +24,19 @@ const FILES: [(&str, &str, &str); 7] = [
 ];
 
 pub fn routes() -> Routes {
-    with_index(include_str!("../../web/index.html"))
+    with_pages(&[("/", MEMBER_PAGE)])
 }
 
-/// Its script asks `/v1/heads`, which the caller must serve.
+/// Its scripts ask `/v1/heads` and `/v1/heads/{place}`, which the caller must serve.
 pub fn overview_page() -> Router {
-    with_index(include_str!("../../web/overview.html"))
+    with_pages(&[("/", include_str!("../../web/overview.html")), ("/head", MEMBER_PAGE)])
 }
 
-fn with_index<S: Clone + Send + Sync + 'static>(index: &'static str) -> Router<S> {
-    let files = FILES.into_iter().chain([("/", "text/html; charset=utf-8", index)]);
+fn with_pages<S: Clone + Send + Sync + 'static>(
+    pages: &[(&'static str, &'static str)],
+) -> Router<S> {
+    let pages = pages.iter().map(|&(path, text)| (path, "text/html; charset=utf-8", text));
+    let files = FILES.into_iter().chain(pages);
     files.fold(Router::new(), |routes, (path, content_type, text)| {
         let headers = [
             (CONTENT_TYPE, content_type),

@@ -75,6 +75,9 @@ impl Gauges {
             let members = (0..status.members).map(|one| (one.to_string(), listed.contains(&one)));
             self.labelled(name, help, "member", members);
         }
+        if let Some((_, blocks)) = status.soonest_close() {
+            self.add("closes_in_blocks", "Until some member closes the stalled head", blocks);
+        }
         self.seconds("stall", "Age of the oldest work", status.stall_ms);
         self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);
         self.add("saved_snapshot", "The newest saved snapshot", status.saved);
@@ -143,9 +146,6 @@ impl Gauges {
         self.add("deposits_uncredited", "Absorbed, not credited", ledger.deposits_uncredited);
         if let Some(blocks) = ledger.window_blocks_left {
             self.add("window_blocks_left", "What is left of the contest window", blocks);
-        }
-        if let Some(blocks) = ledger.closes_in_blocks {
-            self.add("closes_in_blocks", "Until the member closes the stalled head", blocks);
         }
     }
 

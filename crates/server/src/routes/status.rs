@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{sync::Arc, time::UNIX_EPOCH};
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{DiskSpace, ErrorCode, NodeStatus};
+use headwater_api::{DiskSpace, ErrorCode, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
 use headwater_format::Manifest;
 
@@ -22,12 +22,12 @@ pub fn routes() -> Routes {
 async fn status(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
-) -> Result<Json<NodeStatus>> {
+) -> Result<Json<SummarizedStatus>> {
     let mut status = node_status(&app).await?;
     if grant.accounts().is_some() {
         limited::hide_figures(&mut status);
     }
-    Ok(Json(status))
+    Ok(Json(status.into()))
 }
 
 pub async fn node_status(app: &App) -> Result<NodeStatus> {
@@ -48,6 +48,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         link_bytes_sent,
         disk,
         history,
+        is_limited: false,
     })
 }
 

@@ -121,3 +121,18 @@ fn a_liar_cannot_keep_a_replaced_process_answering_reads() {
         Ok(())
     });
 }
+
+#[test]
+fn a_waiting_read_is_a_stall_in_the_silent_members_name_at_every_member() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(1)?;
+    world.inject(Fault::Pause { node: 2 })?;
+    let failure = Reply::Failed(Failure::Stalled { waiting_for: vec![2] });
+    assert_eq!(world.reply_to(0, Request::Barrier)?, Some(failure));
+    for node in HONEST {
+        let status = world.status_of(node)?;
+        assert!(status.soonest_close().is_some());
+        assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![2]));
+    }
+    world.heal_and_finish()
+}

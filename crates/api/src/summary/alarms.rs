@@ -1,0 +1,76 @@
+//! What is wrong at the operator's own end, whatever the head's condition.
+
+use super::{Tone, duration};
+use crate::{Condition, NodeRole, NodeStatus};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Alarm {
+    pub tone: Tone,
+    /// For a headline, or the overview's row.
+    pub brief: &'static str,
+    pub advice: String,
+}
+
+impl NodeStatus {
+    /// The worst first.
+    pub fn alarms(&self) -> Vec<Alarm> {
+        let (status, troubles) = (&self.member, &self.history.troubles);
+        let is_open = status.condition != Condition::Closing && !self.has_paid();
+        let group = status.group.as_ref().filter(|_| status.condition != Condition::Settled);
+        let mut alarms = Vec::new();
+        let mut add = |tone, brief, advice: &str| {
+            alarms.push(Alarm { tone, brief, advice: advice.to_owned() });
+        };
+        if self.has_lost_ledger() {
+            add(Tone::Bad, "the main ledger is lost", &self.ledger_advice());
+        }
+        if self.lacks_leader() {
+            add(Tone::Bad, "the group has no leader", "Two of its nodes must reach each other.");
+        }
+        // A dispute is what the reserve is for.
+        if is_open && status.ledger.as_ref().is_some_and(|ledger| ledger.needs_fuel) {
+            add(Tone::Bad, "fuel is low", "Pay this member's fuel key on the main ledger.");
+        }
+        if !troubles.is_empty() {
+            add(Tone::Bad, "history is failing", &format!("History: {}.", troubles.join("; ")));
+        }
+        if group.is_some_and(|group| group.is_tower_out) {
+            let advice = "The watchtower is not answering, or is not ready.";
+            add(Tone::Warn, "the watchtower is out", advice);
+        }
+        if group.is_some_and(|group| !group.has_slack) && !self.lacks_leader() {
+            let advice = "The group has no slack: losing another node can stop the head.";
+            add(Tone::Warn, "the group has no slack", advice);
+        }
+        alarms
+    }
+
+    pub(super) fn has_lost_ledger(&self) -> bool {
+        let status = &self.member;
+        status.condition != Condition::Settled
+            && status.ledger.as_ref().is_none_or(|ledger| ledger.is_lost)
+    }
+
+    fn ledger_advice(&self) -> String {
+        let Some(ledger) = &self.member.ledger else {
+            return "The main ledger has not answered yet: check the node's `ledger` setting."
+                .to_owned();
+        };
+        let stakes = match self.member.condition {
+            Condition::Closing => "It can neither contest nor settle, unless its watchtower does",
+            _ => "It can neither confirm a snapshot nor see a close",
+        };
+        let lag = duration(ledger.lag_ms);
+        format!(
+            "This node has seen no new block for {lag}. {stakes}. Its log says which URL fails."
+        )
+    }
+
+    pub(super) fn lacks_leader(&self) -> bool {
+        let group = self.member.group.as_ref().filter(|_| !self.has_paid());
+        group.is_some_and(|group| {
+            group.role != NodeRole::Retired
+                && group.nodes.iter().all(|node| node.role != NodeRole::Leader)
+        })
+    }
+}
