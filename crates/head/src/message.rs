@@ -34,8 +34,9 @@ pub enum Message {
     Part {
         member: u8,
         part: Part,
-        /// The sender's best, if this is bulk data. It may then overtake the greeting's.
-        after: Option<Arc<Certificate>>,
+        is_bulk: bool,
+        /// Bulk data may overtake the greeting's certificates, so it brings the sender's best.
+        best: Option<Arc<Certificate>>,
     },
     /// The sender has sent all that it owes on a new link.
     Synced {
@@ -85,7 +86,7 @@ impl Message {
         matches!(
             self,
             Self::Slice(_)
-                | Self::Part { after: Some(_), .. }
+                | Self::Part { is_bulk: true, .. }
                 | Self::Fetched { asked: Fetch::History { .. }, .. }
         )
     }

@@ -355,7 +355,7 @@ impl World {
                 }
                 vec![Message::Certificates(old.into_iter().map(Arc::new).collect())]
             }
-            (Lie::InRecovery, Message::Part { member, mut part, after }) => {
+            (Lie::InRecovery, Message::Part { member, mut part, is_bulk, best }) => {
                 if usize::from(member) == self.nodes[node].member {
                     part.seal.clock_ms ^= 1;
                     part.signature = self
@@ -366,7 +366,7 @@ impl World {
                 } else {
                     part.seal.proposals.end = true;
                 }
-                vec![Message::Part { member, part, after }]
+                vec![Message::Part { member, part, is_bulk, best }]
             }
             (Lie::InStateTransfer, Message::Fetched { asked, found }) => self
                 .falsify(found)

@@ -80,16 +80,15 @@ impl Voter {
             Message::Seal { seal, signature } => {
                 lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
             }
-            Message::Part { member, part, after } => {
-                let is_awaited = after.is_some() && usize::from(member) == identity.me;
-                if !after.is_none_or(|best| votes.learn(best, life, links, out)) {
+            Message::Part { member, part, is_bulk, best } => {
+                if !best.is_none_or(|best| votes.learn(best, life, links, out)) {
                     return Err("it sent a false certificate");
                 }
                 let (from, executed) = ((peer, member.into()), keeper.executor.executed());
                 let taken_back =
                     lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
                 taken_back.into_iter().for_each(|round| keeper.reads.raise_floor(round));
-                if is_awaited {
+                if is_bulk && usize::from(member) == identity.me {
                     links.on_handed_back_in_bulk(peer);
                 }
             }

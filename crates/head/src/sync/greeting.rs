@@ -45,10 +45,11 @@ pub(crate) fn part_messages(
     lanes: &Lanes,
 ) -> Vec<Message> {
     let bytes = parts.iter().flat_map(|part| &part.chunks).map(Chunk::byte_len).sum();
-    let best = votes.certificates().best().filter(|_| lanes.is_heavy_greeting(bytes));
+    let is_heavy = lanes.is_heavy_greeting(bytes);
     let message = |part: Part| {
-        let after = best.filter(|_| !part.chunks.is_empty()).cloned();
-        Message::Part { member: member as u8, part, after }
+        let is_bulk = is_heavy && !part.chunks.is_empty();
+        let best = votes.certificates().best().filter(|_| is_bulk).cloned();
+        Message::Part { member: member as u8, part, is_bulk, best }
     };
     parts.into_iter().map(message).collect()
 }
