@@ -10,9 +10,7 @@ use crate::config::Identity;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
-
-/// A ping may have been lost with its link.
-const PING_AGAIN_US: u64 = 100_000;
+use crate::timing::PING_AGAIN_US;
 
 pub(crate) struct Barrier {
     me: usize,

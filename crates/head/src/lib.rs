@@ -10,6 +10,7 @@
 mod config;
 mod incarnation;
 mod request;
+mod timing;
 
 mod message;
 
@@ -45,7 +46,6 @@ mod report;
 mod member;
 
 pub use config::{Config, LinkId, Now, Tuning};
-pub use executor::STUCK_US;
 pub use headwater_api::{
     Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed, Standing,
     Status,
@@ -60,3 +60,4 @@ pub use message::*;
 pub use notice::*;
 pub use request::*;
 pub use sync::{Mate, Target};
+pub use timing::STUCK_US;

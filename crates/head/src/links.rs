@@ -11,13 +11,10 @@ use crate::incarnation::{Incarnation, Succession};
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::timing::{EARLY_PING_US, IDLE_PING_US, STALLED_PING_US};
 
-const IDLE_PING_US: u64 = 4_000_000;
-/// In a stall, a dead link is worth finding quickly.
-const STALLED_PING_US: u64 = 1_000_000;
 /// A new link is timed a few times, because the first round trip waits behind the greeting.
 const EARLY_PINGS: u32 = 4;
-const EARLY_PING_US: u64 = 250_000;
 /// Counting pings, not time, keeps a member that was itself paused from dropping good links.
 const SILENT_PINGS: u32 = 3;
 

@@ -11,9 +11,7 @@ use crate::jobs::{Done, Job, Task};
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
-
-/// With nothing to do, a member still looks around this often.
-const LONGEST_SLEEP_US: u64 = 10_000_000;
+use crate::timing::LONGEST_SLEEP_US;
 
 /// A place in the log. Whatever a record backs must wait until its place is durable.
 /// The default is the start, and so stands for what an earlier process wrote.

@@ -20,12 +20,11 @@ use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
+use crate::timing::ROUND_AFTER_US;
 
 const MAX_WAITING_READS: usize = 8_192;
 /// Rounds wait while a job reads the state, so it reads about this many records at most.
 const RECORDS_PER_JOB: usize = 4_000;
-/// Longer than a ping takes across the world.
-const ROUND_AFTER_US: u64 = 500_000;
 
 struct Read {
     ticket: Ticket,

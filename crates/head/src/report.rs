@@ -15,8 +15,9 @@ use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::Reads;
-use crate::stall::{Debts, QUIET_US, STALL_US, Stalls};
+use crate::stall::{Debts, Stalls};
 use crate::sync::Filling;
+use crate::timing::{QUIET_US, STALL_US};
 use crate::votes::Votes;
 
 pub(crate) struct Report<'a> {

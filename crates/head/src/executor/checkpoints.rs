@@ -10,9 +10,8 @@ use super::turns::DiskTurns;
 use crate::jobs::Task;
 use crate::jobs::state::{Image, NextPieces, SharedState, View};
 use crate::outbox::Outbox;
+use crate::timing::WRITE_GAP_US;
 
-/// Writing more often would slow the log's syncs. Each write has at least one piece.
-const WRITE_GAP_US: u64 = 15_000;
 /// The share of the work between two checkpoints in which one is written. A restart may have to
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;

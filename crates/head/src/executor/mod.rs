@@ -26,9 +26,7 @@ use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
 use crate::outbox::{LogPosition, Outbox};
-
-/// A group's leader whose work has stood still for this long is replaced.
-pub const STUCK_US: u64 = 2_000_000;
+use crate::timing::STUCK_US;
 
 /// How the state may be ahead of the view.
 enum Lead {

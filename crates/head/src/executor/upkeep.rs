@@ -4,9 +4,7 @@ use super::turns::DiskTurns;
 use crate::jobs::Task;
 use crate::jobs::upkeep::Upkeep;
 use crate::outbox::{LogPosition, Outbox};
-
-/// Often, so that each has little to write.
-const UPKEEP_GAP_US: u64 = 20_000;
+use crate::timing::UPKEEP_GAP_US;
 
 #[derive(Default)]
 pub(crate) struct StoreUpkeep {

@@ -8,12 +8,12 @@ use crate::jobs::verdicts::{Asker, Question};
 use crate::lanes::{MAX_OPEN_WEIGHT, weight};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
+use crate::timing::ASK_AGAIN_US;
 
 /// Past this many, a refusal is given without a look into history.
 const MAX_OPEN_QUESTIONS: usize = 16_384;
 /// Each input costs a look-up, so bytes measure a job better than transfers do.
 const BYTES_PER_JOB: usize = 64 * 1024;
-const ASK_AGAIN_US: u64 = 500_000;
 
 #[derive(Default)]
 pub(super) struct Verdicts {

@@ -6,17 +6,13 @@
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
+use crate::timing::{DISTANT_ROUND_TRIP_US, DISTANT_TICK_US, LONGEST_ROUND_TRIP_US};
+
 /// Rounds that may be unsaved on a fast network while members have whole parts waiting. Fewer
 /// would leave the workers, the member's thread and the disk idle in turn.
 const BACKLOG_WINDOW_ROUNDS: u64 = 8;
-/// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
-/// longer. It is one step, not a slope, because members must find the same tick on their own.
-const DISTANT_ROUND_TRIP_US: u64 = 15_000;
-const DISTANT_TICK_US: u64 = 5_000;
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
-/// A peer cannot slow the tick without limit by answering pings late.
-const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
 
 /// What a member has to seal.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -15,18 +15,14 @@ use super::sending::SLICE_BYTES;
 use crate::links::Links;
 use crate::message::{Announced, Message, Offence, Slice};
 use crate::outbox::Outbox;
+use crate::timing::{CHASE_US, EARLY_BYTES_US};
 
 /// What one peer may have sent ahead of the announcements. More is dropped.
 const MAX_EARLY_WEIGHT: usize = MAX_PART_BYTES;
-/// Such bytes are kept for this long, and at most for twice as long.
-const EARLY_US: u64 = 1_000_000;
 /// The most that is passed on beyond what lanes have put in rounds, in equal shares for each author.
 /// Otherwise one could use up this member's upload, and have it lose its links. A share is twice
 /// what an honest author has open with one relay.
 const CREDIT_WEIGHT: usize = 2 * MAX_OPEN_WEIGHT;
-/// Awaited chunks are looked over this often, plus the network's delay. Counting looks, not time,
-/// keeps a member that was itself paused from asking for bytes that wait in its sockets.
-const LOOK_US: u64 = 30_000;
 /// A chunk is late at the third look, or at the twelfth if its relay is working through a queue.
 const LATE: u32 = 12;
 const LATENESS_OF_SILENCE: u32 = 4;
@@ -186,7 +182,7 @@ impl Receiving {
         if weight <= MAX_EARLY_WEIGHT && !early.contains_key(&name) {
             early.insert(name, (chunk, now_us));
             *early_weight = weight;
-            self.next_expiry_us.get_or_insert(now_us + EARLY_US);
+            self.next_expiry_us.get_or_insert(now_us + EARLY_BYTES_US);
         } else if sender == name.author {
             self.authors[sender].dropped = self.authors[sender].dropped.max(name.number);
         }
@@ -211,7 +207,7 @@ impl Receiving {
         links: &Links,
         out: &mut Outbox,
     ) {
-        let next_us = out.now_us() + LOOK_US + delay_us;
+        let next_us = out.now_us() + CHASE_US + delay_us;
         self.next_look_us = parts.chunks.awaits_any().then(|| self.next_look_us.unwrap_or(next_us));
         if self.next_look_us.is_some_and(|at_us| out.reached_or_wake(at_us)) {
             self.look_for_late(parts, is_unread);
@@ -245,10 +241,10 @@ impl Receiving {
         let now_us = out.now_us();
         if self.next_expiry_us.is_some_and(|at_us| out.reached_or_wake(at_us)) {
             for sender in 0..self.senders.len() {
-                self.drop_early(sender, |_, since_us| since_us + EARLY_US <= now_us);
+                self.drop_early(sender, |_, since_us| since_us + EARLY_BYTES_US <= now_us);
             }
             let is_any_left = self.senders.iter().any(|sender| !sender.early.is_empty());
-            self.next_expiry_us = is_any_left.then_some(now_us + EARLY_US);
+            self.next_expiry_us = is_any_left.then_some(now_us + EARLY_BYTES_US);
             self.next_expiry_us.into_iter().for_each(|at_us| out.wake_by(at_us));
         }
     }

@@ -6,13 +6,12 @@ use std::collections::VecDeque;
 
 use crate::config::Identity;
 use crate::links::Links;
+use crate::timing::{RATE_WINDOW_US, RELAY_PASSED_OVER_US};
 
 /// With fewer, passing a lane on takes little or nothing off the busiest upload.
 const LEAST_MEMBERS_TO_RELAY: usize = 4;
 /// More than this at once would keep the votes behind it waiting.
 const MOST_INLINE_BYTES: usize = 32 * 1024;
-const RATE_WINDOW_US: u64 = 100_000;
-const PASSED_OVER_US: u64 = 10_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Route {
@@ -103,7 +102,7 @@ impl Routes {
     /// fewer relays would carry even worse.
     pub fn pass_over(&mut self, relay: usize, now_us: u64) {
         self.passed_over.retain(|it| it.0 != relay);
-        self.passed_over.push_back((relay, now_us + PASSED_OVER_US));
+        self.passed_over.push_back((relay, now_us + RELAY_PASSED_OVER_US));
         if self.passed_over.len() > self.rates.len() / 4 {
             self.passed_over.pop_front();
         }

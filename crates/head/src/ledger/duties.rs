@@ -13,9 +13,7 @@ use crate::interface::Effect;
 use crate::notice::CloseReason;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::Failure;
-
-/// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
-const CLOSE_GRACE_US: u64 = 200_000;
+use crate::timing::CLOSE_GRACE_US;
 
 enum Close {
     No,

@@ -12,9 +12,7 @@ use headwater_mutants::mutant;
 
 use crate::config::Identity;
 use crate::outbox::Outbox;
-
-/// How long after a final `Settle` clients wait for this member to obtain the final snapshot.
-const SETTLE_PATIENCE_US: u64 = 10_000_000;
+use crate::timing::SETTLE_PATIENCE_US;
 
 pub(crate) struct LedgerView {
     follower: Follower,

@@ -16,8 +16,9 @@ use crate::jobs::state::Ran;
 use crate::lanes::{HEAVY_ROUND_TRANSFERS, Lanes, Statement};
 use crate::message::{Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
-use crate::stall::{QUIET_US, STALL_US, Stalls};
+use crate::stall::Stalls;
 use crate::sync::{Source, greet, part_messages};
+use crate::timing::{QUIET_US, STALL_US};
 
 pub(super) struct Voter {
     pub lanes: Lanes,

@@ -11,10 +11,9 @@ use crate::lanes::Lanes;
 use crate::ledger::{Duties, LedgerView};
 use crate::outbox::Outbox;
 use crate::reads::Reads;
+use crate::timing::STALL_US;
 use crate::votes::Votes;
 
-/// Work that has waited this long is reported as a stall.
-pub(crate) const STALL_US: u64 = 1_000_000;
 /// The oldest round's first: without them, an honest peer may be unable to pay the later ones.
 const ROUND_DEBTS: [Owed; 5] =
     [Owed::Hold, Owed::OneSeal, Owed::Signature, Owed::Seal, Owed::FinalHeight];

@@ -9,10 +9,10 @@ mod standings;
 mod steps;
 mod versions;
 
-pub(crate) use debts::{Debts, STALL_US};
+pub(crate) use debts::Debts;
 use proposals::OwedProposals;
-use reminders::{PATIENCE_US, Reminders};
-pub(crate) use silence::{QUIET_US, Silence};
+use reminders::Reminders;
+pub(crate) use silence::Silence;
 use standings::Standings;
 use steps::Steps;
 pub(crate) use versions::Finding;
@@ -22,6 +22,7 @@ use crate::config::Identity;
 use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::outbox::Outbox;
+use crate::timing::PATIENCE_US;
 use crate::votes::Votes;
 
 pub(crate) struct Stalls {

@@ -8,10 +8,8 @@ use crate::config::Identity;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::timing::PATIENCE_US;
 use crate::votes::Votes;
-
-/// On top of the time that votes take to cross the network.
-pub(super) const PATIENCE_US: u64 = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Reminders {

@@ -9,14 +9,7 @@ use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
-
-/// A peer that owes something, and has said nothing for this long, is pinged.
-pub(crate) const QUIET_US: u64 = 200_000;
-/// For the pong, on top of the link's round trip.
-const PONG_US: u64 = 200_000;
-/// Longer than the waits between two dials.
-const UNLINKED_US: u64 = 2_000_000;
-const KNOCK_GAP_US: u64 = 1_000_000;
+use crate::timing::{KNOCK_GAP_US, PONG_US, QUIET_US, UNLINKED_US};
 
 #[derive(Default, Clone)]
 struct Path {

@@ -21,12 +21,11 @@ use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
 use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::{LogPosition, Outbox};
+use crate::timing::{FETCH_TIMEOUT_US, NEXT_SOURCE_US};
 
-const REPLY_TIMEOUT_US: u64 = 3_000_000;
-/// It doubles once there have been as many time-outs as sources, this many times at most. With a
+/// The time-out doubles once there have been as many time-outs as sources, this many times at most. With a
 /// fixed one, a slow disk or link would have every reply thrown away.
 const MAX_DOUBLINGS: usize = 5;
-const RETRY_US: u64 = 20_000;
 
 /// A certified round, and a checkpoint from which it can be reached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -193,7 +192,7 @@ impl CatchUp {
     }
 
     fn time_out_us(&self, candidates: Candidates) -> u64 {
-        REPLY_TIMEOUT_US << MAX_DOUBLINGS.min(self.time_outs / candidates.all().count().max(1))
+        FETCH_TIMEOUT_US << MAX_DOUBLINGS.min(self.time_outs / candidates.all().count().max(1))
     }
 
     /// Starts or gives up a download of the certified `checkpoint`, as need be.
@@ -257,7 +256,7 @@ impl CatchUp {
 
     fn try_next_source(&mut self, out: &mut Outbox) {
         self.failures += 1;
-        self.retry_at_us = out.now_us() + RETRY_US;
+        self.retry_at_us = out.now_us() + NEXT_SOURCE_US;
         self.end_turn(out);
     }
 

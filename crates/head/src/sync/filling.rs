@@ -25,15 +25,10 @@ use crate::jobs::fill::{FillProgress, FillStep, Taking};
 use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
+use crate::timing::{
+    LONGEST_REST_US, LOOK_GAP_US, OFFER_GAP_US, OFFER_TIMEOUT_US, SHORTEST_REST_US,
+};
 
-/// Readers find damage without telling the member, so it looks this often while it is awake.
-const LOOK_GAP_US: u64 = 1_000_000;
-/// Leaves the links, the disk and the cores to the head between two offers: at least this long, and
-/// twice as long as it took to take the last in.
-const OFFER_GAP_US: u64 = 4_000;
-const REPLY_TIMEOUT_US: u64 = 60_000_000;
-const SHORTEST_REST_US: u64 = 200_000;
-const LONGEST_REST_US: u64 = 60_000_000;
 /// After nobody had anything.
 const RESTS: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_micros(SHORTEST_REST_US))
@@ -179,7 +174,7 @@ impl Filling {
             return self.rest(wanted.end, candidates, out);
         };
         self.stage = Stage::Asked(asked);
-        out.wake_by(asked.at_us + REPLY_TIMEOUT_US);
+        out.wake_by(asked.at_us + OFFER_TIMEOUT_US);
     }
 
     fn rest(&mut self, end: u64, candidates: Candidates, out: &mut Outbox) {
@@ -306,7 +301,7 @@ impl Filling {
 }
 
 fn is_overdue(asked: &Asked, out: &mut Outbox) -> bool {
-    out.reached_or_wake(asked.at_us + REPLY_TIMEOUT_US)
+    out.reached_or_wake(asked.at_us + OFFER_TIMEOUT_US)
 }
 
 fn fetch_of(wanted: &Range<u64>) -> Fetch {

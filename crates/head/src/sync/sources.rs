@@ -8,9 +8,7 @@ use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::{Fetch, Message};
 use crate::outbox::Outbox;
-
-/// A source that takes longer over a reply is passed over, while there are others.
-pub(super) const SLOW_REPLY_US: u64 = 1_000_000;
+use crate::timing::SLOW_REPLY_US;
 
 /// Another node of this member's group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -16,9 +16,7 @@ use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
-
-/// Holds ride along with the next round's write. With no next round they go after this long.
-const HOLDS_FLUSH_US: u64 = 20_000;
+use crate::timing::HOLDS_FLUSH_US;
 
 #[derive(Clone, Copy, Default)]
 struct MemberHolds {

@@ -9,6 +9,7 @@ use crate::config::Now;
 use crate::interface::Effect;
 use crate::jobs::Job;
 use crate::jobs::state::View;
+use crate::timing::WRITE_GAP_US;
 
 const ENTRIES: usize = 200_000;
 /// Of the image of that many.

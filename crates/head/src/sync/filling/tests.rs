@@ -13,6 +13,7 @@ use crate::interface::Effect;
 use crate::jobs::Finished;
 use crate::links::Links;
 use crate::message::Message;
+use crate::timing::LOOK_GAP_US;
 
 const PAID_IN: u64 = 3;
 const LAST: u64 = 6;

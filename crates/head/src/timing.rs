@@ -1,0 +1,89 @@
+//! Every time that a member waits for, in one table. None bears on safety: the lease, which does,
+//! counts in blocks. Those that an operator can set are in [`Tuning`](crate::Tuning).
+
+// Rounds
+
+/// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
+/// longer. It is one step, not a slope, because members must find the same tick on their own.
+pub const DISTANT_ROUND_TRIP_US: u64 = 15_000;
+pub const DISTANT_TICK_US: u64 = 5_000;
+/// A peer cannot slow the tick without limit by answering pings late.
+pub const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
+/// Holds ride along with the next round's write. With no next round they go after this long.
+pub const HOLDS_FLUSH_US: u64 = 20_000;
+/// A group's leader whose work has stood still for this long is replaced.
+pub const STUCK_US: u64 = 2_000_000;
+/// With nothing to do, a member still looks around this often.
+pub const LONGEST_SLEEP_US: u64 = 10_000_000;
+
+// Lanes that are passed on
+
+/// Bytes that come before their announcement are kept this long, and at most twice as long.
+pub const EARLY_BYTES_US: u64 = 1_000_000;
+/// Awaited chunks are looked over this often, plus the network's delay. Counting looks, not time,
+/// keeps a member that was itself paused from asking for bytes that wait in its sockets.
+pub const CHASE_US: u64 = 30_000;
+pub const RATE_WINDOW_US: u64 = 100_000;
+pub const RELAY_PASSED_OVER_US: u64 = 10_000_000;
+
+// Links
+
+pub const IDLE_PING_US: u64 = 4_000_000;
+/// In a stall, a dead link is worth finding quickly.
+pub const STALLED_PING_US: u64 = 1_000_000;
+pub const EARLY_PING_US: u64 = 250_000;
+/// A peer that owes something, and has said nothing for this long, is pinged.
+pub const QUIET_US: u64 = 200_000;
+/// For the pong, on top of the link's round trip.
+pub const PONG_US: u64 = 200_000;
+/// Longer than the waits between two dials.
+pub const UNLINKED_US: u64 = 2_000_000;
+pub const KNOCK_GAP_US: u64 = 1_000_000;
+
+// Stalls and closes
+
+/// Work that has waited this long is reported as a stall.
+pub const STALL_US: u64 = 1_000_000;
+/// For a vote, on top of the time that it takes to cross the network.
+pub const PATIENCE_US: u64 = 200_000;
+/// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
+pub const CLOSE_GRACE_US: u64 = 200_000;
+/// How long after a final `Settle` clients wait for this member to obtain the final snapshot.
+pub const SETTLE_PATIENCE_US: u64 = 10_000_000;
+
+// Clients
+
+/// A ping may have been lost with its link.
+pub const PING_AGAIN_US: u64 = 100_000;
+/// History is asked this often about a transfer that it cannot decide yet.
+pub const ASK_AGAIN_US: u64 = 500_000;
+/// Longer than a ping takes across the world.
+pub const ROUND_AFTER_US: u64 = 500_000;
+
+// Fetching
+
+/// A source that takes longer over a reply is passed over, while there are others.
+pub const SLOW_REPLY_US: u64 = 1_000_000;
+pub const FETCH_TIMEOUT_US: u64 = 3_000_000;
+pub const NEXT_SOURCE_US: u64 = 20_000;
+pub const OFFER_TIMEOUT_US: u64 = 60_000_000;
+/// Leaves the links, the disk and the cores to the head between two offers: at least this long, and
+/// twice as long as it took to take the last in.
+pub const OFFER_GAP_US: u64 = 4_000;
+pub const SHORTEST_REST_US: u64 = 200_000;
+pub const LONGEST_REST_US: u64 = 60_000_000;
+/// Readers find damage without telling the member, so it looks this often while it is awake.
+pub const LOOK_GAP_US: u64 = 1_000_000;
+
+// The disk
+
+/// Writing a checkpoint's pieces more often would slow the log's syncs.
+pub const WRITE_GAP_US: u64 = 15_000;
+/// Often, so that each has little to write.
+pub const UPKEEP_GAP_US: u64 = 20_000;
+
+const _: () = {
+    assert!(QUIET_US + PONG_US < STALL_US, "a cut path is found before it is a stall");
+    assert!(PATIENCE_US < STALL_US, "a peer is reminded before it is named");
+    assert!(SLOW_REPLY_US < FETCH_TIMEOUT_US, "a slow reply is still used");
+};
