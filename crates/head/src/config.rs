@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-pub use headwater_follower::Now;
 use headwater_format::{Claim, Domain, HeadId, Manifest, Seal, SecretKey, Signature};
+pub use headwater_lookout::Now;
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::Incarnation;

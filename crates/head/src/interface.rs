@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_follower::Sighting;
 use headwater_format::{Answer, Transfer, ViewQuery};
+use headwater_lookout::Sighting;
 use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
 

@@ -3,8 +3,8 @@
 use headwater_api::{
     CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status,
 };
-use headwater_follower::{LEASE_BLOCKS, Lapse};
 use headwater_format::{HeadView, Phase as LedgerPhase, Refusal};
+use headwater_lookout::{LEASE_BLOCKS, Lapse};
 
 use crate::config::Identity;
 use crate::executor::Executor;

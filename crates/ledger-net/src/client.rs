@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use headwater_follower::{Stamp, Unusable};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
     Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Invalid, PublicKey, Transfer,
@@ -20,6 +19,7 @@ use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Rollback, Supply, TransferStatus,
 };
+use headwater_lookout::{Stamp, Unusable};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use headwater_follower::Stamp;
 use headwater_format::LedgerId;
 use headwater_http::client_builder;
 use headwater_http::failover::{Cause, Failover};
+use headwater_lookout::Stamp;
 use reqwest::{Method, RequestBuilder};
 
 use crate::LedgerError;

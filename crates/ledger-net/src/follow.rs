@@ -1,10 +1,10 @@
-//! Following the ledger at all its endpoints at once. [`Follower`] judges what they say.
+//! Following the ledger at all its endpoints at once. [`Lookout`] judges what they say.
 
 use std::time::{Duration, SystemTime};
 
-use headwater_follower::{Follower, Now, Sighting, Stamp};
 use headwater_format::{BlockRef, HeadId, HeadView, Manifest, PublicKey, ViewQuery};
 use headwater_http::retry::Retry;
+use headwater_lookout::{Lookout, Now, Sighting, Stamp};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -110,7 +110,7 @@ impl Seen {
 pub struct Views {
     client: LedgerClient,
     query: ViewQuery,
-    follower: Follower,
+    lookout: Lookout,
     lease_file: Option<LeaseFile>,
     /// Started by the first call that waits.
     polls: Option<Polls>,
@@ -127,7 +127,7 @@ impl Views {
         Self {
             client: client.expecting(least),
             query: ViewQuery { head, fuel, events_after: u64::MAX, known_final: None },
-            follower: Follower::new(least),
+            lookout: Lookout::new(least),
             lease_file: None,
             polls: None,
             queries: watch::Sender::new(None),
@@ -143,8 +143,8 @@ impl Views {
         &self.client
     }
 
-    pub fn follower(&self) -> &Follower {
-        &self.follower
+    pub fn lookout(&self) -> &Lookout {
+        &self.lookout
     }
 
     /// For a command's first look, which should fail on a mistyped URL instead of waiting.
@@ -165,12 +165,12 @@ impl Views {
                 file.note(&mut sighting);
                 file.keep();
             }
-            let was_broken = self.follower.is_finality_broken();
-            let taken = self.follower.take(&sighting);
-            if self.follower.is_finality_broken() && !was_broken {
+            let was_broken = self.lookout.is_finality_broken();
+            let taken = self.lookout.take(&sighting);
+            if self.lookout.is_finality_broken() && !was_broken {
                 tracing::error!("the main ledger erased a final block");
             }
-            let known_final = self.follower.known_final();
+            let known_final = self.lookout.known_final();
             self.queries.send_replace(Some(ViewQuery { known_final, ..self.query.clone() }));
             if taken.is_ok() {
                 return sighting.view;

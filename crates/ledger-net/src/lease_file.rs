@@ -6,7 +6,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use headwater_follower::{Follower, Renewal, Sighting, Stamp};
+use headwater_lookout::{Lookout, Renewal, Sighting, Stamp};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 const FILE: &str = "lease";
@@ -16,8 +16,8 @@ pub struct LeaseFile {
     path: PathBuf,
     boot: Option<String>,
     inherited: Option<Renewal>,
-    /// Sees what the process's own follower sees, and so has the same lease.
-    follower: Follower,
+    /// Sees what the process's own lookout sees, and so has the same lease.
+    lookout: Lookout,
     unwritten: Option<Renewal>,
 }
 
@@ -25,15 +25,15 @@ impl LeaseFile {
     pub fn open(folder: &Path, least: Stamp) -> Self {
         let (path, boot) = (folder.join(FILE), std::fs::read_to_string(BOOT_ID).ok());
         let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
-        Self { path, boot, inherited, follower: Follower::new(least), unwritten: None }
+        Self { path, boot, inherited, lookout: Lookout::new(least), unwritten: None }
     }
 
     /// Adds the lease of the process before this one, and notes any that `sighting` gives.
     pub fn note(&mut self, sighting: &mut Sighting) {
         sighting.inherited = self.inherited;
-        let before = self.follower.renewal();
-        let _ = self.follower.take(sighting);
-        let renewal = self.follower.renewal().filter(|it| Some(*it) != before);
+        let before = self.lookout.renewal();
+        let _ = self.lookout.take(sighting);
+        let renewal = self.lookout.renewal().filter(|it| Some(*it) != before);
         self.unwritten = renewal.or(self.unwritten);
     }
 
@@ -54,8 +54,8 @@ fn read(path: &Path) -> Option<(String, Renewal)> {
 
 #[cfg(test)]
 mod tests {
-    use headwater_follower::Now;
     use headwater_ledger::testkit::LEDGER_ID;
+    use headwater_lookout::Now;
 
     use super::*;
 

@@ -18,12 +18,12 @@ mod wire;
 
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
 pub use follow::{Polls, Views, mono_us, now};
-pub use headwater_follower::{Follower, Stamp};
 pub use headwater_ledger::{
     Block, Config, DepositState, DepositStatus, Diversion, EntryCursor, EntryPage, Erased, Flood,
     HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
     TransferStatus, Violation,
 };
+pub use headwater_lookout::{Lookout, Stamp};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::start_offering;

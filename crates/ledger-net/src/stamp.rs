@@ -9,8 +9,8 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use headwater_follower::Stamp;
 use headwater_format::encode;
+use headwater_lookout::Stamp;
 
 use crate::service::Service;
 

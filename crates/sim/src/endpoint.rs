@@ -1,9 +1,9 @@
 //! Each node's URL for the ledger, which may be stuck, behind or another ledger's.
 
-use headwater_follower::Sighting;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{BlockRef, HeadView, LedgerId, ViewQuery};
 use headwater_head::Event;
+use headwater_lookout::Sighting;
 
 use crate::node::Task;
 use crate::world::World;

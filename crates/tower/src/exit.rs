@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
 use headwater_guard::Guard;
-use headwater_ledger_net::{Follower, LedgerClient, Stamp, Views};
+use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
@@ -95,7 +95,7 @@ impl Exit {
     ) -> Result<Forecast> {
         let guard = Guard::new(self.manifest.clone(), self.fuel.clone(), Some(self.closer.clone()));
         let mut tip = None;
-        let until_final = |view: &HeadView, _: &Guard, _: &Follower| {
+        let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
             let Some(forecast) =
                 best.borrow().as_deref().and_then(|best| self.forecast_at(view, best))
             else {

@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use headwater_format::{Certificate, HeadView, Phase};
 use headwater_guard::{Guard, Knowledge};
-use headwater_ledger_net::{Follower, Views, start_offering};
+use headwater_ledger_net::{Lookout, Views, start_offering};
 use tokio::sync::watch;
 
 /// The highest verified certificate so far.
@@ -16,12 +16,12 @@ pub(crate) async fn keep_guard<T>(
     mut guard: Guard,
     mut best: watch::Receiver<Best>,
     closing: bool,
-    mut at_view: impl FnMut(&HeadView, &Guard, &Follower) -> ControlFlow<T>,
+    mut at_view: impl FnMut(&HeadView, &Guard, &Lookout) -> ControlFlow<T>,
 ) -> T {
     let offers = start_offering(views.client());
     let mut view = views.next().await;
     loop {
-        if let ControlFlow::Break(outcome) = at_view(&view, &guard, views.follower()) {
+        if let ControlFlow::Break(outcome) = at_view(&view, &guard, views.lookout()) {
             return outcome;
         }
         view = loop {

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest};
 use headwater_guard::{Guard, Unwanted, reserve_amount};
-use headwater_ledger_net::{Follower, now};
+use headwater_ledger_net::{Lookout, now};
 use headwater_marks::{Contact, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -40,7 +40,7 @@ struct LedgerSeen {
     /// Of the head's header there, while the head is open.
     number: Option<u64>,
     lacks_fuel: bool,
-    follower: Follower,
+    lookout: Lookout,
 }
 
 pub(crate) struct Sentry {
@@ -119,7 +119,7 @@ impl Sentry {
     fn ledger_obstacle(&self) -> Option<String> {
         match &*self.ledger.borrow() {
             Some(seen) if seen.lacks_fuel => Some(self.fuel_warning()),
-            Some(seen) => seen.follower.lease(now()).err().map(|lapse| lapse.text().into()),
+            Some(seen) => seen.lookout.lease(now()).err().map(|lapse| lapse.text().into()),
             None => Some("it has had no word from the main ledger".into()),
         }
     }
@@ -131,7 +131,7 @@ impl Sentry {
         )
     }
 
-    pub fn on_view(&self, view: &HeadView, guard: &Guard, follower: &Follower) {
+    pub fn on_view(&self, view: &HeadView, guard: &Guard, lookout: &Lookout) {
         let open = view.head.as_ref().filter(|_| !view.shows_close());
         let now = LedgerSeen {
             height: view.tip.height,
@@ -139,7 +139,7 @@ impl Sentry {
             number: open.map(|head| head.certificate.number()),
             // A dispute is what the reserve is for.
             lacks_fuel: !view.shows_close() && !guard.has_reserve(view),
-            follower: follower.clone(),
+            lookout: lookout.clone(),
         };
         let (phase, lacks_fuel) = (now.phase.clone(), now.lacks_fuel);
         let before = self.ledger.send_replace(Some(now));

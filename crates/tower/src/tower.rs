@@ -11,7 +11,7 @@ use headwater_files::KIT_FILE;
 use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::{Listener, TlsFiles, Token};
-use headwater_ledger_net::{Follower, LeaseFile, LedgerClient, Stamp, Views};
+use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views};
 use tokio::sync::watch;
 
 use crate::follow::keep_guard;
@@ -65,8 +65,8 @@ impl Tower {
 
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let Self { sentry, listener, token, mut views, guard, kit_path } = self;
-        let at_view = |view: &HeadView, guard: &Guard, follower: &Follower| {
-            sentry.on_view(view, guard, follower);
+        let at_view = |view: &HeadView, guard: &Guard, lookout: &Lookout| {
+            sentry.on_view(view, guard, lookout);
             ControlFlow::Continue(())
         };
         let router = routes::router(sentry.clone(), token);

@@ -5,9 +5,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_follower::{Follower, Lapse, Sighting, Stamp};
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{Certificate, HeadEvent, HeadView, Header, ViewQuery};
+use headwater_lookout::{Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
 use crate::config::Identity;
@@ -15,7 +15,7 @@ use crate::outbox::Outbox;
 use crate::timing::SETTLE_PATIENCE_US;
 
 pub(crate) struct LedgerView {
-    follower: Follower,
+    lookout: Lookout,
     view: Option<HeadView>,
     final_height: u64,
     /// Each with the time it became known.
@@ -27,7 +27,7 @@ pub(crate) struct LedgerView {
 impl LedgerView {
     pub fn new(least: Stamp) -> Self {
         let (view, final_height, events, settled) = Default::default();
-        Self { follower: Follower::new(least), view, final_height, events, settled }
+        Self { lookout: Lookout::new(least), view, final_height, events, settled }
     }
 
     pub fn query(&self, identity: &Identity) -> ViewQuery {
@@ -35,7 +35,7 @@ impl LedgerView {
             head: identity.head,
             fuel: identity.manifest.members[identity.me].keys.fuel,
             events_after: self.final_height,
-            known_final: self.follower.known_final(),
+            known_final: self.lookout.known_final(),
         }
     }
 
@@ -44,7 +44,7 @@ impl LedgerView {
         if mutant("lease-from-receipt") {
             sighting.sent = out.now();
         }
-        self.follower.take(&sighting).ok()?;
+        self.lookout.take(&sighting).ok()?;
         let (mut view, now_us) = (sighting.view, out.now_us());
         let events = std::mem::take(&mut view.events);
         if view.events_after <= self.final_height {
@@ -78,11 +78,11 @@ impl LedgerView {
 
     /// Since the tip was last seen to move.
     pub fn lag_ms(&self, out: &Outbox) -> u64 {
-        self.follower.lag_ms(out.now())
+        self.lookout.lag_ms(out.now())
     }
 
     pub fn lease(&self, out: &Outbox) -> Result<(), Lapse> {
-        self.follower.lease(out.now())
+        self.lookout.lease(out.now())
     }
 
     pub fn is_leased(&self, out: &Outbox) -> bool {
@@ -90,7 +90,7 @@ impl LedgerView {
     }
 
     pub fn is_finality_broken(&self) -> bool {
-        self.follower.is_finality_broken()
+        self.lookout.is_finality_broken()
     }
 
     /// The highest header number in a final block.

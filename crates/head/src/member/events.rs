@@ -1,7 +1,7 @@
 //! Hands each event to the parts that it concerns.
 
-use headwater_follower::Sighting;
 use headwater_format::Certificate;
+use headwater_lookout::Sighting;
 use headwater_mutants::mutant;
 use headwater_store::Record;
 

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use headwater_follower::Stamp;
 use headwater_guard::{Guard, Knowledge};
+use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
 use headwater_store::Summary;
 

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use headwater_follower::Sighting;
 use headwater_format::{
     Certificate, Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Proposals, Seal,
     decode, encode,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::{self, TestHead};
+use headwater_lookout::Sighting;
 use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;

@@ -1,14 +1,14 @@
 //! What to believe of the main ledger's endpoints, with no I/O and no clock.
 //!
-//! Nodes, watchtowers and commands all judge replies with a [`Follower`]. An endpoint may be down,
+//! Nodes, watchtowers and commands all judge replies with a [`Lookout`]. An endpoint may be down,
 //! stuck, behind or serving another ledger. None of that proves anything, so it is waited out.
 
-mod follower;
+mod lookout;
 mod stamp;
 #[cfg(test)]
 mod tests;
 
-pub use follower::{Follower, LEASE_BLOCKS, Lapse, Renewal, Sighting};
+pub use lookout::{LEASE_BLOCKS, Lapse, Lookout, Renewal, Sighting};
 pub use stamp::{Stamp, Unusable};
 
 #[derive(

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::{Now, Stamp, Unusable};
 
-/// A close that a follower has not heard of is at most this old, which is far inside any window.
+/// A close that a lookout has not heard of is at most this old, which is far inside any window.
 pub const LEASE_BLOCKS: u64 = 5;
 /// Older tips have a lower final height, which gives them away.
 const REMEMBERED_TIPS: usize = 32;
@@ -52,7 +52,7 @@ impl Lapse {
 }
 
 #[derive(Clone)]
-pub struct Follower {
+pub struct Lookout {
     least: Stamp,
     newest: Option<Newest>,
     /// Those of the views that were used, oldest first.
@@ -74,7 +74,7 @@ struct Newest {
     block_ms: u64,
 }
 
-impl Follower {
+impl Lookout {
     /// `least` names the ledger, and a height that is known to be final on it.
     pub fn new(least: Stamp) -> Self {
         Self {

@@ -1,0 +1,147 @@
+use headwater_format::{HeadId, LedgerId, ViewQuery};
+use headwater_ledger::testkit::{self, LEDGER_ID};
+use headwater_ledger::{Config, Erased, Ledger, Rollback};
+
+use crate::{Lapse, Lookout, Now, Sighting, Stamp, Unusable};
+
+const BLOCK_MS: u64 = 1000;
+
+fn chain_of(id: LedgerId, blocks: u64) -> Ledger {
+    let mut ledger = Ledger::new(id, Config { block_ms: BLOCK_MS, ..Config::default() }).unwrap();
+    (0..blocks).for_each(|_| _ = ledger.mine());
+    ledger
+}
+
+/// Shorter ones are prefixes of longer ones.
+fn chain(blocks: u64) -> Ledger {
+    chain_of(LEDGER_ID, blocks)
+}
+
+/// Shares its first 15 blocks with [`chain`].
+fn fork(blocks: u64) -> Ledger {
+    let mut ledger = chain(20);
+    ledger.roll_back(&Rollback::new(5, Erased::Drop)).unwrap();
+    (20..blocks).for_each(|_| _ = ledger.mine());
+    ledger
+}
+
+fn at(block_times: u64) -> Now {
+    Now { mono_us: block_times * BLOCK_MS * 1000, wall_ms: block_times * BLOCK_MS }
+}
+
+fn lookout() -> Lookout {
+    Lookout::new(Stamp { ledger: LEDGER_ID, final_height: 0 })
+}
+
+fn ask(lookout: &Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Sighting {
+    let (fuel, known_final) = (testkit::key("fuel", 0).public(), lookout.known_final());
+    let query = ViewQuery { head: HeadId([0; 32]), fuel, events_after: 0, known_final };
+    Sighting { endpoint, sent: at(time), known_final, view: ledger.view(&query), inherited: None }
+}
+
+fn see(it: &mut Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Result<(), Unusable> {
+    it.take(&ask(it, endpoint, ledger, time))
+}
+
+/// With a lease from time 1.
+fn following(blocks: u64) -> Lookout {
+    let mut lookout = lookout();
+    see(&mut lookout, 0, &chain(blocks - 1), 0).unwrap();
+    see(&mut lookout, 0, &chain(blocks), 1).unwrap();
+    lookout
+}
+
+#[test]
+fn a_start_gives_no_lease_until_the_tip_moves() {
+    let mut lookout = lookout();
+    assert_eq!(lookout.lease(at(0)), Err(Lapse::NoAnswer));
+    for time in 0..3 {
+        see(&mut lookout, 0, &chain(30), time).unwrap();
+        assert_eq!(lookout.lease(at(time)), Err(Lapse::NoNewBlock));
+    }
+    see(&mut lookout, 0, &chain(31), 3).unwrap();
+    assert_eq!(lookout.lease(at(3)), Ok(()));
+}
+
+#[test]
+fn a_restart_keeps_the_rest_of_the_lease_unless_the_endpoint_is_behind_it() {
+    let inherited = following(30).renewal();
+    let restarted = |blocks, time| {
+        let mut lookout = lookout();
+        lookout.take(&Sighting { inherited, ..ask(&lookout, 0, &chain(blocks), time) }).unwrap();
+        lookout
+    };
+    assert_eq!(restarted(30, 3).lease(at(5)), Ok(()));
+    assert_eq!(restarted(31, 3).lease(at(6)), Err(Lapse::NoNewBlock));
+    assert_eq!(restarted(31, 6).lease(at(6)), Err(Lapse::NoNewBlock));
+    assert_eq!(restarted(29, 3).lease(at(3)), Err(Lapse::NoNewBlock));
+}
+
+#[test]
+fn a_stuck_endpoint_does_not_renew_the_lease() {
+    let mut lookout = following(30);
+    see(&mut lookout, 0, &chain(30), 5).unwrap();
+    assert_eq!(lookout.lease(at(5)), Ok(()));
+    assert_eq!(lookout.lease(at(6)), Err(Lapse::NoNewBlock));
+    assert_eq!(lookout.lag_ms(at(6)), 5 * BLOCK_MS);
+    assert_eq!(lookout.lease(at(10)), Err(Lapse::NoAnswer));
+}
+
+#[test]
+fn two_stuck_endpoints_do_not_add_up_to_one_that_moves() {
+    let mut lookout = following(20);
+    see(&mut lookout, 1, &fork(20), 50).unwrap();
+    assert_eq!(see(&mut lookout, 0, &chain(20), 50), Err(Unusable::Behind));
+    see(&mut lookout, 2, &chain(25), 50).unwrap();
+    assert_eq!(lookout.lease(at(50)), Err(Lapse::NoNewBlock));
+    see(&mut lookout, 2, &chain(26), 51).unwrap();
+    assert_eq!(lookout.lease(at(51)), Ok(()));
+}
+
+#[test]
+fn either_clock_ends_the_lease() {
+    let lookout = following(30);
+    assert!(lookout.lease(Now { wall_ms: at(60).wall_ms, ..at(2) }).is_err());
+    assert!(lookout.lease(Now { wall_ms: 0, ..at(60) }).is_err());
+    assert_eq!(lookout.lease(Now { wall_ms: 0, ..at(2) }), Ok(()));
+}
+
+#[test]
+fn a_lagging_or_foreign_endpoint_proves_nothing() {
+    let mut lookout = following(28);
+    let known = lookout.known_final();
+    // The fork has another block at the known final height, but does not call it final.
+    for behind in [chain(10), chain(27), fork(22)] {
+        assert_eq!(see(&mut lookout, 0, &behind, 9), Err(Unusable::Behind));
+    }
+    let foreign = see(&mut lookout, 0, &chain_of(LedgerId([9; 32]), 500), 9);
+    assert!(matches!(foreign, Err(Unusable::OtherLedger { .. })));
+    assert_eq!((lookout.known_final(), lookout.is_finality_broken()), (known, false));
+    assert!(lookout.lease(at(9)).is_err());
+}
+
+#[test]
+fn a_height_known_from_before_the_start_counts() {
+    let mut lookout = Lookout::new(Stamp { ledger: LEDGER_ID, final_height: 20 });
+    assert_eq!(see(&mut lookout, 0, &chain(29), 0), Err(Unusable::Behind));
+    see(&mut lookout, 0, &chain(30), 0).unwrap();
+}
+
+#[test]
+fn another_final_block_breaks_finality_and_a_rollback_does_not() {
+    for (ours, theirs, is_broken) in [(28, 28, true), (28, 40, true), (25, 25, false)] {
+        let mut lookout = following(ours);
+        see(&mut lookout, 0, &fork(theirs), 2).unwrap();
+        assert_eq!(lookout.is_finality_broken(), is_broken, "{ours} {theirs}");
+    }
+}
+
+#[test]
+fn a_reply_to_an_old_query_cannot_hide_a_broken_finality() {
+    let mut lookout = following(25);
+    let slow = ask(&lookout, 1, &fork(40), 1);
+    see(&mut lookout, 0, &chain(26), 2).unwrap();
+    assert_eq!(lookout.take(&slow), Err(Unusable::Overtaken));
+    see(&mut lookout, 1, &fork(40), 2).unwrap();
+    assert!(lookout.is_finality_broken());
+}
