@@ -174,3 +174,9 @@ All but one of the product's faults were in groups, at about one seed in 4,000. 
 
 At `3c39b86` the 100,000 lone seeds and 200,000 wallet seeds passed, and five of the 200,000 group seeds failed. None lost money.
 [Deadlines at a group's node](group-deadlines.md) has their causes.
+
+## A rival that was none
+
+The check that no rival is left at a hold went by the order in which signatures were *sent*. In one seed of 3,000 a replaced process sent
+its rounds 99 to 101 late, in a greeting, after its successor had signed 99 to 102. The check took 102 for the rival, though that was on the
+held chain, and the ledger already refused the other. It now follows the headers back, and counts only those off the held chain.

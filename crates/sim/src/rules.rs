@@ -1,6 +1,6 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
-use headwater_format::{Signature, Transfer};
+use headwater_format::{Hold, Signature, Transfer};
 use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
@@ -52,7 +52,7 @@ impl World {
                 require!(Progress, is_aside, "node {node} sent a heavy part ahead of its votes");
                 Ok(())
             }
-            Message::Hold(hold) => self.on_hold(node, hold.number),
+            Message::Hold(hold) => self.on_hold(node, hold),
             _ => Ok(()),
         }
     }
@@ -88,7 +88,8 @@ impl World {
         Ok(())
     }
 
-    fn on_hold(&mut self, node: usize, number: u64) -> Verdict {
+    fn on_hold(&mut self, node: usize, hold: Hold) -> Verdict {
+        let number = hold.number;
         let this = &self.nodes[node];
         let head = &self.heads[this.head];
         let kept = this.durable_best;
@@ -97,7 +98,7 @@ impl World {
         let closed_us = head.closed_since_us.map_or(0, |since_us| self.now_us() - since_us);
         let is_leased = closed_us <= LONGEST_LEASE_BLOCKS * self.setup.block_us();
         require!(P1, is_leased, "node {node} held {number}, {closed_us} us into a close");
-        self.check_no_rival_is_left(node, number)
+        self.check_no_rival_is_left(node, hold)
     }
 
     /// An honest member has told a client that `number` is saved. Then every honest member alone,

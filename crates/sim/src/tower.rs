@@ -1,8 +1,11 @@
 //! A member's watchtower: the real memory and guard with a fuel key, on a machine of its own.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{Claim, Domain, Manifest, PublicKey, SecretKey, Signature, ViewQuery};
+use headwater_format::{
+    Claim, Domain, Hash, Hold, Manifest, PublicKey, SecretKey, Signature, ViewQuery,
+};
 use headwater_guard::{Guard, Knowledge};
 use headwater_head::Event;
 use headwater_marks::{Memory, Reply};
@@ -23,13 +26,25 @@ pub struct Tower {
     signed: BTreeMap<u64, Signature>,
     /// For each time that the member signed a number again: that number, and its highest till then.
     forks: Vec<(u64, u64)>,
+    /// All that those signatures are on. None for a header that no log has had.
+    headers: BTreeSet<(u64, Option<Hash>)>,
 }
 
 impl Tower {
     pub fn new(manifest: &Manifest, fuel: &SecretKey) -> Self {
         let guard = Guard::new(manifest.clone(), fuel.clone(), None);
-        let (memory, backup, is_down, has_lost_data, signed, forks) = Default::default();
-        Self { guard, fuel: fuel.public(), memory, backup, is_down, has_lost_data, signed, forks }
+        let (memory, backup, is_down, has_lost_data, signed, forks, headers) = Default::default();
+        Self {
+            guard,
+            fuel: fuel.public(),
+            memory,
+            backup,
+            is_down,
+            has_lost_data,
+            signed,
+            forks,
+            headers,
+        }
     }
 
     pub fn number(&self) -> u64 {
@@ -66,7 +81,8 @@ impl World {
     pub(crate) fn damage_tower(&mut self, node: usize, has_old_copy: bool) {
         let Some(tower) = self.tower_of(node) else { return };
         tower.memory = if has_old_copy { tower.backup.clone() } else { Memory::default() };
-        (tower.has_lost_data, tower.signed, tower.forks) = (true, BTreeMap::new(), Vec::new());
+        tower.has_lost_data = true;
+        (tower.signed, tower.forks, tower.headers) = Default::default();
         self.paths.reach("a watchtower lost data");
         self.set_tower_down(node, true);
     }
@@ -134,9 +150,9 @@ impl World {
         };
         let key = head.cast.firms[member].head.public();
         let is_signed = |hash| Claim { domain: Domain::Header, hash, key, signature }.is_valid();
-        let mut versions = head.versions.get(&number).into_iter().flatten();
-        let is_marked =
-            versions.any(|&hash| tower.memory.has_mark(number, hash) && is_signed(hash));
+        let hash = head.versions.get(&number).into_iter().flatten().find(|&&hash| is_signed(hash));
+        let is_marked = hash.is_some_and(|&hash| tower.memory.has_mark(number, hash));
+        tower.headers.insert((number, hash.copied()));
         // A second process may have replaced the mark, or certified the round, since the reply.
         let is_covered = tower.number() >= number || tower.memory.doubt().is_some();
         require!(P1, is_marked || is_covered, "node {node} signed {number} with no mark");
@@ -155,14 +171,50 @@ impl World {
         Ok(())
     }
 
-    /// An honest node holds `number`, so the ledger must refuse all else that its member signed.
-    pub(crate) fn check_no_rival_is_left(&self, node: usize, number: u64) -> Verdict {
+    /// An honest node holds a header, so the ledger must refuse all else that its member signed.
+    pub(crate) fn check_no_rival_is_left(&self, node: usize, hold: Hold) -> Verdict {
         let (head, member) = (&self.heads[self.nodes[node].head], self.nodes[node].member);
         let Some(tower) = head.towers.get(member) else { return Ok(()) };
+        let (number, on_ledger) = (hold.number, head.books.highest);
+        // A replaced process may send its version last. What that displaces is then the held chain.
+        let link =
+            |hash| head.model.executed(&hash).map(|it| (it.header.number, it.header.previous));
+        let is_held = |hash: Option<Hash>| {
+            hash.zip(hold.header).is_some_and(|(signed, held)| are_one_chain(signed, held, link))
+        };
         for &(_, highest) in tower.forks.iter().filter(|(from, _)| *from <= number) {
-            let on_ledger = head.books.highest;
-            require!(P1, on_ledger >= highest, "node {node} held {number}, with a rival {highest}");
+            let mut open = tower.headers.range((on_ledger + 1, None)..);
+            let is_refused = on_ledger >= highest || open.all(|&(_, hash)| is_held(hash));
+            require!(P1, is_refused, "node {node} held {number}, with a rival {highest}");
         }
         Ok(())
+    }
+}
+
+/// Whether one header leads to the other. `link` gives a header's number, and the one before it.
+fn are_one_chain(mut a: Hash, mut b: Hash, link: impl Fn(Hash) -> Option<(u64, Hash)>) -> bool {
+    while let Some(((at_a, before_a), (at_b, before_b))) = link(a).zip(link(b)) {
+        match at_a.cmp(&at_b) {
+            Ordering::Equal => return a == b,
+            Ordering::Greater => a = before_a,
+            Ordering::Less => b = before_b,
+        }
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_header_that_is_known_to_lead_to_another_is_on_its_chain() {
+        // 1 <- 2 <- 3, and 1 <- 4 <- 5.
+        let hash = |name: u8| Hash([name; 32]);
+        let headers = [(1, 0), (2, 1), (3, 2), (2, 1), (3, 4)];
+        let link = |it: Hash| headers.get(usize::from(it.0[0]) - 1).map(|it| (it.0, hash(it.1)));
+        let is_one = |(a, b)| are_one_chain(hash(a), hash(b), link);
+        assert!([(3, 3), (1, 3), (3, 1), (5, 4)].into_iter().all(is_one));
+        assert!(![(2, 4), (2, 5), (3, 4), (3, 5), (3, 9), (9, 9)].into_iter().any(is_one));
     }
 }
