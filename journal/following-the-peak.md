@@ -59,8 +59,61 @@ misses again, and the slowest host has no cores to spare. **One thread executes.
 While a checkpoint is frozen, spent entries went into a tree: 3.35 µs a transfer against 2.39, on a loaded machine. They are now appended, and
 sorted when a piece is made. The tree's share left the profile, but we did not time that change by itself.
 
+## Checkpoints
+
+We then had each member count what its next round was waiting for. On the slowest host the answer was *the round before*, for 93 to 96% of
+the time, though the executing thread used only half a core. The rest went to waiting for the state's lock and for a processor. The rate swung
+between 230,000 and 295,000, low whenever a checkpoint was being listed. One fell due every million transfers, so every four seconds, and each
+lists 2.2 million items.
+
+The rule for when one falls due is part of the format. But none falls due while the last is unagreed, and a member may propose when it likes.
+So a member writes as fast as before, thaws the state, and only then dawdles. That is the half of "spreading" that helps, without the half that hurt.
+
+One cluster, offered 360,000, from 5 s to the end of runs of 20 or 25 s. The switches were never committed.
+
+| Variant | Thousands saved a second | Kept |
+|---|---|---|
+| As it was | 241; 258 and 244 offered 330,000 | |
+| Proposed at three times the usual interval | 282 | At twice: see below |
+| And checks at a lower priority | 287, 290 | No: too little for what it could cost on a shared machine |
+| And only 4 rounds open, with one part streamed ahead | 269 | No. It took just 30 MiB off |
+| Lower priority and huge pages, with checkpoints as they were | 274 | No: 50 MiB more |
+| All three | 307 | |
+| Late, huge pages, and one arena | 257 | No |
+| Late, lower priority, one arena, and freed memory returned after 1 s | 209 | No |
+
+**A hurried checkpoint is proposed when a gentle one would have been finished, or at twice the usual interval.** At three times the log passes its
+default limit, which forces the proposal anyway. That choice is arithmetic; twice was measured only in the final figures. The cost is up to twice the replay
+after a crash under heavy traffic. At 20,000 a second nothing changes. Our first version also delayed checkpoints of two pieces, and
+the simulator's soak caught the longer log.
+
+## Look-ups under overload
+
+The busiest member then spent 0.6 of a core on history. A chained transfer whose parent was refused has an unknown input, and proving that nobody
+spent it reads every index, at about 400 µs. Most runs of history's index cover rounds that the log still has, and that were just searched there.
+Skipping them took it to 0.28 of a core, in two runs each with three members. The rate did not rise by more than the noise.
+
+Advice of up to 5 s, not 1, cut the driver's own CPU from 1.4 cores to 1.1 and left the rate within the noise. It [has hurt before](overload.md), so it was not kept.
+
+## Memory
+
+We guessed that rounds in flight were the excess, and a narrower window disproved it. Heap profiles showed two separate peaks:
+
+| When | What, MiB |
+|---|---|
+| Two seconds into an overload, before refusals begin, at the busiest member | The state 185; peers' bytes 96; decoded transfers 56; the intake's tables 45; results of unsaved rounds 40; in all 550 |
+| Later, at every member | The state 300, as it had grown to over 3 million entries |
+
+The second is the workload's doing. Under overload a transfer with few inputs is more often ready to send, so those that add entries overtake those that
+remove them. The allocator holds about 100 MiB more than is in use. A decoded transfer that borrows its chunk's bytes would save about 450 bytes
+of 900. It needs the shared rules to be generic over two forms of a transfer, and was not built.
+
 ## What limits it
 
-Processors, on the slowest of 16 hosts: about 10 µs a transfer for signatures, 2 to 3 for executing, 2 for history, and 5 for the tunnels. For
-400,000 a second on 8 cores, everything together would have to take 20. Memory under overload is 600 to 750 MiB, of which the state is 300;
-we did not trace the rest.
+Processors, on the slowest of 16 hosts, where 6.4 of 8 were busy at 260,000 a second. In µs a transfer:
+
+| Signatures | Decoding, hashing and freeing | Executing | History and its index | Checkpoints and the log | Links, votes and clients | The tunnels, the driver and the kernel |
+|---|---|---|---|---|---|---|
+| 8 | 3.2 | 2 | 1.8 | 2.3 | 2.2 | 5 |
+
+For 400,000 a second, everything together would have to take 20, with no idle moment. For 500,000 it would be 16, of which signatures are half.
