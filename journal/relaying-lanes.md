@@ -34,10 +34,10 @@ Sixteen machines of 8 cores, offered 330,000 a second, one run each: 246,000 sav
 We had expected far more. That cluster's network carried the busiest upload, and [the slowest host's processors](following-the-peak.md) were the
 limit either way. Passing on should matter most on a thinner link, which we did not measure.
 
-## Open
+## A false alarm
 
 One run of `short-faults.toml` with passing on forced, on a badly overloaded machine, ended with 18,012 transfers unsaved, and failed the audit for rival
-pairs with no winner. Two later such runs passed the audit. We suspect the overload, and did not prove it.
+pairs with no winner. Repeated on 4 cores, it had 3,851 such pairs: the driver had never sent 3,831, and 20 were refused on both sides. The audit now calls that a missed limit.
 
 ## The rules as built
 
