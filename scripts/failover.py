@@ -71,10 +71,12 @@ def summary(args: argparse.Namespace, output: str, logs: str) -> str:
         span = seconds[FIRST_FAULT_S + args.gap * turn - 1 :][: args.gap]
         waits.append(f"{event} {max(second['max_ms'] for second in span):.0f}")
     terms = logs.count(" leads its group, in term") - args.members * (args.machines > 1)
+    series = (f" {second['max_ms']:.0f}/{second['saved'] // 1000}" for second in seconds)
     return (
         "a usual second: p50 {p50_ms:.0f} p99 {p99_ms:.0f} longest {max_ms:.0f}; ".format_map(usual)
         + "in all: {saved_per_s:.0f}/s p99 {p99_ms:.0f} refused {refused} ".format_map(phase)
         + f"new leaders {terms}\nlongest waits: {', '.join(waits)}"
+        + args.series * f"\nlongest wait/thousands saved, by second:{''.join(series)}"
         + "".join(f"\n{it[:150]}" for it in (report["violations"] + report["missed"])[:3])
     )
 
@@ -90,6 +92,7 @@ def main() -> None:
     parser.add_argument("--gap", type=int, default=8, help="seconds between faults")
     parser.add_argument("--step", type=int, default=1, help="0 strikes only the busiest member")
     parser.add_argument("--overload", action="store_true", help="not all need be saved")
+    parser.add_argument("--series", action="store_true", help="show each second")
     parser.add_argument("--dir", help="keeps the nodes' data and logs")
     parser.add_argument("--bench", default="", help="options for `headwater bench`")
     args = parser.parse_intermixed_args()

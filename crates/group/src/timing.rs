@@ -38,7 +38,7 @@ pub const HAND_OVER_US: u64 = 500_000;
 /// A write that trails a follower's by less than this shows a sound disk.
 pub const SLOW_WRITE_US: u64 = 50_000;
 /// Slow writes in a row may hold the head up for this long in all.
-pub const SLOW_DISK_US: u64 = 400_000;
+pub const SLOW_DISK_US: u64 = 250_000;
 /// Only a leader can compare its disk with another, so the finding lapses.
 pub const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
 /// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
