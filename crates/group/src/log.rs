@@ -69,7 +69,7 @@ impl Log {
     }
 
     pub fn synced(&self) -> u64 {
-        self.synced
+        if mutant("report-unsynced-rounds") { self.content.certified() } else { self.synced }
     }
 
     pub fn proposes_close(&self) -> bool {

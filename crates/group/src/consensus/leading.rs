@@ -1,6 +1,7 @@
 //! What only a leader does: propose, stream, have its term confirmed, and hand over.
 
 use headwater_head::STUCK_US;
+use headwater_mutants::mutant;
 use raft::{ReadState, StateRole};
 
 use super::streams::Stream;
@@ -191,7 +192,9 @@ impl Consensus {
             leading.heard_us = leading.heard_us.max(now_us.saturating_sub(LONELY_US / 2));
         }
         let lonely_at_us = leading.heard_us.max(leading.echoed_us) + LONELY_US;
-        let stuck_at_us = leading.heard_us + STUCK_US;
+        let stuck_us =
+            if mutant("lead-with-stuck-replication") { 100 * STUCK_US } else { STUCK_US };
+        let stuck_at_us = leading.heard_us + stuck_us;
         let gives_up_at_us = if is_echoed { stuck_at_us } else { stuck_at_us.min(lonely_at_us) };
         if gives_up_at_us <= now_us {
             return self.resign(now_us);

@@ -1,5 +1,6 @@
 //! Two nodes, with every message and sync in the test's hands. The third is never heard.
 
+use headwater_head::STUCK_US;
 use headwater_mutants::with_mutant;
 
 use super::*;
@@ -104,8 +105,8 @@ fn beats_postpone_an_election_only_in_the_leaders_own_term() {
     }
 }
 
-#[test]
-fn echoes_confirm_no_term_and_do_not_hide_that_replication_is_stuck() {
+/// How long a leader stays that hears only echoes.
+fn leads_on_echoes_us() -> u64 {
     let (mut leader, _) = leader_and_follower();
     leader.set_beats([Some(Beat::Echo); 2], START_US);
     let (wanted, mut now_us) = (leader.confirm(), START_US);
@@ -114,5 +115,11 @@ fn echoes_confirm_no_term_and_do_not_hide_that_replication_is_stuck() {
         now_us = now_us.max(leader.wake_at_us());
         leader.poll(now_us);
     }
-    assert_eq!(now_us, START_US + headwater_head::STUCK_US);
+    now_us - START_US
+}
+
+#[test]
+fn echoes_confirm_no_term_and_do_not_hide_that_replication_is_stuck() {
+    assert_eq!(leads_on_echoes_us(), STUCK_US);
+    assert!(with_mutant("lead-with-stuck-replication", leads_on_echoes_us) > Some(STUCK_US));
 }

@@ -63,7 +63,8 @@ impl Follower {
     /// Starts on the next certified rounds of this node's disk. False if it lacks them.
     fn read_log(&mut self, keeper: &mut Keeper) -> bool {
         let from = keeper.votes.certificates().certified() + 1;
-        let may_have = self.log_reading != LogReading::Lacks { round: from };
+        let may_have =
+            self.log_reading != LogReading::Lacks { round: from } && !mutant("never-read-own-log");
         if may_have {
             self.log_reading = LogReading::Busy;
             keeper.out.run(Task::ReadLog { from });

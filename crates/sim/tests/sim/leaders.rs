@@ -121,19 +121,21 @@ fn a_round_that_a_deposed_leader_ran_gives_way_to_the_one_that_was_logged() {
 }
 
 #[test]
-fn a_follower_whose_state_lags_still_counts_and_then_reads_its_own_disk() -> Verdict {
-    let (mut world, leader, [slow, other]) = grouped(with_jobs())?;
-    let stuck = Fault::Group(GroupFault::StuckExecution { node: slow });
-    world.inject(stuck)?;
-    world.inject(Fault::Pause { node: other })?;
-    // More rounds than a node keeps in memory.
-    (0..600).try_for_each(|_| wait_us(&mut world, leader).map(drop))?;
-    world.run_blocks(1)?;
-    cut_off(&mut world, slow, &[leader])?;
-    world.heal(stuck)?;
-    world.run_blocks(2)?;
-    assert_eq!((world.status_of(slow)?.saved, reloads(&world)), (world.saved(), 0));
-    world.heal_and_finish()
+fn a_follower_whose_state_lags_still_counts_and_then_reads_its_own_disk() {
+    assert_script_catches("never-read-own-log", || {
+        let (mut world, leader, [slow, other]) = grouped(with_jobs())?;
+        let stuck = Fault::Group(GroupFault::StuckExecution { node: slow });
+        world.inject(stuck)?;
+        world.inject(Fault::Pause { node: other })?;
+        // More rounds than a node keeps in memory.
+        (0..600).try_for_each(|_| wait_us(&mut world, leader).map(drop))?;
+        world.run_blocks(1)?;
+        cut_off(&mut world, slow, &[leader])?;
+        world.heal(stuck)?;
+        world.run_blocks(2)?;
+        assert_eq!((world.status_of(slow)?.saved, reloads(&world)), (world.saved(), 0));
+        world.heal_and_finish()
+    });
 }
 
 #[test]

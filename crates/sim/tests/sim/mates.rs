@@ -74,23 +74,26 @@ fn a_group_that_has_only_a_checkpoint_left_gets_a_leader() {
 }
 
 #[test]
-fn a_group_whose_follower_cannot_keep_up_has_no_slack() -> Verdict {
-    let (mut world, leader, [slow, other]) = grouped(setup())?;
-    world.nodes[slow].sync_us = Some(20_000_000);
-    for _ in 0..4 {
-        world.trade(3)?;
-        world.run_us(1_000_000)?;
-    }
-    for node in [leader, slow, other] {
-        let group = world.status_of(node)?.group.expect("it is in a group");
-        let troubled: Vec<_> = group.nodes.iter().filter(|it| it.trouble.is_some()).collect();
-        assert!(!group.has_slack && troubled.len() == 1, "{group:?}");
-        assert!(
-            troubled[0].trouble == Some(NodeTrouble::SlowDisk) && troubled[0].lag_rounds > Some(0)
-        );
-    }
-    world.nodes[slow].sync_us = None;
-    world.require_level_groups(0)
+fn a_group_whose_follower_cannot_keep_up_has_no_slack() {
+    assert_script_catches("report-unsynced-rounds", || {
+        let (mut world, leader, [slow, other]) = grouped(setup())?;
+        world.nodes[slow].sync_us = Some(20_000_000);
+        for _ in 0..4 {
+            world.trade(3)?;
+            world.run_us(1_000_000)?;
+        }
+        for node in [leader, slow, other] {
+            let group = world.status_of(node)?.group.expect("it is in a group");
+            let troubled: Vec<_> = group.nodes.iter().filter(|it| it.trouble.is_some()).collect();
+            assert!(!group.has_slack && troubled.len() == 1, "{group:?}");
+            assert!(
+                troubled[0].trouble == Some(NodeTrouble::SlowDisk)
+                    && troubled[0].lag_rounds > Some(0)
+            );
+        }
+        world.nodes[slow].sync_us = None;
+        world.require_level_groups(0)
+    });
 }
 
 /// One node has been down for long enough. Returns it, and the two others.
