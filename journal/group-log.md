@@ -21,6 +21,10 @@ The second fails on safety before it fails on cost: nothing in a group may rest 
 On one host of a run with 16 groups at 20,000/s, the busiest member's leader used 115% of a core, and two followers 45% and 42%.
 That is one reading of `top`, on a slow host.
 
+A follower decodes each entry, and encodes it again for its log. Appending the leader's bytes was not built, as a profile left little to gain.
+With three groups at 20,000/s a leader took 0.56 of a core, and a follower 0.21: execution 32%, checkpoints 26%, history 15%, the main loop 10%.
+The network's and the log's threads took 15% together, with TLS and the writes, and only they decode and encode.
+
 ## What was built
 
 Raft's storage holds only the term of each entry. The records go straight to the member's log, with a mark that gives their

@@ -38,7 +38,7 @@ voting thread gives the beats a leave that runs out after 2 s.
 | Choice | Other options | Why |
 |---|---|---|
 | A second TCP connection on the group port | UDP | No new port to open, and the same handshake and relays. |
-| A plain thread that wakes only for its ticks, and counts them | A task that wakes for each beat, and measures time | A node that was itself held up judges nobody. The price is up to 50 ms more to notice a silence. |
+| A plain thread that counts its looks for a late beat | A task that measures time | A node that was itself held up judges nobody. |
 | The voting thread hears only of changes | An event for each beat | It now pings once a second, where it did twenty times. |
 | Followers echo | Only pings | A leader that is heard but deaf would stay for 2 s. |
 | Replication is stuck when no follower answers on the entries' link | When nothing commits for 2 s | With three slow disks every leader would be deposed before its first signature. |
@@ -74,4 +74,43 @@ A leader that handed over went on running rounds that it could no longer propose
 A round that ends after its leader was deposed is set aside, and counts if the next leader logs the same header. Keeping rounds that an image
 has *dropped* in the same way was not built: the state would be ahead of the log for checkpoints and certificates too.
 
-A follower still decodes each entry and encodes it for its log. That is two copies and no hashing, so it was left alone.
+## Where a failover's time goes
+
+On 48 machines a frozen leader cost 595 ms, and a killed one 277. We traced 8 groups at 20,000/s on one machine with 32 cores, from the
+debug log. These are ms, for a pause and a cut, in one run of each build:
+
+| Step | Before | After |
+|---|---|---|
+| From the last save until a follower stands | 233, 216 | 176, 167 |
+| The election, with its three syncs | 11, 10 | 8, 7 |
+| Links and greetings | 14, 15 | 11, 16 |
+| The client's first resend, after the election | 30, 20 | 23, 9 |
+| The longest wait | 393, 356 | 324, 315 |
+
+The rest is the backlog: two or three rounds of thousands of transfers. So detection was the part to cut. We had expected the links to be.
+
+| Change | Why |
+|---|---|
+| A beat says when the next is due, and a follower wakes when it arrives | Ticks of its own added up to 50 ms, and waiting for the other follower's as much again. A leader may still be 150 ms late. |
+| Beats every 20 ms under traffic, and 100 when idle | An idle node's wakes were half of its cost: 0.35 to 0.45% of a core before, and 0.24 to 0.39 after. On a busy host, 0.55 to 0.77 and 0.15 to 0.36. |
+| A peer that is hung up on waits 150 to 300 ms | It had redialled within 20, just as the new leader dialled it. Where two dials cross, each side may keep the other link. Seen at starts; its gain was not measured. |
+| The driver asks every 10 ms while an election is due | It had asked every 50. |
+| A slow disk may cost 250 ms, not 400 | A hand-over costs less than the difference. The wait had been 968 ms, against a goal of 1 s. |
+
+| Not built | Why |
+|---|---|
+| Securing the links to peers during the election | They are up 5 to 9 ms after it. |
+| A shorter silence | It would gain 50 ms, and 100 ms had caused storms. |
+| Idle beats at 100 ms with the old ticks | A frozen idle leader would take up to 450 ms to notice. |
+
+An idle node's last write was its ledger lease, once a block. A group's node now writes that only after a save, or as it stops. The price: if
+all three are killed while idle, the head waits for the next block.
+
+## Figures of release 0.5
+
+| Setting | Result |
+|---|---|
+| `failover.toml` on 16 machines with 5 cores and three nodes each, over slow tunnels; one run | Overloaded before the first fault: p50 174 ms, 15% refused, and 1,438 of 4.9 million unsaved. A new leader had recovered 130 to 220 ms after a kill, a power loss or a hand-over, 290 after a cut, and 480 after a pause. |
+| The same hosts with no fault | Groups: p50 72 to 102 ms. Lone members: 49. |
+| 48 nodes on one slow machine, 20,000/s | p99 228 ms in one run, and storms in two. Lone members: 46 to 72 ms. |
+| 4 members at 2,000/s on a busy machine; three runs | Longest waits, ms: kill 435 to 442; pause 628 to 977; power loss 418 to 547; slow disk 523 to 566; hand-over 147 to 177; three leaders 928 to 971; cut 1,554 to 3,152. |
