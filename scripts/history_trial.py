@@ -102,7 +102,6 @@ def main() -> None:
         notes.append(f"{report['peak_member_rss_mib']:.0f} MiB")
         print("p99", *(f"{name} {it['p99_ms']:.1f}" for name, it in phases), end="; ")
         print(*notes, sep=", ")
-        print(*(f"{it['p99_ms']:.0f}" for it in report["seconds"]))
 
 
 if __name__ == "__main__":

@@ -52,9 +52,6 @@ async fn main() -> Result<()> {
             let report: Value = request.json(&order).send().await?.json().await?;
             drop(slot);
             ensure!(report["status"] == "saved", "{report}");
-            if number % (per_s / 10) == 0 && per_s < 10_000 {
-                print!("{} ", due.elapsed().as_millis());
-            }
             Ok(due.elapsed())
         });
     }

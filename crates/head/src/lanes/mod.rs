@@ -232,7 +232,7 @@ impl Lanes {
         let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
-            let overdue_us = since_us + OVERDUE_TICKS * pacing::variant().1 * self.pacer.tick_us() / 16;
+            let overdue_us = since_us + OVERDUE_TICKS * self.pacer.tick_us();
             if waiting >= batch || out.reached_or_wake(overdue_us) {
                 self.stream(links, out);
             }

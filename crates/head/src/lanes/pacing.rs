@@ -14,17 +14,6 @@ const BACKLOG_WINDOW_ROUNDS: u64 = 8;
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
 
-/// With HW_TURNS set, variants take turns of 2 s: the distant tick, and how long a lane may wait.
-pub(super) fn variant() -> (u64, u64) {
-    static IS_ON: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("HW_TURNS").is_ok());
-    if !*IS_ON {
-        return (DISTANT_TICK_US, 16);
-    }
-    let turn = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 2 % 6;
-    ([5_000, 7_000, 10_000][turn as usize / 2], [16, 1][turn as usize % 2])
-}
-
 /// What a member has to seal.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Demand {
@@ -119,7 +108,7 @@ impl Pacer {
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
-        let least_us = if is_distant { variant().0 } else { 0 };
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
         self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }
