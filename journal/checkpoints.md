@@ -67,6 +67,7 @@ the schedule is part of what stored headers commit to.
 written, which is about 40% of the time. Each member then writes some 40 MB/s and makes 500 pieces a second. I have not
 established whether the shared disk or the member's thread is the cause. With 2 million entries, pieces take only about 5% of
 the thread and still add 15 ms, which points to the disk. A larger `WRITING_SHARE` would lower both, and lengthen restarts.
+[large-checkpoints.md](large-checkpoints.md) goes on from here.
 
 In a third run each member was killed once. The head was saving again after 17.1, 4.0, 7.4 and 8.2 s, against 29 before and
 an aim of 8. The first was the busiest member. I do not know why it took twice as long.

@@ -56,4 +56,14 @@ while the head is busy, so that all share a tenth of a core, and more as traffic
 same runs. In the third it was 196 against 46, while the host withheld 4 to 11 times as much CPU; the cause is not proven. The readers got 27 to 42 reads a
 second, where they had about 200 in 0.5.0.
 
-Filling in now rests twice as long as each offer took. That was **not measured**: the trial's member showed no missing snapshots after losing its disk.
+Filling in rests twice as long as each offer took. The trial first showed nothing missing, because with 2 million entries no new checkpoint was certified before
+the disk was lost, so the member replayed all the traffic. With 400,000 entries it fills in for over 10 s. The p99 in ms, in three runs:
+
+| Two calm spans | Reading, 60 to 73 times a second | Filling in, from 6 s after the loss |
+|---|---|---|
+| 48, 53 | 45 | 76 |
+| 33, 29 | 31 | 33 |
+| 42, 33 | 35 | 44 |
+
+Reading is within 25% of the calm spans' mean each time, and filling in twice. In the first run the host withheld the most, 141 core-seconds against 12 and 39.
+In the second, the three seconds after the backlog had p99s of 39 to 58, which the last column leaves out.

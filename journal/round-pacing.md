@@ -108,3 +108,22 @@ hold leave together. When processors or disks are slow, rounds therefore grow in
 | Links take time | As many more rounds may be open as there are ticks in 2.5 round trips of the slowest link. |
 | A peer is 15 ms or more away, there and back | The tick is 5 ms, and longer past 160 ms. |
 | A member has a quarter of a part waiting | It seals at once, with up to 8 more rounds unsaved. |
+
+## What limits three sites
+
+Seals, signatures and holds each cross the 60 ms link one way, so a save takes 90 ms and up to 1.5 of jitter. The goal of 105 at p99 leaves 13 ms for the tick and all
+the work. On 32 cores without AVX-512, sixteen members take 121 / 142 ms. We tried a longer tick, for fewer rounds, and streaming a lane early in the tick, so that peers check it ahead of
+the seal. The variants took turns of 2 s in one run ("Let ticks between sites take turns"). These are medians of each turn's p50 / p99, at 20,000/s:
+
+| Tick, ms | 5 members | And streamed early | 16 members | And streamed early |
+|---|---|---|---|---|
+| **5** | 101 / 107 | 101 / 107 | 157 / 249 | 158 / 198 |
+| 7 | 102 / 110 | 102 / 110 | 145 / 188 | 150 / 187 |
+| 10 | 105 / 116 | 104 / 115 | 151 / 204 | 155 / 195 |
+
+The host withheld about a core during these runs, and the columns of 16 show little but that. Single runs on a calmer one gave 138 / 173 as it is, 141 / 194 with a tick of 3, 124 / 152
+streamed early, and 119 / 139 with a tick of 7 too. But the unchanged product also gave 121 / 142, so those prove nothing either.
+
+**The limit is this machine's processors, and not the window or the tick.** Five members, which have cores to spare, come within 2 ms of the goal, and lose 1.5 to 2 ms for each
+further one of tick. Sixteen keep 23 cores busy, and each of the three exchanges then takes 35 to 43 ms in place of 30. Nothing was changed: a longer tick might help a starved machine,
+and would cost every other. Sixteen members on separate machines were not measured.

@@ -49,7 +49,7 @@ the token as a forger came only after the burst was in. Three changes were made 
 What is left is the free credit. One run of the three still showed 158 ms in the first 5 s of small forgeries, and unknown inputs add about a third.
 It came back every 4 s, so a token could pulse. Now failures lower what is refilled, and a token gets that burst once.
 
-On an idle machine, with 16 members at 20,000/s and `scripts/trial.py --seconds 16 --flood KIND`, this is the p99 of each second in ms, over all
+On an idle machine, with 16 members at 20,000/s, this is the p99 of each second in ms, over all
 honest transfers. One run each.
 
 | Junk | Median of 8 calm seconds | The flood's first second | Median of the next 7 |
@@ -60,7 +60,25 @@ honest transfers. One run each.
 | `wide-missing` | 33 | 33 | 37 |
 
 So a lasting flood costs nothing that shows, and the one burst does. A token that has sent 1,000 transfers with none saved now has its
-signatures checked apart. That was not timed. A token that gets one saved first still has its burst.
+signatures checked apart. That does nothing against unknown inputs, which fail only after a round.
+
+So a new token now gets its free credit 200 transfers at a time, every 20 ms. Failures use up the rest, and its first save releases it. A credit that
+simply starts small was not built: after a fail-over every token is new, and would take eight rounds to earn one frame. We also tried dropping the
+count of 1,000, as the steps seemed to cover it, but 200 forgeries then reach the member, and a test caught that.
+
+`scripts/flood.py`, on 32 cores without AVX-512: the p99 of 4 s in ms, and of their first second in brackets. The last column is the core-seconds
+that the host withheld in the few minutes around the run.
+
+| | Calm: before, between, after | `forged` | `missing` | `wide-forged` | `wide-missing` | Withheld |
+|---|---|---|---|---|---|---|
+| Without steps | 52, 110, 67 | 53 (39) | 143 (54) | 56 (46) | 65 (49) | 92 |
+| With | 55, 49, 57 | 59 (66) | 53 (55) | 50 (52) | 50 (43) | 141 |
+| With | 41, 32, 32 | 35 (41) | 31 (31) | 29 (25) | 34 (26) | 12 |
+| With | 46, 57, 156 | 52 (58) | 52 (58) | 96 (57) | 173 (81) | 39 |
+
+Two of three runs are within 25% for every kind. The third grew slow during a flood and stayed so after it; we suspect the host. The spike of the first second
+is gone, but the run without steps had none either, so **the steps' own gain is not shown in time**, only in a test that counts: under 1,300 junk transfers in
+the first second, where there were about 5,000. A token that gets one saved first still has one burst.
 
 An honest token is not held back. With a member that answers at once, one stream takes 0.29 µs a transfer in frames of 1,000
 (`stream_throughput`, test profile, the loaded machine).
