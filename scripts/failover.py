@@ -76,7 +76,7 @@ def summary(args: argparse.Namespace, output: str, logs: str) -> str:
         "a usual second: p50 {p50_ms:.0f} p99 {p99_ms:.0f} longest {max_ms:.0f}; ".format_map(usual)
         + "in all: {saved_per_s:.0f}/s p99 {p99_ms:.0f} refused {refused} ".format_map(phase)
         + f"new leaders {terms}\nlongest waits: {', '.join(waits)}"
-        + args.series * f"\nlongest wait/thousands saved, by second:{''.join(series)}"
+        + (f"\nlongest wait/thousands saved, by second:{''.join(series)}" if args.series else "")
         + "".join(f"\n{it[:150]}" for it in (report["violations"] + report["missed"])[:3])
     )
 
