@@ -196,7 +196,7 @@ impl IntakeStage {
             round_size: lanes.as_deref().map(Lanes::round_size).unwrap_or_default(),
         };
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
-        match self.waiting.transfers < headwater_format::knob!("inline", self.inline_transfers) && !may_wait {
+        match self.waiting.transfers < self.inline_transfers && !may_wait {
             true => self.on_turn_taken(turn.take(), lanes, out),
             false => out.run(Task::Intake(Box::new(turn))),
         }

@@ -211,7 +211,6 @@ impl Finished {
 impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
-            Task::CheckVotes(_) if headwater_format::knob!("pool", 0u8) == 1 => JobKind::Compute,
             Task::CheckVotes(_)
             | Task::Fill(FillStep::Look)
             | Task::CheckSubmissions { is_light: true, .. }

@@ -228,7 +228,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
-        let batch = self.round_size.share(STREAMS_PER_ROUND) * headwater_format::knob!("stream", 1usize);
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());

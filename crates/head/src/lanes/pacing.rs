@@ -83,7 +83,7 @@ impl Pacer {
     pub fn due_us(&self, round: u64, at: Progress, demand: Demand, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
         // Two peers may be further from each other than either is from this member.
-        let in_flight = headwater_format::knob!("flight", self.longest_round_trip_us() * 5 / 2 / tick_us);
+        let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us;
         if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
             return Some(now_us);
         }
@@ -110,7 +110,7 @@ impl Pacer {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
         let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
-        headwater_format::knob!("tick", self.base_tick_us).max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
+        self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }
 
     /// Seals, signatures and holds each cross the slowest link once.
