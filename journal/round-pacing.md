@@ -127,3 +127,22 @@ streamed early, and 119 / 139 with a tick of 7 too. But the unchanged product al
 **The limit is this machine's processors, and not the window or the tick.** Five members, which have cores to spare, come within 2 ms of the goal, and lose 1.5 to 2 ms for each
 further one of tick. Sixteen keep 23 cores busy, and each of the three exchanges then takes 35 to 43 ms in place of 30. Nothing was changed: a longer tick might help a starved machine,
 and would cost every other. Sixteen members on separate machines were not measured.
+
+## Between machines, at 20,000 a second
+
+On 16 machines of 8 cores, the p99 was 6 to 27% above 0.5.0's in three pairs of runs, with the voter 60% busy and five cores idle. So we guessed that
+the voter should shed work, or that rounds should be fewer. Variants took turns each second in one run, with the switches of the commit "Add switches for
+pacing between machines". These are medians of about ten seconds each.
+
+| Variant | p50 / p99, ms |
+|---|---|
+| As it is | 30.7 / 46.8 |
+| Votes checked on the pool | 34.2 / 52.8 |
+| And nothing else done in place either | 32.4 / 50.3 |
+| 0, 1 or 4 more rounds open for the network's delay | 29.7 / 46.2; 31.6 / 50.6; 33.9 / 50.1 |
+| A tick of 5 or 8 ms, with 3 more open | 31.6 / 47.9; 30.7 / 44.4 |
+| Nothing in place, with that tick of 5 ms; with 4 more open | 36.4 / 54.8; 31.0 / 49.1 |
+| Streaming in pieces 8 times as large | 31.3 / 47.4 |
+
+Both guesses were wrong: every hop to another thread cost more than it freed. Nothing was changed. One suspect is untested. The voter now makes its 15
+writes one after another, and a write into these tunnels is slow, where 0.5.0 spread them over four threads for a quarter more CPU.
