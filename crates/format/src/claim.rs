@@ -87,14 +87,7 @@ impl Verifier {
             return claims.iter().all(|claim| self.is_valid(claim));
         }
         match self {
-            Self::Commonware => {
-                let most: usize = crate::knob!("sub", 0);
-                if most == 0 || claims.len() >= 192 {
-                    return commonware_batch(claims);
-                }
-                let size = claims.len().div_ceil(claims.len().div_ceil(most));
-                claims.chunks(size.next_multiple_of(8)).all(commonware_batch)
-            }
+            Self::Commonware => commonware_batch(claims),
             Self::Zebra => zebra_batch(claims),
             Self::CachedZebra => crate::claim_batch::all_valid(claims),
         }

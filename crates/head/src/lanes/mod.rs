@@ -228,7 +228,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
-        let batch = self.round_size.share(STREAMS_PER_ROUND) * headwater_format::knob!("stream", 100usize) / 100;
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
@@ -364,14 +364,14 @@ impl Lanes {
     }
 
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
-    pub fn check_chunks(&mut self, executed: u64, is_lull: bool, out: &mut Outbox) {
+    pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
         let waiting = self.parts.chunks.unchecked_transfers();
-        let usual = self.round_size.share(headwater_format::knob!("batches", BATCHES_PER_ROUND));
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
             self.parts.seals(executed + 1).is_some()
                 || self.lanes.iter().any(|it| it.is_reading_paused)
         };
-        if waiting == 0 || (waiting < usual && !is_urgent() && !(is_lull && waiting >= headwater_format::knob!("lull", 9999usize))) {
+        if waiting == 0 || (waiting < usual && !is_urgent()) {
             return;
         }
         let unchecked = self.parts.chunks.take_unchecked();
@@ -411,10 +411,7 @@ impl Lanes {
             return false;
         }
         if round <= self.parts.highest_round() {
-            let certificates = votes.certificates();
-            let is_about_to_hold = round == certificates.certified() + 1
-                && !certificates.is_durably_certified(round - 1, out);
-            return !is_about_to_hold || headwater_format::knob!("withhold", 0u8) == 0;
+            return true;
         }
         let demand = match self.parts.tail_weight(self.identity.me) {
             BACKLOG_WEIGHT.. => Demand::Backlog,

@@ -89,8 +89,7 @@ impl Pacer {
         }
         // A round starts as the one before is held, so that the seal and the hold leave together.
         // Sooner, it would only queue for the same thread and disk.
-        let ahead: u64 = headwater_format::knob!("ahead", 1);
-        let is_open = round <= at.durable.min(at.saved + ahead) + 1 + in_flight;
+        let is_open = round <= at.durable.min(at.saved + 1) + 1 + in_flight;
         let is_steady = now_us < self.steady_until_us;
         if !is_open || (demand == Demand::Nothing && !is_steady) {
             return None;

@@ -78,7 +78,7 @@ impl Parts {
         let Tail { chunks, streamed, .. } = &mut self.tails[me];
         let newest = chunks.range(*streamed..).rev().take(MAX_JOINED);
         let count = newest.take_while(|&&id| self.chunks.is_small(id)).count();
-        if count < 2 || headwater_format::knob!("join", 1u8) == 0 {
+        if count < 2 {
             return None;
         }
         let ids: Vec<_> = chunks.drain(chunks.len() - count..).collect();

@@ -27,7 +27,7 @@ impl RoundSize {
 
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
-        transfers <= headwater_format::knob!("light", LIGHT_TRANSFERS) && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
+        transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.

@@ -227,7 +227,7 @@ impl Voter {
 
     pub fn execute(&mut self, keeper: &mut Keeper) {
         self.lanes.stream_if_due(&keeper.links, &mut keeper.out);
-        self.lanes.check_chunks(keeper.executor.executed(), false, &mut keeper.out);
+        self.lanes.check_chunks(keeper.executor.executed(), &mut keeper.out);
         let may_run = self.may_start_rounds(keeper) && keeper.executor.is_idle();
         let Some(previous) = keeper.executor.header().filter(|_| may_run) else { return };
         match self.lanes.next_round(previous, &keeper.ledger) {
@@ -281,10 +281,6 @@ impl Voter {
     /// All that no vote waits for.
     pub fn end_poll(&mut self, keeper: &mut Keeper) {
         keeper.votes.check_votes(self.lanes.round_size().is_tiny(), &mut keeper.out);
-        let (executed, certificates) = (keeper.executor.executed(), keeper.votes.certificates());
-        if certificates.certified() == executed && !certificates.is_durably_certified(executed, &keeper.out) {
-            self.lanes.check_chunks(executed, true, &mut keeper.out);
-        }
         keeper.fetch_missing(Some(self));
         keeper.fill_history(Some(self));
         keeper.run_intake(Some(&mut self.lanes));

@@ -23,14 +23,14 @@ pub(super) enum Vote {
 /// The peers' unchecked votes on one thing.
 pub(super) struct Ballots {
     pub unchecked: Vec<Ballot>,
-    pub missing: usize,
+    pub is_complete: bool,
 }
 
 /// None stands for a vote that has not come.
 impl FromIterator<Option<Ballot>> for Ballots {
     fn from_iter<T: IntoIterator<Item = Option<Ballot>>>(ballots: T) -> Self {
-        let mut missing = 0;
-        let all = ballots.into_iter().inspect(|it| missing += usize::from(it.is_none()));
-        Self { unchecked: all.flatten().collect(), missing }
+        let mut is_complete = true;
+        let all = ballots.into_iter().inspect(|it| is_complete &= it.is_some());
+        Self { unchecked: all.flatten().collect(), is_complete }
     }
 }

@@ -323,7 +323,7 @@ impl Votes {
         if !self.checking.is_empty() {
             return;
         }
-        let is_due = |set: &Ballots| is_idle || set.missing == 0 || (set.missing <= headwater_format::knob!("early", 0usize) && set.unchecked.len() >= 8);
+        let is_due = |set: &Ballots| is_idle || set.is_complete;
         let headers = self.signing.ballots().take_while(is_due);
         let own_hash = |number| self.own_hash(number);
         let holds =
