@@ -14,9 +14,6 @@ use crate::message::Announced;
 /// The most of one sender's bytes that jobs may have at once.
 pub(super) const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PART_BYTES;
 
-/// A chunk costs each peer about as much as decoding a few transfers does.
-const SMALL_BYTES: usize = 2048;
-
 /// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
 pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
     bytes + 256 * transfers
@@ -156,25 +153,6 @@ impl Chunks {
         });
         self.awaited.insert(name, Awaited { id, sender, lateness: Some(0) });
         id
-    }
-
-    /// Whether it is one of this member's own that is worth joining to its neighbours.
-    pub fn is_small(&self, id: ChunkId) -> bool {
-        self.stored[&id].bytes <= SMALL_BYTES && self.checked(id).is_some()
-    }
-
-    /// Makes one of several small chunks, under the first one's id.
-    pub fn join(&mut self, ids: &[ChunkId]) {
-        let bytes: Vec<&[u8]> = ids.iter().map(|&id| &self.own(id).bytes()[..]).collect();
-        let chunk = Chunk::from_bytes(bytes.concat().into()).expect("small chunks fit in one");
-        let mut transfers = Vec::with_capacity(chunk.count());
-        for stored in ids.iter().filter_map(|id| self.stored.remove(id)) {
-            stored.checked.inspect(|checked| transfers.extend_from_slice(&checked.transfers));
-        }
-        let checked = Some(Arc::new(CheckedChunk { hash: chunk.hash(), transfers }));
-        let (bytes, transfers) = (chunk.byte_len(), chunk.count());
-        let joined = Stored { bytes, transfers, chunk: Some(chunk), checked, announced: None };
-        self.stored.insert(ids[0], joined);
     }
 
     fn insert(&mut self, stored: Stored) -> ChunkId {

@@ -95,8 +95,7 @@ pub(crate) struct Lanes {
     open_round: Option<(u64, u64)>,
     /// In the manifest's order.
     lanes: Vec<Lane>,
-    /// For each chunk that the intake has put in this member's lane, the chunk that carries it,
-    /// until that has run.
+    /// What the intake has put in this member's lane, until it has run.
     own_chunks: VecDeque<ChunkId>,
     unstreamed_since_us: Option<u64>,
 }
@@ -243,10 +242,6 @@ impl Lanes {
     /// its greeting.
     pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
         self.unstreamed_since_us = None;
-        if let Some(joined) = self.parts.join_unstreamed(self.identity.me) {
-            let later = self.own_chunks.iter_mut().rev().take_while(|id| **id > joined);
-            later.for_each(|id| *id = joined);
-        }
         let ids: Vec<_> = std::iter::from_fn(|| self.parts.stream_next(self.identity.me)).collect();
         if !ids.is_empty() {
             let bytes = ids.iter().map(|&id| self.parts.chunks.own(id).byte_len()).sum();
@@ -488,12 +483,9 @@ impl Lanes {
     pub fn on_executed(&mut self, round: &Arc<Round>) -> Placed {
         let (me, number, parts) = (self.identity.me, round.header.number, &round.inputs.parts);
         // A part that was taken back from peers has none of the intake's chunks.
-        let mut chunks = 0;
-        for ran in self.parts.chunk_ids(number, me) {
-            while self.own_chunks.pop_front_if(|waiting| waiting == ran).is_some() {
-                chunks += 1;
-            }
-        }
+        let own = self.parts.chunk_ids(number, me).iter().zip(&self.own_chunks);
+        let chunks = own.take_while(|(ran, waiting)| ran == waiting).count();
+        self.own_chunks.drain(..chunks);
         self.parts.drop_rounds_through(number);
         self.receiving.on_executed(parts);
         self.round_size.on_executed(round.results.ids.len());

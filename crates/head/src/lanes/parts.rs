@@ -16,9 +16,6 @@ pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
 const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PART_BYTES;
 
-/// So many small chunks are together far below a chunk's limit.
-const MAX_JOINED: usize = 32;
-
 #[derive(Default)]
 struct Tail {
     chunks: VecDeque<ChunkId>,
@@ -70,21 +67,6 @@ impl Parts {
             (tail.streamed, tail.streamed_weight) = (tail.streamed + 1, weight);
             id
         })
-    }
-
-    /// Joins the small chunks at the end of this member's tail that have yet to be streamed.
-    /// Returns the id of the result, which stands for every later id too.
-    pub fn join_unstreamed(&mut self, me: usize) -> Option<ChunkId> {
-        let Tail { chunks, streamed, .. } = &mut self.tails[me];
-        let newest = chunks.range(*streamed..).rev().take(MAX_JOINED);
-        let count = newest.take_while(|&&id| self.chunks.is_small(id)).count();
-        if count < 2 {
-            return None;
-        }
-        let ids: Vec<_> = chunks.drain(chunks.len() - count..).collect();
-        self.chunks.join(&ids);
-        chunks.push_back(ids[0]);
-        Some(ids[0])
     }
 
     /// How many transfers of `member`'s tail have yet to be streamed, counted up to `limit` or so.

@@ -187,33 +187,6 @@ fn new_links_buy_a_peer_no_more_checks() {
 }
 
 #[test]
-fn small_chunks_that_leave_together_are_joined_in_order() {
-    let mut rig = rig(3);
-    let mut stream = |sizes: &[usize]| {
-        for chunk in sizes.iter().map(|&bytes| chunk(bytes)) {
-            let transfers = headwater_state::check_transfers(chunk.transfers());
-            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
-            rig.lanes.extend_own(chunk, Some(checked));
-        }
-        rig.lanes.stream(&rig.links, &mut rig.out);
-        let chunk_of = |(_, message)| match message {
-            Message::Chunk(chunk) => chunk,
-            _ => panic!("a light lane goes inline"),
-        };
-        rig.sent().into_iter().map(chunk_of).collect::<Vec<_>>()
-    };
-    let sent = [stream(&[300, 301, 302]), stream(&[303]), stream(&[3000, 304, 305])].concat();
-    let sizes = |chunk: &Chunk| chunk.transfers().map(<[u8]>::len).collect::<Vec<_>>();
-    let expected: [&[usize]; 4] = [&[300, 301, 302], &[303], &[3000], &[304, 305]];
-    assert_eq!(sent.iter().map(sizes).collect::<Vec<_>>(), expected);
-    assert_eq!(
-        rig.lanes.parts.next_part_hashes(0),
-        sent.iter().map(Chunk::hash).collect::<Vec<_>>()
-    );
-    rig.lanes.parts.check_invariants();
-}
-
-#[test]
 fn a_heavy_tail_reaches_a_new_link_as_bulk_data_and_is_owed_once_however_often() {
     let mut rig = rig(4);
     rig.stream(16, SLICE_BYTES);
