@@ -58,3 +58,28 @@ Seals, headers and holds come from the same 16 keys every round, so precomputing
 library takes prepared keys in a batch. A single check with the key already decompressed took 21.7 µs against 25.6, still
 well above the 13.4 of a batch of 16, so nothing is cached. What helps is to put all kinds in one batch: 32 signatures by 16 keys
 cost 272 µs together, and 429 µs as two batches.
+
+## Small batches again
+
+The first tables are out of date: the pinned Commonware uses Straus's method below 192 signatures, and a batch's fixed cost is about 35 µs.
+Microseconds for 15 votes by 15 keys, best of 400 on a crowded Zen 5. Rows with tables add up separate timings, and were not built.
+
+| | With AVX-512 | With AVX2 |
+|---|---|---|
+| As in use | 100 to 120 | 300 to 390 |
+| `curve25519-dalek`, keys decompressed beforehand | 170 to 200 | The same as above |
+| And with tables for the keys and the base point | About 23 less | About 65 less |
+
+Dalek decompresses each signature's R alone, for 4 µs, where Commonware does eight at once. Its AVX-512 code also needs a flag for the whole build. With AVX2, tables
+would save a fifth of the votes' checks, which is 2% of a member's CPU. **We kept the verifier.** Thirty votes by those keys take 132 µs together, and one alone 15.
+
+In a member, a transfer's check costs about 12 µs where a loop measures 5. The cause seems to be cold caches and shared cores: Commonware builds
+10 KB of tables for each signature, and reads them with gathers. Medians in µs for each signature, with AVX-512:
+
+| Signatures, and how many at a time | 15 | 48 | 48 by 24 | 96 | 96 by 32 | 160 | 160 by 32 |
+|---|---|---|---|---|---|---|---|
+| In a loop | 6.4 | 4.9 | 5.3 | 5.6 | 4.9 | 7.3 | 5.0 |
+| After 3 ms asleep | 13.1 | 10.3 | 9.6 | 10.5 | 8.0 | 11.2 | 8.2 |
+
+Splitting pays only above the 35 or so that a batch has at 20,000/s, and costs where keys repeat. Narrower tables would be a change to the library.
+In a loop, batches of 512 and 4,096 take 3.9 and 3.2 µs a signature. Overflow checks in the library made no difference.
