@@ -2,7 +2,7 @@
 
 use headwater_ledger::Flood;
 
-use crate::node::Node;
+use crate::node::{Node, uncertified_headers};
 use crate::tower::Tower;
 use crate::world::{Action, World};
 use crate::{BadEndpoint, GroupFault, Lie, NO_STALL_LIMIT, Verdict};
@@ -177,7 +177,14 @@ impl World {
                 this.last_write = Some(this.disk.writes() + after);
             }
             Fault::LoseData { node, damage } => self.damage(node, damage),
-            Fault::SilentRot { node } => self.rot(node),
+            Fault::SilentRot { node } => {
+                // What it found on its disk at its start may not be readable there afterwards.
+                let this = &mut self.nodes[node];
+                for (number, hash) in this.archive().map(uncertified_headers).unwrap_or_default() {
+                    this.logged.entry(number).or_insert(hash);
+                }
+                self.rot(node);
+            }
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = true,
             Fault::FullDisk { node } => {
                 let disk = &self.nodes[node].disk;

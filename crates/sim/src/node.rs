@@ -189,6 +189,12 @@ impl Node {
     }
 }
 
+pub(crate) fn uncertified_headers(archive: &Archive) -> Vec<(u64, Hash)> {
+    let rounds = archive.certified().map_or(0, |it| it + 1)..archive.rounds().end;
+    let headers = rounds.filter_map(|number| archive.header(number).ok()?);
+    headers.map(|header| (header.number, header.hash())).collect()
+}
+
 impl World {
     pub fn start(&mut self, node: usize) -> Verdict {
         if self.nodes[node].is_up() || self.nodes[node].is_gone {
@@ -236,9 +242,7 @@ impl World {
             None => Core::Lone(Box::new(Member::new(config, summary, now))),
             Some(listed) => {
                 // A write that was cut short may have kept more than it was known to.
-                let rounds = archive.certified().map_or(0, |it| it + 1)..archive.rounds().end;
-                let headers = rounds.filter_map(|number| archive.header(number).ok()?);
-                this.logged.extend(headers.map(|header| (header.number, header.hash())));
+                this.logged.extend(uncertified_headers(&archive));
                 let group = crate::group::config_of(node, listed);
                 Core::Grouped(Box::new(Replica::new(group, config, summary, &archive, now)))
             }
