@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery, SnapshotsQuery};
+use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, PaymentsQuery, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Header, Manifest};
 use headwater_store::{Cursor, Party};
@@ -20,6 +20,8 @@ const NEAR_ROUNDS: u64 = 32;
 /// For a member that has just restarted, or a short stall.
 const CURRENT_PATIENCE: Duration = Duration::from_secs(10);
 const CURRENT_PAUSE: Duration = Duration::from_millis(100);
+/// A member waits only a few seconds for its object store, and then says to ask again.
+const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 pub enum Source {
     Member(Client),
@@ -163,9 +165,17 @@ pub(crate) async fn fetch(
     waits: bool,
 ) -> Result<Vec<AppliedRound>, Error> {
     let limit = Some(wanted.unwrap_or(u64::MAX).min(MAX_LIMIT as u64) as usize);
-    client
-        .rounds(SnapshotsQuery { after: Some(after), limit, wait_ms: waits.then_some(GAP_WAIT_MS) })
-        .await
+    let (wait_ms, deadline) = (waits.then_some(GAP_WAIT_MS), Instant::now() + STORE_PATIENCE);
+    loop {
+        match client.rounds(SnapshotsQuery { after: Some(after), limit, wait_ms }).await {
+            Err(error)
+                if error.code() == Some(ErrorCode::NotHereYet) && Instant::now() < deadline =>
+            {
+                sleep(CURRENT_PAUSE).await
+            }
+            fetched => return fetched,
+        }
+    }
 }
 
 /// Behind the read barrier. Without that, peers may have saved more than the member knows of, and

@@ -105,8 +105,8 @@ impl App {
     ) -> Result<T> {
         let (archive, deadline) = (&self.backend.archive, Instant::now() + DOWNLOAD_WAIT);
         loop {
-            let (before, answer) = (archive.downloads_begun(), ask().await?);
-            let may_come = archive.is_downloading() || archive.downloads_begun() != before;
+            let (before, answer) = (archive.downloads_ended(), ask().await?);
+            let may_come = archive.is_downloading() || archive.downloads_ended() != before;
             if !is_lacking(&answer) || !may_come || Instant::now() >= deadline {
                 return Ok(answer);
             }

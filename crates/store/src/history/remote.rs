@@ -27,7 +27,7 @@ pub struct Remote {
     /// Says that there is something to download. None if there is no object store.
     wake: Option<Box<dyn Fn() + Send>>,
     wanted: Vec<Download>,
-    begun: u64,
+    ended: u64,
     /// Wanted, or being downloaded.
     awaited: BTreeSet<(PartName, usize)>,
     groups: LruCache<(PartName, usize), Arc<Vec<u8>>>,
@@ -37,8 +37,8 @@ pub struct Remote {
 
 impl Default for Remote {
     fn default() -> Self {
-        let (wake, wanted, begun, awaited, cannot_give) = Default::default();
-        Self { wake, wanted, begun, awaited, groups: LruCache::new(CACHED_GROUPS), cannot_give }
+        let (wake, wanted, ended, awaited, cannot_give) = Default::default();
+        Self { wake, wanted, ended, awaited, groups: LruCache::new(CACHED_GROUPS), cannot_give }
     }
 }
 
@@ -92,7 +92,6 @@ impl History {
             let blocks = blocks_of(group, table);
             let bytes = table.bytes_of(blocks.start).start..table.bytes_of(blocks.end - 1).end;
             remote.wanted.push(Download { part, bytes, group });
-            remote.begun += 1;
             remote.wake.iter().for_each(|wake| wake());
         }
         None
@@ -115,9 +114,9 @@ impl Archive {
         !self.history().remote.lock().awaited.is_empty()
     }
 
-    /// If this has moved during such a read, its download may already be over.
-    pub fn downloads_begun(&self) -> u64 {
-        self.history().remote.lock().begun
+    /// If this has moved during such a read, its download may be over by now, whoever began it.
+    pub fn downloads_ended(&self) -> u64 {
+        self.history().remote.lock().ended
     }
 
     /// False if there are no bytes, or wrong ones. Peers are then asked for those rounds.
@@ -138,6 +137,7 @@ impl Archive {
         }
         let mut remote = history.remote.lock();
         remote.awaited.remove(&(part, group));
+        remote.ended += 1;
         whole.map(|bytes| remote.groups.put((part, group), Arc::new(bytes))).is_some()
     }
 

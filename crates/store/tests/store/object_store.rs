@@ -197,3 +197,15 @@ fn a_full_disk_is_forecast_stops_the_log_in_time_and_loses_nothing() {
     past.head.restart();
     past.assert_whole(&past.head.archive);
 }
+
+#[test]
+fn a_read_can_tell_that_a_download_which_it_did_not_begin_has_ended() {
+    let past = Past::new(Head::busy(), 200);
+    let (archive, transfer) = (&past.head.archive, &past.paid[30].0);
+    let bucket = upload(archive);
+    assert_eq!(past.answer(archive, transfer), NOT_HERE_YET);
+    let before = archive.downloads_ended();
+    assert_eq!(past.answer(archive, transfer), NOT_HERE_YET);
+    download(archive, &bucket);
+    assert!(!archive.is_downloading() && archive.downloads_ended() != before);
+}
