@@ -79,7 +79,7 @@ impl World {
 #[cfg(test)]
 mod tests {
     use headwater_mutants::with_mutant;
-    use headwater_wallet_engine::{Action, Cache, Memory, Order, Request};
+    use headwater_wallet_engine::{Action, Cache, Memory, Order, Refusal, Request};
 
     use super::*;
     use crate::{Promise, Verdict};
@@ -164,6 +164,29 @@ mod tests {
         let careless =
             with_mutant("wallet-believes-old-commands", pay_with_a_cache_that_skipped_history);
         assert_eq!(careless.unwrap().unwrap_err().promise, Promise::W1);
+    }
+
+    #[test]
+    fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
+        let mut world = World::new(0);
+        (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
+        world.wallets.resize_with(2, Default::default);
+        let from = world.signers[0].address;
+        world.deposit(Entry { amount: 1000, address: from });
+        let order = |amount| Order { from, output: Output::new(amount, from) };
+        let request = |action| Request { id: "rent".into(), action, created_at_ms: None };
+        world.books.open("rent".into(), order(5), None);
+        world.start(0, Role::Service);
+        world.wallets[0].is_frozen = true;
+        world.start(1, Role::Service);
+        world.request(1, request(Action::Cancel))?;
+        world.run_us(10 * SECOND_US)?;
+        world.thaw(0);
+        world.request(0, request(Action::Pay(order(5))))?;
+        world.run_us(10 * SECOND_US)?;
+        let altered = world.request(0, request(Action::Pay(order(6))))?;
+        assert_eq!(altered, Some(Err(Refusal::Conflict(order(5).into()))));
+        Ok(())
     }
 
     #[test]

@@ -42,8 +42,6 @@ struct Open {
     arrival: u64,
     /// Of the transfer that pays it, or that writes its verdict.
     flight: Option<u64>,
-    /// An earlier run took it.
-    is_inherited: bool,
     /// Funds count as too little only after this read of the feed.
     first_read: u64,
 }
@@ -143,7 +141,7 @@ impl<R: Rows> Engine<R> {
         for mut task in tasks {
             if engine.named_record(task.key, &task.id)?.is_none() {
                 task.order = task.order.map(|order| engine.as_of_now(order));
-                engine.keep(task, true);
+                engine.keep(task);
             }
         }
         if engine.role != Role::Standby {

@@ -60,7 +60,7 @@ impl<R: Rows> Engine<R> {
             return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
-        self.keep(task, false);
+        self.keep(task);
         if matches!(self.phase, Phase::Paying) {
             self.enqueue(key);
         }
@@ -112,11 +112,11 @@ impl<R: Rows> Engine<R> {
         task.verdict.map(|why| if is_in_doubt { Unpaid::Stopped } else { why })
     }
 
-    pub(super) fn keep(&mut self, task: Task, is_inherited: bool) {
+    pub(super) fn keep(&mut self, task: Task) {
         self.arrivals += 1;
         let arrival = self.open.get(&task.key).map_or(self.arrivals, |open| open.arrival);
         let first_read = self.reads + 1;
-        self.open.insert(task.key, Open { task, arrival, flight: None, is_inherited, first_read });
+        self.open.insert(task.key, Open { task, arrival, flight: None, first_read });
     }
 
     fn amend(&mut self, key: IdHash, action: &Action) -> Report {
@@ -181,9 +181,8 @@ impl<R: Rows> Engine<R> {
     pub(super) fn end(&mut self, key: IdHash, mut record: Record, is_own: bool) -> io::Result<()> {
         let task = self.open.get(&key).map(|open| &open.task);
         record.id = task.map(|task| task.id.clone());
-        let is_recalled =
-            self.may_have_forgotten && self.open.get(&key).is_some_and(|it| it.is_inherited);
-        if (is_own || is_recalled) && !record.is_paid() {
+        // History has no order for such an id, and a resend must still match the one taken here.
+        if !record.is_paid() {
             record.order = task.and_then(|task| task.order.clone());
         }
         let is_pending = task.is_some();
