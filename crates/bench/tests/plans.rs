@@ -34,6 +34,8 @@ fn every_example_parses_and_plans() {
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(path.read_dir().unwrap().map(|file| file.unwrap().path()));
+        }
+        if path.is_dir() || path.ends_with("README.md") {
             continue;
         }
         let text = std::fs::read_to_string(path).unwrap();
