@@ -140,12 +140,13 @@ async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
     pair.trade_until(|pair| pair.left().len() >= 4).await;
     let head = pair.net.plan().manifests[0].head_id();
     let store = pair.net.folder(member(0)).with_file_name("store").join(head.to_string());
-    pair.until(|| {
-        let own = files_in(&store.join("member-0-c"), ".part");
-        !own.is_empty() && !own.iter().any(|path| starts_at_1(path))
-    })
-    .await;
-    assert!(pair.left().iter().all(|name| store.join("member-0").join(name).exists()));
+    // It stores no part that a mate has stored first, so it is given one to delete.
+    let (shared, own) = (store.join("member-0"), store.join("member-0-c"));
+    let first = files_in(&shared, ".part").into_iter().find(|path| starts_at_1(path)).unwrap();
+    fs::create_dir_all(&own).unwrap();
+    fs::copy(&first, own.join(name(&first))).unwrap();
+    pair.until(|| !files_in(&own, ".part").iter().any(|path| starts_at_1(path))).await;
+    assert!(pair.left().iter().all(|name| shared.join(name).exists()));
 }
 
 #[tokio::test]
