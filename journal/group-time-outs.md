@@ -106,6 +106,18 @@ The rest is the backlog: two or three rounds of thousands of transfers. So detec
 An idle node's last write was its ledger lease, once a block. A group's node now writes that only after a save, or as it stops. The price: if
 all three are killed while idle, the head waits for the next block.
 
+## What is still open
+
+Three runs of [the whole table](../docs/groups.md#figures) fell on a host that kept their cores waiting for 88 to 209 s in all, where the traced runs
+had 2. We take that for the cause of their long waits, but did not trace them. Two of them had one change of leader too many.
+
+| Seen once before | Now |
+|---|---|
+| Two groups offered 257,000/s failed the audit | Three runs at that rate were clean, with no election. Overloads that expect every transfer to be saved do fail, as neither of two rivals is. That may have been it. |
+| An emptied disk stalled 16 members for 6 to 9 s | Not seen again: 261 ms on separate machines, and 388 on one. Its cause is unknown. |
+
+A token's credit is kept by each node, so it starts afresh at a new leader. We expected refusals from that at high rates. One kill at 125,000/s showed none.
+
 ## Figures of release 0.5
 
 | Setting | Result |
