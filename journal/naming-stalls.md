@@ -37,6 +37,10 @@ event and rounds of 20 ms, that was an honest member in most samples. Now a seal
 from when it ran the round, and a hold from when it had the certificate. Timing only the wait at the front would be simpler, but a liar
 could then delay each of 64 open rounds by 0.9 s and never owe anything for a second.
 
+Sweeps found two more cases. A round that waited 0.96 s for a height was no stall, but honest tails aged behind it. So a debt that began
+under an open round is listed only 0.5 s after that round is saved. And a deposit that a liar had ignored had one deadline for all peers, so an
+honest one that saw it lapse a moment earlier was named at once. Each peer now has its own.
+
 **Two versions of a seal.** Each honest member saw only that the other did not sign. They now show each other their seals when a
 signature is 0.2 s overdue, and check signatures only where the seals differ.
 

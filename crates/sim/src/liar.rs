@@ -319,7 +319,8 @@ impl World {
                 (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
                 vec![self.seal_as(node, seal)]
             }
-            (Lie::OldSeals, Message::Seal { seal, .. }) => {
+            // A garbled seal can be for round 0, which version 1 has no bytes for.
+            (Lie::OldSeals, Message::Seal { seal, .. }) if seal.round > 0 => {
                 vec![self.seal_as(node, Seal { salt: None, ..seal })]
             }
             (Lie::TwoLeaders | Lie::TwoRuns | Lie::UnsignedSeals, mut message) => {

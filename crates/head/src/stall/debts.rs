@@ -118,7 +118,9 @@ impl Debts<'_> {
         }
         let side_debt = |member| {
             let (what, since_us) = self.side_debt(member)?;
-            self.has_lasted(Some(since_us), age_us).then_some(Debt { member, what })
+            let is_excused = self.stalls.steps.saving.excuses(since_us, self.out.now_us());
+            (self.has_lasted(Some(since_us), age_us) && !is_excused)
+                .then_some(Debt { member, what })
         };
         peers.filter_map(side_debt).collect()
     }

@@ -55,6 +55,7 @@ impl Stalls {
         steps.sealed.watch(executed + 1..lanes.sealed() + 1, now_us);
         steps.executed.watch(votes.signing().oldest().map_or(0..0, |it| it..executed + 1), now_us);
         steps.certified.watch(saved + 1..certified + 1, now_us);
+        steps.saving.watch(saved + 1..lanes.sealed() + 1, now_us);
         steps.moving_since_us =
             steps.moving_since_us.or(Some(now_us)).filter(|_| !are_rounds_stopped);
     }

@@ -1,5 +1,7 @@
 //! Proposals that this member makes and a peer does not. None takes effect without everyone's.
 
+use std::collections::BTreeMap;
+
 use headwater_api::Owed;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{CheckpointRef, DepositId};
@@ -39,8 +41,9 @@ impl Proposal {
 
 #[derive(Default)]
 pub(crate) struct OwedProposals {
-    /// Those that some peer lacked at the last block, each with the time when it is overdue.
-    lacking: Vec<(Proposal, u64)>,
+    /// What each peer lacked at the last block, with the time when it is overdue. The time is the
+    /// peer's own: it may drop a proposal on a block that this member has yet to see.
+    lacking: BTreeMap<usize, Vec<(Proposal, u64)>>,
 }
 
 impl OwedProposals {
@@ -54,17 +57,20 @@ impl OwedProposals {
     ) {
         let deposits = duties.approvable().iter().map(|&id| Proposal::Deposit(id));
         let own = deposits.chain(executor.checkpoint_to_propose().map(Proposal::Checkpoint));
-        let lacking = own.filter(|it| identity.peers().any(|peer| it.is_withheld_by(peer, lanes)));
-        let with_deadline = |proposal: Proposal| {
+        let with_deadline = |proposal: Proposal, known: &[(Proposal, u64)]| {
             let writing_us = match proposal {
                 Proposal::Deposit(_) => 0,
                 Proposal::Checkpoint(_) => executor.entry_count() * GRACE_US_PER_ENTRY,
             };
             let due_us = block_us.saturating_mul(GRACE_BLOCKS).saturating_add(now_us + writing_us);
-            let known = self.lacking.iter().find(|(known, _)| *known == proposal);
+            let known = known.iter().find(|(known, _)| *known == proposal);
             known.copied().unwrap_or((proposal, due_us))
         };
-        self.lacking = lacking.map(with_deadline).collect();
+        for peer in identity.peers() {
+            let known = self.lacking.entry(peer).or_default();
+            let lacking = own.clone().filter(|it| it.is_withheld_by(peer, lanes));
+            *known = lacking.map(|it| with_deadline(it, known)).collect();
+        }
     }
 
     /// The proposal that `peer` has owed the longest, and since when.
@@ -74,7 +80,7 @@ impl OwedProposals {
         (lanes, duties, executor): (&Lanes, &Duties, &Executor),
         now_us: u64,
     ) -> Option<(Owed, u64)> {
-        let owed = self.lacking.iter().filter(|(proposal, due_us)| {
+        let owed = self.lacking.get(&peer)?.iter().filter(|(proposal, due_us)| {
             *due_us <= now_us
                 && proposal.is_withheld_by(peer, lanes)
                 && proposal.is_still_made(duties, executor)
