@@ -249,7 +249,9 @@ impl World {
         let (gone, left): (Vec<_>, Vec<_>) =
             self.machines(node).into_iter().partition(|&it| self.nodes[it].is_gone);
         let &[gone] = &gone[..] else { return Ok(()) };
-        if self.group_of(node).is_some_and(|group| group.had_two_down) {
+        // Healing a fault may have restarted a node in the instant that the other went.
+        let has_restarted = left.iter().any(|&it| !self.takes_part(it));
+        if has_restarted || self.group_of(node).is_some_and(|group| group.had_two_down) {
             // The node that is left cannot know what the two others did, and no rule could tell it.
             self.paths.reach("group: a node was retired, as two had been down at once");
             let retire = || Request::Retire { node: name_of(gone) };
