@@ -1,6 +1,6 @@
 //! This node's clients' transfers and requests, until they are answered. They go to whichever node
 //! leads, and again to the next if that one does not answer. No transfer or close waits in silence
-//! past its deadline, unless a leader has it and keeps answering others.
+//! past its deadline, unless a leader has it and keeps working through others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,7 +52,7 @@ pub(crate) struct Calls {
     tuning: Tuning,
     route: Option<Route>,
     leaderless_since_us: Option<u64>,
-    /// When this route last brought answers.
+    /// When this route last brought an answer that `shows_work`.
     answered_us: Option<u64>,
     /// The last call from before this route. Those have spent some of their time waiting for it.
     last_inherited: Option<Ticket>,
@@ -243,7 +243,9 @@ impl Calls {
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
         let waits_in_vain = self.waits_in_vain(out);
-        self.answered_us = Some(out.now_us());
+        if answers.iter().any(|(_, answer)| shows_work(*answer)) {
+            self.answered_us = Some(out.now_us());
+        }
         answers.retain_mut(|(ticket, told)| {
             let (ticket, answer) = (*ticket, *told);
             let Some(Open::Transfer { bytes, sends, is_pending, .. }) = self.open.get_mut(&ticket)
@@ -313,6 +315,11 @@ impl Calls {
     }
 }
 
+/// A leader that gets nowhere still turns transfers away, but is `busy` only with a backlog.
+fn shows_work(answer: Answer) -> bool {
+    matches!(answer, Answer::Saved { .. } | Answer::Pending | Answer::Refused(Refusal::Busy))
+}
+
 /// The answer for bytes that a leader may have taken. Only a transfer can have been saved.
 fn without_leader(bytes: &[u8]) -> Answer {
     match Transfer::decode_with_id(bytes) {
@@ -334,14 +341,14 @@ mod tests {
     use super::*;
 
     /// When ticket 0 is given up on, if its leader answers one other each 100 ms for 5 s.
-    fn given_up_ms(had_leader: bool) -> u64 {
+    fn given_up_ms(had_leader: bool, answer: Answer) -> u64 {
         let (mut calls, out) = (Calls::new(Tuning::default()), &mut Outbox::default());
         calls.send(had_leader.then_some(Route::Mate { link: 1, term: 1 }), out);
         calls.submit((0..=50).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
         let has_ended = |&now_ms: &u64| {
             out.set_time(now_ms * 1000);
             if (1..=50).contains(&(now_ms / 100)) {
-                calls.on_answers(vec![(now_ms / 100, Answer::Pending)], out);
+                calls.on_answers(vec![(now_ms / 100, answer)], out);
             }
             calls.send(Some(Route::Mate { link: 1, term: 1 }), out);
             !calls.open.contains_key(&0)
@@ -351,8 +358,16 @@ mod tests {
 
     #[test]
     fn a_transfer_waits_for_as_long_as_its_leader_keeps_answering() {
+        let given_up_ms = |had_leader| given_up_ms(had_leader, Answer::Pending);
         assert_eq!(given_up_ms(true), 6_500);
         assert_eq!(given_up_ms(false), 2_500, "one that waited for a leader gets no more time");
         assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
+    }
+
+    #[test]
+    fn a_leader_that_only_turns_others_away_gets_no_more_time_unless_it_is_busy() {
+        assert_eq!(given_up_ms(true, Answer::Refused(Refusal::Stalled)), 2_500);
+        assert_eq!(given_up_ms(true, Answer::for_invalid(Flaw::Undecodable.into())), 2_500);
+        assert_eq!(given_up_ms(true, Answer::Refused(Refusal::Busy)), 6_500);
     }
 }
