@@ -80,6 +80,8 @@ pub struct Model {
     executed: BTreeMap<Hash, Rc<Snapshot>>,
     /// By number.
     certified: Vec<Rc<Snapshot>>,
+    /// Certified snapshots that a rival chain has replaced, by the header before each.
+    displaced: BTreeMap<Hash, Rc<Snapshot>>,
     /// Every certificate seen: what a liar can choose from.
     pub certificates: BTreeMap<u64, Certificate>,
     /// The highest snapshot that an honest member has called saved.
@@ -106,6 +108,7 @@ impl Model {
             manifest: manifest.clone(),
             executed: BTreeMap::from([(first.header.hash(), first.clone())]),
             certified: vec![first],
+            displaced: BTreeMap::new(),
             certificates: BTreeMap::new(),
             saved: 0,
             saved_in: BTreeMap::new(),
@@ -182,13 +185,20 @@ impl Model {
                 }
                 let forked = snapshot.header.number;
                 require!(P1, may_fork && forked > self.saved, "certificate {number} is on a fork");
-                self.certified.truncate(forked as usize);
+                let replaced = self.certified.drain(forked as usize..);
+                self.displaced.extend(replaced.map(|it| (it.header.previous, it)));
                 self.certificates.split_off(&forked);
             }
             hash = snapshot.header.previous;
             newer.push(snapshot.clone());
         }
         self.certified.extend(newer.into_iter().rev());
+        // A chain that wins again has kept its later certificates, and nobody need show them twice.
+        while let Some(next) =
+            self.certified.last().and_then(|last| self.displaced.remove(&last.header.hash()))
+        {
+            self.certified.push(next);
+        }
         self.certificates.insert(number, certificate.clone());
         Ok(())
     }

@@ -276,3 +276,21 @@ fn an_idle_member_fills_a_watchtower_that_lost_its_disk() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn the_model_keeps_all_of_a_chain_that_wins_again_after_a_rival() -> Verdict {
+    let (mut world, hidden) = after_hiding(with_tower(), 1, false)?;
+    world.censor = |operation| matches!(operation, Operation::Sync { .. });
+    for _ in 0..2 {
+        let payment = world.payment();
+        world.send_transfer(0, &payment);
+        world.run_blocks(1)?;
+    }
+    let model = &mut world.heads[0].model;
+    let (anew, highest) = (model.certificates[&hidden.number()].clone(), model.highest_certified());
+    model.certify(&hidden, true)?;
+    assert!(model.highest_certified() < highest);
+    model.certify(&anew, true)?;
+    assert_eq!(model.highest_certified(), highest);
+    Ok(())
+}
