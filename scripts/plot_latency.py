@@ -22,7 +22,7 @@ def main() -> None:
     axes.axhline(GOAL_MS, color="grey", linestyle="--", linewidth=1, label="goal for p99")
     axes.set(xlabel="Transfers saved a second", ylabel="Wait (ms)", yscale="log")
     axes.set_title("16 members on one 32-core machine")
-    axes.set_yticks([5, 10, 20, 50, 100, 200])
+    axes.set_yticks([5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000])
     axes.yaxis.set_major_formatter(ScalarFormatter())
     axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     axes.grid(alpha=0.3)
