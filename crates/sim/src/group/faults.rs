@@ -89,10 +89,9 @@ impl World {
     }
 
     /// In each block, the operator tells a node of the one that is being replaced. A group that was
-    /// rebuilt from old disks is told again of those before.
+    /// ever rebuilt may have forgotten those before, so a node on an old disk is told of them again.
     pub(crate) fn tend_replacement(&mut self, node: usize) {
-        if self.group_of(node).is_some_and(|it| it.has_lost_data) && self.nodes[node].has_lost_data
-        {
+        if self.group_of(node).is_some_and(|it| it.was_rebuilt) && self.nodes[node].has_lost_data {
             let Node { head, member, .. } = self.nodes[node];
             let is_former = |it: &Node| it.is_gone && (it.head, it.member) == (head, member);
             for former in 0..self.nodes.len() {
@@ -168,7 +167,7 @@ impl World {
         // A node that is left can hold a seal that its peers were never given.
         self.heads[head].data_losses += 2;
         if let Some(group) = self.group_mut(node) {
-            group.has_lost_data = true;
+            (group.has_lost_data, group.was_rebuilt) = (true, true);
             group.signed.clear();
             group.led_since_us.clear();
         }
@@ -242,6 +241,12 @@ impl World {
         self.may_lose_data(node)
             && self.faults.iter().all(is_untroubled)
             && self.intact(this.head).any(|other| self.nodes[other].member != this.member)
+    }
+
+    /// Until a new node has its seat, it keeps a transfer to itself and then refuses it.
+    pub(crate) fn await_replacement(&mut self, node: usize) -> Verdict {
+        let is_done = |world: &Self| world.group_of(node).is_none_or(|it| it.replacing.is_none());
+        self.run_until(PAIRING_US / self.setup.block_us() + 3, is_done).map(drop)
     }
 
     /// Readies a group that has lost a machine to be left to itself.

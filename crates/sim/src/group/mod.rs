@@ -16,6 +16,7 @@ use crate::Verdict;
 use crate::node::{Node, Task};
 use crate::world::World;
 
+#[derive(Default)]
 pub struct Group {
     /// The nodes that its operator lists.
     pub nodes: [usize; 3],
@@ -24,6 +25,8 @@ pub struct Group {
     /// More than one of its nodes has lost data at once. Until two are whole again, the promises
     /// do not cover it.
     has_lost_data: bool,
+    /// It has lost its data at some time, and with that perhaps the names that it had retired.
+    was_rebuilt: bool,
     /// When the ending took a machine, another was down, or had yet to rejoin.
     had_two_down: bool,
     /// What any of its nodes has signed.
@@ -41,9 +44,7 @@ impl World {
             self.nodes.push(Node::new(head, member, false, &mut self.dice));
         }
         nodes.into_iter().for_each(|node| self.nodes[node].listed = Some(nodes));
-        let (replacing, has_lost_data, had_two_down, signed, led_since_us) = Default::default();
-        let group = Group { nodes, replacing, has_lost_data, had_two_down, signed, led_since_us };
-        self.heads[head].groups.insert(member, group);
+        self.heads[head].groups.insert(member, Group { nodes, ..Group::default() });
     }
 
     pub fn group_of(&self, node: usize) -> Option<&Group> {
