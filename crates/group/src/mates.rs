@@ -51,6 +51,8 @@ pub(crate) struct Mates {
     /// A node with no seat, until its `Hello` has come. On an old disk, this node may not know
     /// that both of its own mates have been replaced.
     visitor: Option<LinkId>,
+    /// The reports since it came. One that lost power never closes its link, and is not dialled again.
+    visitor_reports: u32,
     /// Whose links have gone since the replica last looked.
     lost: Vec<Seat>,
     report_at_us: u64,
@@ -67,6 +69,7 @@ impl Mates {
             roster: Roster::default(),
             seats: [None, None],
             visitor: None,
+            visitor_reports: 0,
             lost: Vec::new(),
             report_at_us: 0,
         };
@@ -149,7 +152,12 @@ impl Mates {
         let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
             out.send(id, Body::Hello { run: self.run, roster: self.roster.clone(), standing });
             let is_retired = self.roster.retired().contains(name);
-            let sent_away = if is_retired { Some(id) } else { self.visitor.replace(id) };
+            let sent_away = if is_retired {
+                Some(id)
+            } else {
+                self.visitor_reports = 0;
+                self.visitor.replace(id)
+            };
             return sent_away.into_iter().for_each(|id| out.disconnect(id, NO_SEAT));
         };
         if self.link(seat) > Some(id) {
@@ -235,6 +243,7 @@ impl Mates {
         if is_due {
             self.report_at_us = (out.now_us() + 1).next_multiple_of(HEALTH_US);
             out.wake_by(self.report_at_us);
+            self.drop_silent_visitor(out);
         }
         for seat in Seat::BOTH {
             let mate = self.seats[seat.index()].as_mut();
@@ -256,6 +265,13 @@ impl Mates {
                 self.disconnect(seat, "it has gone silent", out);
                 out.wake_by(0);
             }
+        }
+    }
+
+    fn drop_silent_visitor(&mut self, out: &mut Outbox) {
+        self.visitor_reports += u32::from(self.visitor.is_some());
+        if let Some(id) = self.visitor.take_if(|_| self.visitor_reports > UNANSWERED_REPORTS) {
+            out.disconnect(id, "it has gone silent");
         }
     }
 
@@ -349,6 +365,31 @@ mod tests {
         [2, 3, 2].into_iter().for_each(|run| mates.on_run(c, run, out));
         assert_eq!([0, TWIN_MEMORY_US].map(|at_us| mates.twins(at_us)), [0b100, 0]);
         assert_eq!(out.take().len(), 1, "it says so once");
+    }
+
+    #[test]
+    fn a_node_with_no_seat_that_never_speaks_loses_its_link() {
+        let out = &mut Outbox::default();
+        let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
+        let mut mates = Mates::new(config, 0, Roster::default(), out);
+        mates.on_link_up(7, "d", Standing::default(), out);
+        let health = Health {
+            role: NodeRole::Follower,
+            term: 1,
+            trouble: None,
+            peers: 0,
+            certified: 0,
+            synced: 0,
+            has_both_mates: false,
+            is_tower_out: false,
+            twins: 0,
+        };
+        let drops_it = |&report: &u32| {
+            out.set_time(u64::from(report) * HEALTH_US);
+            mates.report(Standing::default(), health, true, out);
+            out.take().iter().any(|it| matches!(it, crate::Effect::Disconnect { link: 7, .. }))
+        };
+        assert_eq!((0..20).filter(drops_it).collect::<Vec<_>>(), [UNANSWERED_REPORTS]);
     }
 
     #[test]
