@@ -1,6 +1,6 @@
 //! This node's clients' transfers and requests, until they are answered. They go to whichever node
 //! leads, and again to the next if that one does not answer. No transfer or close waits in silence
-//! past its deadline, unless a leader has it and keeps working through others.
+//! past its deadline, unless a leader has it and keeps working through a backlog.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,8 @@ use crate::outbox::Outbox;
 use crate::timing::{LONGEST_ALONE_US, WORKING_US};
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
+/// With no more calls open than this, their second copies would overload nobody.
+const FEW_CALLS: usize = 100;
 const RETRY_GAPS: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(20))
     .with_max_delay(Duration::from_secs(2))
@@ -52,7 +54,7 @@ pub(crate) struct Calls {
     tuning: Tuning,
     route: Option<Route>,
     leaderless_since_us: Option<u64>,
-    /// When this route last brought an answer that `shows_work`.
+    /// When this route last brought an answer that `shows_work`, with a backlog here.
     answered_us: Option<u64>,
     /// The last call from before this route. Those have spent some of their time waiting for it.
     last_inherited: Option<Ticket>,
@@ -243,7 +245,7 @@ impl Calls {
 
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
         let waits_in_vain = self.waits_in_vain(out);
-        if answers.iter().any(|(_, answer)| shows_work(*answer)) {
+        if self.open.len() > FEW_CALLS && answers.iter().any(|(_, answer)| shows_work(*answer)) {
             self.answered_us = Some(out.now_us());
         }
         answers.retain_mut(|(ticket, told)| {
@@ -342,9 +344,13 @@ mod tests {
 
     /// When ticket 0 is given up on, if its leader answers one other each 100 ms for 5 s.
     fn given_up_ms(had_leader: bool, answer: Answer) -> u64 {
+        given_up_ms_among(2 * FEW_CALLS, had_leader, answer)
+    }
+
+    fn given_up_ms_among(open: usize, had_leader: bool, answer: Answer) -> u64 {
         let (mut calls, out) = (Calls::new(Tuning::default()), &mut Outbox::default());
         calls.send(had_leader.then_some(Route::Mate { link: 1, term: 1 }), out);
-        calls.submit((0..=50).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
+        calls.submit((0..open as u64).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
         let has_ended = |&now_ms: &u64| {
             out.set_time(now_ms * 1000);
             if (1..=50).contains(&(now_ms / 100)) {
@@ -362,6 +368,13 @@ mod tests {
         assert_eq!(given_up_ms(true), 6_500);
         assert_eq!(given_up_ms(false), 2_500, "one that waited for a leader gets no more time");
         assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
+    }
+
+    #[test]
+    fn without_a_backlog_no_answer_to_others_moves_the_deadline() {
+        for answer in [Answer::Pending, Answer::Saved { snapshot: 1 }] {
+            assert_eq!(given_up_ms_among(FEW_CALLS, true, answer), 2_500);
+        }
     }
 
     #[test]
