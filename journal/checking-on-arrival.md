@@ -47,7 +47,7 @@ The short slice gained a tenth, but `sched_setattr` needs unsafe code, which the
 ## What we got wrong, and what is open
 
 - We suspected the invariants that every poll asserts. They cost nothing that we could measure.
-- The tenth gained here [did not show at p99](../docs/performance.md#figures) against 0.4.0, which writes no history.
+- The tenth gained here did not show at p99 against 0.4.0, which writes no history.
 - Nothing here ran with AVX-512, where a batch has a larger fixed cost, and **nothing ran at high rates**. The highest rate is well
   below 0.4.0's, and we have not told these two changes apart from history and judging before streaming as its cause.
 - Zeroing in steps of 256 KiB gives the file large folios. In a bare test syncs were no slower, but the kernel counted 280 KB for each, not 25.

@@ -104,9 +104,15 @@ We guessed that rounds in flight were the excess, and a narrower window disprove
 | Two seconds into an overload, before refusals begin, at the busiest member | The state 185; peers' bytes 96; decoded transfers 56; the intake's tables 45; results of unsaved rounds 40; in all 550 |
 | Later, at every member | The state 300, as it had grown to over 3 million entries |
 
-The second is the workload's doing. Under overload a transfer with few inputs is more often ready to send, so those that add entries overtake those that
-remove them. The allocator holds about 100 MiB more than is in use. A decoded transfer that borrows its chunk's bytes would save about 450 bytes
+The second is the workload's doing: at these rates it adds entries, even where every transfer is meant to have two inputs and two outputs. We did not find out why.
+With one of each, memory falls after the first peak: from 714 to 509 at the busiest member, and from 642 to 362 at a quiet one. The allocator holds about 100 MiB more than is in use. A decoded transfer that borrows its chunk's bytes would save about 450 bytes
 of 900. It needs the shared rules to be generic over two forms of a transfer, and was not built.
+
+## Near the peak
+
+One set of machines saved 257,000 a second in overload, and a quarter of an hour later only 222,000 of 230,000 offered. At 200,000 it kept up, with a median
+wait of 120 ms, but refused 1.4 and 2.4% in two runs of 60 s. That fits spells in which a host falls below 90% of its usual speed for seconds. We did not
+trace them, so the admission rule may share the blame.
 
 ## What limits it
 

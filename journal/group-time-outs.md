@@ -76,7 +76,14 @@ has *dropped* in the same way was not built: the state would be ahead of the log
 
 ## Where a failover's time goes
 
-On 48 machines a frozen leader cost 595 ms, and a killed one 277. We traced 8 groups at 20,000/s on one machine with 32 cores, from the
+One run of `failover.toml` on 48 machines of 8 cores before the changes below, and one on other such machines after. Longest waits in ms:
+
+| | Killed | Frozen | Cut off | Power | Empty disk | Slow disk | Hand-over | Three at once | Destroyed |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 277 | 595 | 620 | 193 | 261 | 968 | 191 | 281 | 274 |
+| After | 254 | 371 | 359 | 195 | 367 | 546 | 134 | 277 | 201 |
+
+We traced 8 groups at 20,000/s on one machine with 32 cores, from the
 debug log. These are ms, for a pause and a cut, in one run of each build:
 
 | Step | Before | After |
