@@ -2,10 +2,12 @@
 //!
 //! A seal needs no sync, so nothing else would keep a deposed leader from giving a restarted peer a
 //! second version of a round. A read needs none either, and would show a state that is outdated.
+//! So would a refusal that rests on the state.
 
 use std::collections::VecDeque;
 
-use headwater_head::{Event, LinkId};
+use headwater_format::{Answer, Invalid, Refusal};
+use headwater_head::{Event, LinkId, Ticket};
 use headwater_mutants::mutant;
 
 use crate::consensus::Consensus;
@@ -16,6 +18,7 @@ pub(crate) struct Gate {
     held: VecDeque<(u64, Event)>,
     /// The links whose `LinkUp` is held. All that they bring waits behind it.
     links: Vec<LinkId>,
+    refusals: VecDeque<(u64, (Ticket, Answer))>,
 }
 
 impl Gate {
@@ -40,6 +43,25 @@ impl Gate {
         };
         self.held.push_back((confirmation, event));
         None
+    }
+
+    /// Takes out the answers that must wait.
+    pub fn hold_refusals(
+        &mut self,
+        answers: &mut Vec<(Ticket, Answer)>,
+        consensus: &mut Consensus,
+    ) {
+        let must_wait = |(_, answer): &mut (Ticket, Answer)| match answer {
+            Answer::Refused(Refusal::Invalid(Invalid::BadWitness | Invalid::TooLarge)) => false,
+            Answer::Refused(Refusal::Invalid(_)) => !mutant("refuse-unconfirmed"),
+            _ => false,
+        };
+        self.refusals.extend(answers.extract_if(.., must_wait).map(|it| (consensus.confirm(), it)));
+    }
+
+    pub fn release_refusals(&mut self, consensus: &Consensus) -> Vec<(Ticket, Answer)> {
+        let next = || self.refusals.pop_front_if(|(wanted, _)| *wanted <= consensus.confirmed());
+        std::iter::from_fn(next).map(|(_, refusal)| refusal).collect()
     }
 
     pub fn release(&mut self, consensus: &Consensus) -> Vec<Event> {

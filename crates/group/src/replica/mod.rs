@@ -197,6 +197,8 @@ impl Replica {
     fn open_gate(&mut self) {
         if let (Stage::Leading { gate, .. }, Some(consensus)) = (&mut self.stage, &self.consensus) {
             gate.release(consensus).into_iter().for_each(|it| self.member.handle(self.now, it));
+            let refusals = gate.release_refusals(consensus);
+            self.on_member_answers(refusals);
         }
     }
 
@@ -231,7 +233,14 @@ impl Replica {
     fn on_member_effect(&mut self, effect: head::Effect) {
         match effect {
             head::Effect::Append(record) => self.on_member_record(record),
-            head::Effect::Answers(answers) => self.on_member_answers(answers),
+            head::Effect::Answers(mut answers) => {
+                if let (Stage::Leading { gate, .. }, Some(consensus)) =
+                    (&mut self.stage, &mut self.consensus)
+                {
+                    gate.hold_refusals(&mut answers, consensus);
+                }
+                self.on_member_answers(answers);
+            }
             head::Effect::Reply { ticket, reply } => self.on_member_reply(ticket, reply),
             head::Effect::Send { links, message } if self.mates.seat_on(links[0]).is_some() => {
                 self.out.send(links[0], Body::Member(message));

@@ -5,6 +5,7 @@ use headwater_head::{Reply, Request, Tuning};
 use headwater_sim::{Damage, Fault, GroupFault, Setup, Verdict, World, name_of};
 
 use crate::mutants::assert_script_catches;
+use crate::restarts::bulky_chain;
 use crate::script::Script;
 
 pub const GROUP: usize = 2;
@@ -159,6 +160,20 @@ fn a_deposed_leader_greets_no_peer_that_has_forgotten_its_successor() {
         cut_off(&mut world, 0, &followers)?;
         world.restart(0)?;
         world.run_blocks(4)?;
+        world.heal_and_finish()
+    });
+}
+
+#[test]
+fn a_deposed_leader_calls_no_input_missing() {
+    assert_script_catches("refuse-unconfirmed", || {
+        let (mut world, old, [one, other]) = grouped(setup())?;
+        cut_off(&mut world, old, &[0, 1, one, other])?;
+        let chain = bulky_chain(&mut world)[..2].to_vec();
+        let saved = world.submit(one, chain.clone())[1];
+        world.await_outcome(saved)?;
+        let resent = world.submit(old, chain[1..].to_vec())[0];
+        world.await_outcome(resent)?;
         world.heal_and_finish()
     });
 }

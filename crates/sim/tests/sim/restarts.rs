@@ -406,7 +406,7 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
 }
 
 /// Over 100 KB of valid transfers, which split the largest entry and merge it again in turn.
-fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
+pub fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
     let mut wallets = world.wallets(0);
     let largest = wallets.snapshot.entries.iter().max_by_key(|(_, entry)| entry.amount);
     let mut coins: Vec<_> = largest.map(|(id, entry)| (*id, *entry)).into_iter().collect();
