@@ -111,8 +111,12 @@ of 900. It needs the shared rules to be generic over two forms of a transfer, an
 ## Near the peak
 
 One set of machines saved 257,000 a second in overload, and a quarter of an hour later only 222,000 of 230,000 offered. At 200,000 it kept up, with a median
-wait of 120 ms, but refused 1.4 and 2.4% in two runs of 60 s. That fits spells in which a host falls below 90% of its usual speed for seconds. We did not
-trace them, so the admission rule may share the blame.
+wait of 120 ms, but refused 1.4 and 2.4% in two runs of 60 s. We blamed the hosts' slow spells, until we read the seconds. The dips come every
+ten seconds, which is every checkpoint. For two or three seconds the rate falls to 130,000 to 170,000, and the median wait rises to 400 to 700 ms. Every refusal falls in such a dip:
+a queue that grows for two seconds is what the admission rule calls an overload. In between, the p99 is about 170 ms.
+
+So rarer checkpoints raised the average, and left each dip as deep. With one every million transfers, 20 s at 210,000 had a p99 of 504 ms. Spreading was judged
+above only by the peak, and may well win here. Listing the image without the state's lock would remove the cause. Neither was tried at this rate.
 
 ## What limits it
 
