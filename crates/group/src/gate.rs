@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use headwater_format::{Answer, Invalid, Refusal};
+use headwater_format::{Answer, Refusal};
 use headwater_head::{Event, LinkId, Ticket};
 use headwater_mutants::mutant;
 
@@ -52,8 +52,9 @@ impl Gate {
         consensus: &mut Consensus,
     ) {
         let must_wait = |(_, answer): &mut (Ticket, Answer)| match answer {
-            Answer::Refused(Refusal::Invalid(Invalid::BadWitness | Invalid::TooLarge)) => false,
-            Answer::Refused(Refusal::Invalid(_)) => !mutant("refuse-unconfirmed"),
+            Answer::Refused(why @ Refusal::Invalid(_)) => {
+                why.can_retry() && !mutant("refuse-unconfirmed")
+            }
             _ => false,
         };
         self.refusals.extend(answers.extract_if(.., must_wait).map(|it| (consensus.confirm(), it)));
