@@ -13,7 +13,7 @@ use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket,
 use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
-use crate::outbox::Outbox;
+use crate::dispatch::Dispatch;
 use crate::timing::{LONGEST_ALONE_US, WORKING_US};
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
@@ -104,7 +104,7 @@ impl Calls {
         &mut self,
         transfers: Vec<(Ticket, Bytes)>,
         is_within_share: bool,
-        out: &mut Outbox,
+        out: &mut Dispatch,
     ) {
         let mut refused = Vec::new();
         // As at the member, one client's flood leaves room for the others.
@@ -128,7 +128,7 @@ impl Calls {
         tell(refused, out);
     }
 
-    pub fn request(&mut self, ticket: Ticket, request: Request, out: &Outbox) {
+    pub fn request(&mut self, ticket: Ticket, request: Request, out: &Dispatch) {
         if request == Request::Close && !mutant("close-without-deadline") {
             self.close_deadlines.add(ticket, self.deadline_us(out));
         }
@@ -136,16 +136,16 @@ impl Calls {
         self.unsent.push(ticket);
     }
 
-    fn deadline_us(&self, out: &Outbox) -> u64 {
+    fn deadline_us(&self, out: &Dispatch) -> u64 {
         out.now_us().saturating_add(self.tuning.longest_silence_us())
     }
 
     /// An operator's close that no leader has committed in time.
-    pub fn take_overdue_close(&mut self, out: &mut Outbox) -> Option<Ticket> {
+    pub fn take_overdue_close(&mut self, out: &mut Dispatch) -> Option<Ticket> {
         self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket).then_some(0), out)
     }
 
-    fn answer_overdue_transfers(&mut self, out: &mut Outbox) {
+    fn answer_overdue_transfers(&mut self, out: &mut Dispatch) {
         let is_silent = |open: &Open| matches!(open, Open::Transfer { is_pending: false, .. });
         // Under overload an `unknown` would only bring a second copy.
         let working_until_us = self.answered_us.map_or(0, |at_us| at_us + WORKING_US);
@@ -177,7 +177,7 @@ impl Calls {
     pub fn send(
         &mut self,
         leader: Option<Route>,
-        out: &mut Outbox,
+        out: &mut Dispatch,
     ) -> Option<(Route, Vec<Calling>)> {
         self.fail_overdue_barriers(out);
         let route = self.choose_route(leader, out);
@@ -225,12 +225,12 @@ impl Calls {
         self.is_hopeless = true;
     }
 
-    fn waits_in_vain(&self, out: &Outbox) -> bool {
+    fn waits_in_vain(&self, out: &Dispatch) -> bool {
         let is_long_ago = |since_us| since_us + LONGEST_ALONE_US <= out.now_us();
         self.is_hopeless || self.leaderless_since_us.is_some_and(is_long_ago)
     }
 
-    fn choose_route(&mut self, leader: Option<Route>, out: &mut Outbox) -> Option<Route> {
+    fn choose_route(&mut self, leader: Option<Route>, out: &mut Dispatch) -> Option<Route> {
         if leader.is_some() {
             self.leaderless_since_us = None;
             return leader;
@@ -243,7 +243,7 @@ impl Calls {
         self.tuning.read_timeout_ms.saturating_mul(1000)
     }
 
-    pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+    pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Dispatch) {
         let waits_in_vain = self.waits_in_vain(out);
         if self.open.len() > FEW_CALLS && answers.iter().any(|(_, answer)| shows_work(*answer)) {
             self.answered_us = Some(out.now_us());
@@ -284,7 +284,7 @@ impl Calls {
         tell(answers, out);
     }
 
-    pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Outbox) {
+    pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Dispatch) {
         if self.open.remove(&ticket).is_none() {
             return;
         }
@@ -299,7 +299,7 @@ impl Calls {
         }
     }
 
-    pub fn on_saved(&mut self, saved: u64, out: &mut Outbox) {
+    pub fn on_saved(&mut self, saved: u64, out: &mut Dispatch) {
         self.saved = self.saved.max(saved);
         for (ticket, snapshot, _) in self.barriers.extract_if(.., |(_, it, _)| *it <= saved) {
             let reply = Reply::Read { snapshot, value: ReadValue::Barrier };
@@ -307,7 +307,7 @@ impl Calls {
         }
     }
 
-    fn fail_overdue_barriers(&mut self, out: &mut Outbox) {
+    fn fail_overdue_barriers(&mut self, out: &mut Dispatch) {
         while let Some(&(ticket, _, until_us)) = self.barriers.first()
             && out.is_due(until_us)
         {
@@ -330,7 +330,7 @@ fn without_leader(bytes: &[u8]) -> Answer {
     }
 }
 
-fn tell(answers: Vec<(Ticket, Answer)>, out: &mut Outbox) {
+fn tell(answers: Vec<(Ticket, Answer)>, out: &mut Dispatch) {
     if !answers.is_empty() {
         out.pass_on(Effect::Answers(answers));
     }
@@ -348,7 +348,7 @@ mod tests {
     }
 
     fn given_up_ms_among(open: usize, had_leader: bool, answer: Answer) -> u64 {
-        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Outbox::default());
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
         calls.send(had_leader.then_some(Route::Mate { link: 1, term: 1 }), out);
         calls.submit((0..open as u64).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
         let has_ended = |&now_ms: &u64| {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use headwater_head::Ticket;
 
-use crate::outbox::Outbox;
+use crate::dispatch::Dispatch;
 
 /// All calls get the same time, so the oldest is due first.
 #[derive(Default)]
@@ -20,7 +20,7 @@ impl Deadlines {
     pub fn pop(
         &mut self,
         held_until_us: impl Fn(Ticket) -> Option<u64>,
-        out: &mut Outbox,
+        out: &mut Dispatch,
     ) -> Option<Ticket> {
         while self.0.pop_front_if(|(_, ticket)| held_until_us(*ticket).is_none()).is_some() {}
         let is_overdue = |&mut (due_us, ticket): &mut _| {

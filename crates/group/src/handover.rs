@@ -4,8 +4,8 @@ use headwater_head::{NodeRole, NodeTrouble};
 use headwater_mutants::mutant;
 
 use crate::consensus::{Consensus, Seat};
+use crate::dispatch::Dispatch;
 use crate::mates::Mates;
-use crate::outbox::Outbox;
 use crate::timing::{
     LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_MEMORY_US, SLOW_DISK_US,
     SLOW_WRITE_US,
@@ -83,7 +83,7 @@ impl Handover {
     }
 
     /// A disk is slow only beside a follower's: when all are slow, no node can do better.
-    pub fn watch_disk(&mut self, consensus: &Consensus, out: &mut Outbox) {
+    pub fn watch_disk(&mut self, consensus: &Consensus, out: &mut Dispatch) {
         let (now_us, persisted) = (out.now_us(), consensus.persisted());
         let acknowledged = Seat::BOTH.into_iter().filter_map(|it| consensus.acknowledged(it)).max();
         self.pace.watch(consensus.position().index, acknowledged, now_us);
@@ -109,7 +109,7 @@ impl Handover {
         trouble: Option<NodeTrouble>,
         consensus: &Consensus,
         mates: &Mates,
-        out: &mut Outbox,
+        out: &mut Dispatch,
     ) -> Option<(Seat, String)> {
         if mutant("never-hand-over") {
             return None;

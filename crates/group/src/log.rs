@@ -9,7 +9,7 @@ use headwater_store::Record;
 
 use crate::consensus::Consensus;
 use crate::content::{Admitted, Batch, Content};
-use crate::outbox::Outbox;
+use crate::dispatch::Dispatch;
 use crate::pair::Pair;
 use crate::roster::Roster;
 use crate::start::Standing;
@@ -76,7 +76,7 @@ impl Log {
         self.trailer.proposes_close
     }
 
-    pub fn add(&mut self, mut record: Record, out: &mut Outbox) -> Admitted {
+    pub fn add(&mut self, mut record: Record, out: &mut Dispatch) -> Admitted {
         let admitted = self.content.admit(&mut record);
         match admitted {
             Admitted::Known | Admitted::Stray => return admitted,
@@ -93,7 +93,7 @@ impl Log {
     }
 
     /// Logs it, and has the followers log it.
-    pub fn share(&mut self, record: Record, out: &mut Outbox) -> Admitted {
+    pub fn share(&mut self, record: Record, out: &mut Dispatch) -> Admitted {
         let admitted = self.add(record.clone(), out);
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {
             self.unproposed.get_or_insert_default().records.push(record);
@@ -135,7 +135,7 @@ impl Log {
         self.writes.clear();
     }
 
-    pub fn propose(&mut self, consensus: &mut Consensus, out: &mut Outbox) {
+    pub fn propose(&mut self, consensus: &mut Consensus, out: &mut Dispatch) {
         if self.close_at.take_if(|at| Some(*at) <= consensus.committed()).is_some() {
             self.share(Record::Closing, out);
         }
@@ -154,7 +154,7 @@ impl Log {
     }
 
     /// Ends the write with a trailer, if it has anything in it.
-    pub fn finish_write(&mut self, write: Option<(u64, Standing)>, out: &mut Outbox) {
+    pub fn finish_write(&mut self, write: Option<(u64, Standing)>, out: &mut Dispatch) {
         if let Some((_, standing)) = write {
             (self.trailer.standing, self.is_trailer_due) = (standing, true);
         }
@@ -171,14 +171,14 @@ impl Log {
     }
 
     /// The newest of the consensus's writes that is now durable.
-    pub fn take_written(&mut self, out: &Outbox) -> Option<u64> {
+    pub fn take_written(&mut self, out: &Dispatch) -> Option<u64> {
         std::iter::from_fn(|| self.writes.pop_front_if(|(records, _)| *records <= out.durable()))
             .last()
             .map(|(_, write)| write)
     }
 
     /// The member has appended a record. With `leader`, it is durable only on a majority.
-    pub fn back_member_record(&mut self, leader: Option<&Consensus>, out: &Outbox) {
+    pub fn back_member_record(&mut self, leader: Option<&Consensus>, out: &Dispatch) {
         self.member_records += 1;
         let next =
             |leader: &Consensus| leader.position().index + u64::from(self.unproposed.is_some());
@@ -194,7 +194,7 @@ impl Log {
     }
 
     /// How many of the member's records are durable, if more than before.
-    pub fn take_member_durable(&mut self, committed: Option<u64>, out: &Outbox) -> Option<u64> {
+    pub fn take_member_durable(&mut self, committed: Option<u64>, out: &Dispatch) -> Option<u64> {
         let is_backed =
             |it: &mut Backing| it.synced <= out.durable() && it.committed <= committed.unwrap_or(0);
         std::iter::from_fn(|| self.backings.pop_front_if(is_backed)).last().map(|it| it.records)

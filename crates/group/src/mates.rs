@@ -6,9 +6,9 @@ use headwater_head::{LinkId, NodeRole};
 use headwater_mutants::mutant;
 
 use crate::consensus::Seat;
+use crate::dispatch::Dispatch;
 use crate::health::Health;
 use crate::interface::Body;
-use crate::outbox::Outbox;
 use crate::pair::NodeId;
 use crate::roster::Roster;
 use crate::start::Standing;
@@ -59,7 +59,7 @@ pub(crate) struct Mates {
 }
 
 impl Mates {
-    pub fn new(config: Config, run: u64, stored: Roster, out: &mut Outbox) -> Self {
+    pub fn new(config: Config, run: u64, stored: Roster, out: &mut Dispatch) -> Self {
         let mut mates = Self {
             settled: stored.for_node(&config.name),
             my_id: NodeId::of(&config.name),
@@ -101,12 +101,12 @@ impl Mates {
         &self.settled
     }
 
-    pub fn set_listed(&mut self, listed: BTreeSet<String>, out: &mut Outbox) {
+    pub fn set_listed(&mut self, listed: BTreeSet<String>, out: &mut Dispatch) {
         self.listed = listed;
         self.seat_all(out);
     }
 
-    pub fn retire(&mut self, name: &str, out: &mut Outbox) {
+    pub fn retire(&mut self, name: &str, out: &mut Dispatch) {
         if !self.settled.retired().contains(name) {
             out.notify(Notice::Retired(name.to_owned()));
             self.settled.retire(name);
@@ -114,7 +114,7 @@ impl Mates {
         }
     }
 
-    fn seat_all(&mut self, out: &mut Outbox) {
+    fn seat_all(&mut self, out: &mut Dispatch) {
         let mut roster = self.settled.clone();
         roster.fill([&self.me].into_iter().chain(&self.listed));
         if let Some(name) = self.listed.difference(roster.seated()).find(|it| **it != self.me) {
@@ -148,7 +148,7 @@ impl Mates {
         self.links_mut().for_each(|link| link.is_greeted = false);
     }
 
-    pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Outbox) {
+    pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Dispatch) {
         let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
             out.send(id, Body::Hello { run: self.run, roster: self.roster.clone(), standing });
             let is_retired = self.roster.retired().contains(name);
@@ -182,7 +182,7 @@ impl Mates {
         self.seat_on(id)
     }
 
-    pub fn on_hello(&mut self, seat: Seat, roster: Roster, standing: Standing, out: &mut Outbox) {
+    pub fn on_hello(&mut self, seat: Seat, roster: Roster, standing: Standing, out: &mut Dispatch) {
         let retired = roster.retired().clone();
         if let Some(mate) = &mut self.seats[seat.index()] {
             mate.hello = Some((roster, standing));
@@ -190,7 +190,7 @@ impl Mates {
         retired.iter().for_each(|name| self.retire(name, out));
     }
 
-    pub fn on_run(&mut self, seat: Seat, run: u64, out: &mut Outbox) {
+    pub fn on_run(&mut self, seat: Seat, run: u64, out: &mut Dispatch) {
         let mate = self.seats[seat.index()].as_mut();
         let Some(mate) = mate.filter(|mate| mate.runs[0] != Some(run)) else { return };
         if mate.runs[1] == Some(run) {
@@ -209,7 +209,7 @@ impl Mates {
         twins.filter_map(place).fold(0, |all, place| all | 1 << place)
     }
 
-    pub fn on_visitor_hello(&mut self, id: LinkId, roster: &Roster, out: &mut Outbox) {
+    pub fn on_visitor_hello(&mut self, id: LinkId, roster: &Roster, out: &mut Dispatch) {
         if self.visitor.take_if(|visitor| *visitor == id).is_some() {
             roster.retired().iter().for_each(|name| self.retire(name, out));
             out.disconnect(id, NO_SEAT);
@@ -231,14 +231,20 @@ impl Mates {
     }
 
     /// Forgets all that the others have said, as a restart would.
-    pub fn start_again(&mut self, out: &mut Outbox) {
+    pub fn start_again(&mut self, out: &mut Dispatch) {
         Seat::BOTH.into_iter().for_each(|seat| self.disconnect(seat, "it starts again", out));
         self.seats.iter_mut().flatten().for_each(|mate| mate.hello = None);
     }
 
     /// Call it after the roster was handed to the log: a node that has said `Hello` with one must
     /// never come back with an earlier one.
-    pub fn report(&mut self, standing: Standing, health: Health, can_sync: bool, out: &mut Outbox) {
+    pub fn report(
+        &mut self,
+        standing: Standing,
+        health: Health,
+        can_sync: bool,
+        out: &mut Dispatch,
+    ) {
         let is_due = out.is_due(self.report_at_us);
         if is_due {
             self.report_at_us = (out.now_us() + 1).next_multiple_of(HEALTH_US);
@@ -268,7 +274,7 @@ impl Mates {
         }
     }
 
-    fn drop_silent_visitor(&mut self, out: &mut Outbox) {
+    fn drop_silent_visitor(&mut self, out: &mut Dispatch) {
         self.visitor_reports += u32::from(self.visitor.is_some());
         if let Some(id) = self.visitor.take_if(|_| self.visitor_reports > UNANSWERED_REPORTS) {
             out.disconnect(id, "it has gone silent");
@@ -306,7 +312,7 @@ impl Mates {
         Seat::BOTH.into_iter().filter_map(|seat| Some((self.health(seat)?.leads()?, seat))).max()
     }
 
-    pub fn send(&self, seat: Seat, body: Body, out: &mut Outbox) {
+    pub fn send(&self, seat: Seat, body: Body, out: &mut Dispatch) {
         if let Some(link) = self.link(seat) {
             out.send(link, body);
         }
@@ -320,7 +326,7 @@ impl Mates {
         self.seats.iter_mut().flatten().filter_map(|mate| mate.link.as_mut())
     }
 
-    fn disconnect(&mut self, seat: Seat, why: &str, out: &mut Outbox) {
+    fn disconnect(&mut self, seat: Seat, why: &str, out: &mut Dispatch) {
         if let Some(link) = self.link(seat) {
             out.disconnect(link, why);
             self.forget_link(seat);
@@ -347,7 +353,7 @@ mod tests {
 
     /// Whether node d has all its answers, while b still names the node that d replaces.
     fn starts_too_early() -> bool {
-        let out = &mut Outbox::default();
+        let out = &mut Dispatch::default();
         let config = Config { name: "d".into(), nodes: roster(["a", "b", "d"]).seated().clone() };
         let (mut mates, [a, b]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
         mates.on_hello(a, roster(["a", "b", "d"]), Standing::default(), out);
@@ -357,7 +363,7 @@ mod tests {
 
     #[test]
     fn a_process_that_comes_back_after_another_is_a_twin_and_a_restart_is_not() {
-        let out = &mut Outbox::default();
+        let out = &mut Dispatch::default();
         let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
         let (mut mates, [_, c]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
         [1, 1, 2, 2, 3].into_iter().for_each(|run| mates.on_run(c, run, out));
@@ -369,7 +375,7 @@ mod tests {
 
     #[test]
     fn a_node_with_no_seat_that_never_speaks_loses_its_link() {
-        let out = &mut Outbox::default();
+        let out = &mut Dispatch::default();
         let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
         let mut mates = Mates::new(config, 0, Roster::default(), out);
         mates.on_link_up(7, "d", Standing::default(), out);

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use super::clock::Clock;
-use super::outbox::Outbox;
 use super::relay::Relay;
+use super::send_queue::SendQueue;
 use super::senders::Senders;
 use super::{Stage, network, setup};
 use crate::plan::Plan;
 
 pub struct Branch {
     senders: Senders,
-    outboxes: Vec<Outbox>,
+    send_queues: Vec<SendQueue>,
     home: Relay,
 }
 
@@ -24,13 +24,13 @@ impl Branch {
         let board = setup::sign(&stage, head, plan, keys, home.terms().await?).await?;
         home.send_ready(board.signed.fingerprint()).await?;
         let senders = Senders { head, board, entrances: network::entrances(&stage, head)? };
-        Ok(Self { outboxes: senders.schedule_traffic(&stage), senders, home })
+        Ok(Self { send_queues: senders.schedule_traffic(&stage), senders, home })
     }
 
     pub async fn run(self, stage: Arc<Stage>, clock: Clock) -> Result<()> {
-        let Self { senders, outboxes, mut home } = self;
+        let Self { senders, send_queues, mut home } = self;
         let heard = tokio::select! {
-            heard = senders.send_traffic(&stage, clock, outboxes) => heard?,
+            heard = senders.send_traffic(&stage, clock, send_queues) => heard?,
             ended = home.trade_news(&senders.board) => {
                 ended?;
                 bail!("host {} spoke out of turn", home.host);

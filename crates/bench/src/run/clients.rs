@@ -14,9 +14,9 @@ use super::board::Board;
 use super::clock::Clock;
 use super::ledger::patiently;
 use super::observer::Observer;
-use super::outbox::Outbox;
 use super::purse::{self, Grant, Purse};
 use super::relay::{Relay, Returns};
+use super::send_queue::SendQueue;
 use super::senders::{GRACE_US, Senders};
 use crate::history::{DepositRecord, Fate, HeadHistory, Heard, OnLedger, Trace};
 use crate::plan::Kind;
@@ -84,7 +84,7 @@ impl Clients {
         mut self,
         stage: Arc<Stage>,
         clock: Clock,
-        outboxes: Vec<Outbox>,
+        send_queues: Vec<SendQueue>,
     ) -> Result<HeadHistory> {
         let end_us = micros(stage.workload.duration_s);
         let branches = std::mem::take(&mut self.branches).into_iter().map(|branch| {
@@ -92,7 +92,7 @@ impl Clients {
             tokio::spawn(hear_out(branch, board, clock.instant(give_up_us)))
         });
         let branches = try_join_all(branches.collect::<Vec<_>>());
-        let lines = self.senders.send_traffic(&stage, clock, outboxes);
+        let lines = self.senders.send_traffic(&stage, clock, send_queues);
         let side_work = async {
             let closes = stage.workload.faults_of(self.head).filter(|f| f.kind.asks_to_close());
             let closes = join_all(closes.map(|fault| self.close(&stage, clock, fault)));

@@ -16,7 +16,7 @@ use super::branch::Branch;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::milestones::{Milestone, Milestones};
-use super::outbox::Outbox;
+use super::send_queue::SendQueue;
 use super::{Progress, Stage, ledger, members, setup, usage};
 use crate::history::HeadHistory;
 use crate::plan::Plan;
@@ -44,7 +44,7 @@ pub struct Host<'a> {
 
 #[derive(Default)]
 struct Ready {
-    homes: Vec<(Clients, Vec<Outbox>)>,
+    homes: Vec<(Clients, Vec<SendQueue>)>,
     branches: Vec<Branch>,
 }
 
@@ -135,8 +135,8 @@ impl Host<'_> {
                 setup::load(stage.clone(), head, branches, turns.clone())
             };
             let with_traffic = |clients: Clients| {
-                let outboxes = clients.senders.schedule_traffic(stage);
-                (clients, outboxes)
+                let send_queues = clients.senders.schedule_traffic(stage);
+                (clients, send_queues)
             };
             Ok(each(funded, load).await?.into_iter().map(with_traffic).collect())
         };
@@ -250,7 +250,7 @@ impl Host<'_> {
             clock.sleep_until(end_us).await;
             Ok(())
         };
-        let homes = each(homes, |(head, outboxes)| head.run(stage.clone(), clock, outboxes));
+        let homes = each(homes, |(head, send_queues)| head.run(stage.clone(), clock, send_queues));
         let branches = each(branches, |branch| branch.run(stage.clone(), clock));
         Ok(tokio::try_join!(homes, branches, tell)?.0)
     }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::board::{Board, Inbox};
 use super::clock::{Clock, PreciseTimer};
-use super::outbox::Outbox;
+use super::send_queue::SendQueue;
 use crate::history::Heard;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
@@ -50,7 +50,7 @@ pub struct Line {
 
 /// The three loops of a line run in one task, so nobody ever waits for this lock.
 struct Desk {
-    outbox: Mutex<Outbox>,
+    send_queue: Mutex<SendQueue>,
     has_queued: Notify,
     /// Whether an answer has come since the last look.
     has_heard: AtomicBool,
@@ -65,15 +65,18 @@ pub fn gap_us(rate_per_s: f64) -> u64 {
 }
 
 impl Line {
-    pub async fn run(self, outbox: Outbox) -> Result<Vec<Heard>> {
-        let desk =
-            Desk { outbox: Mutex::new(outbox), has_queued: Notify::new(), has_heard: true.into() };
+    pub async fn run(self, send_queue: SendQueue) -> Result<Vec<Heard>> {
+        let desk = Desk {
+            send_queue: Mutex::new(send_queue),
+            has_queued: Notify::new(),
+            has_heard: true.into(),
+        };
         tokio::select! {
             biased;
             ended = self.keep_time(&desk) => ended?,
             Err(error) = self.stay_connected(&desk) => return Err(error.into()),
         }
-        Ok(desk.outbox.into_inner().heard)
+        Ok(desk.send_queue.into_inner().heard)
     }
 
     fn inbox(&self) -> &Inbox {
@@ -87,15 +90,15 @@ impl Line {
             let now_us = self.clock.now_us();
             let released = std::mem::take(&mut *self.inbox().released.lock());
             let next_us = {
-                let mut outbox = desk.outbox.lock();
+                let mut send_queue = desk.send_queue.lock();
                 if now_us >= self.wind_up_us {
-                    outbox.wind_up();
+                    send_queue.wind_up();
                 }
-                let next_us = outbox.advance(now_us, released);
-                if now_us >= self.give_up_us || outbox.is_finished() {
+                let next_us = send_queue.advance(now_us, released);
+                if now_us >= self.give_up_us || send_queue.is_finished() {
                     return Ok(());
                 }
-                if outbox.has_queued() {
+                if send_queue.has_queued() {
                     desk.has_queued.notify_one();
                 }
                 next_us.max(now_us + self.gap_us)
@@ -160,7 +163,7 @@ impl Line {
                 stream.insert(opened.map_err(|_| Error::StreamBroken("it did not open".into()))??)
             }
         };
-        desk.outbox.lock().reconnected();
+        desk.send_queue.lock().reconnected();
         // Answers first: a long queue to write would leave them unread.
         tokio::select! {
             biased;
@@ -189,7 +192,7 @@ impl Line {
             let (mut busy_looks, mut silent) = (0, Duration::ZERO);
             loop {
                 let (has_heard, is_owed) =
-                    (desk.has_heard.swap(false, Relaxed), desk.outbox.lock().has_open());
+                    (desk.has_heard.swap(false, Relaxed), desk.send_queue.lock().has_open());
                 if has_heard && busy_looks % LOOKS_BETWEEN_ASKING == 0 || !has_heard && is_owed {
                     is_due.notify_waiters();
                 }
@@ -210,7 +213,7 @@ impl Line {
 
     async fn write(&self, desk: &Desk, sender: &mut StreamSender) -> Result<Infallible, Error> {
         loop {
-            let steps = desk.outbox.lock().take_batch(self.clock.now_us());
+            let steps = desk.send_queue.lock().take_batch(self.clock.now_us());
             if steps.is_empty() {
                 desk.has_queued.notified().await;
                 continue;
@@ -232,12 +235,13 @@ impl Line {
             answers.retain(|(_, answer)| counts(answer));
             desk.has_heard.store(true, Relaxed);
             let advice_us = || receiver.retry_after().map(|wait| wait.as_micros() as u64);
-            let mut outbox = desk.outbox.lock();
-            if outbox.take_answers(answers, advice_us, self.clock.now_us()) || outbox.is_finished()
+            let mut send_queue = desk.send_queue.lock();
+            if send_queue.take_answers(answers, advice_us, self.clock.now_us())
+                || send_queue.is_finished()
             {
                 self.inbox().wake.notify_one();
             }
-            if outbox.has_queued() {
+            if send_queue.has_queued() {
                 desk.has_queued.notify_one();
             }
         }

@@ -18,19 +18,19 @@ use crate::callers::Callers;
 use crate::calls::Calls;
 use crate::consensus::{Consensus, Seat};
 use crate::content::{Admitted, Content};
+use crate::dispatch::Dispatch;
 use crate::handover::Handover;
 use crate::interface::{Body, Config, Effect, Event};
 use crate::log::Log;
 use crate::mates::Mates;
 use crate::notice::Notice;
-use crate::outbox::Outbox;
 use crate::start::Standing;
 use crate::trailer::Trailer;
 
 pub struct Replica {
     member: Member,
     now: Now,
-    out: Outbox,
+    out: Dispatch,
     log: Log,
     mates: Mates,
     /// None until both other nodes have been heard, and again once this one can take no part.
@@ -62,7 +62,7 @@ impl Replica {
         archive: &Archive,
         now: Now,
     ) -> Self {
-        let mut out = Outbox::default();
+        let mut out = Dispatch::default();
         out.set_time(now.mono_us);
         let (content, read) = Content::read(summary.clone(), archive);
         if let Err(error) = read {

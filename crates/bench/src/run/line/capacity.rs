@@ -49,11 +49,12 @@ async fn the_driver_alone() {
         println!("planned in {planned:.1?}, signed in {:.1?}", began.elapsed() - planned);
 
         board.signed.plan.steps_of(Kind::Load).for_each(|step| _ = board.mark_saved(step, 0, 1, 0));
-        let outboxes = Outbox::for_lines(&board, |_| true, Kind::is_offered, 1_000_000, usize::MAX);
+        let send_queues =
+            SendQueue::for_lines(&board, |_| true, Kind::is_offered, 1_000_000, usize::MAX);
         let clock = Clock::starting_at(crate::run::clock::unix_ms() + 500);
         let cpu_us = || crate::run::usage::cpu_us(std::process::id()).unwrap() as f64;
         let cpu_before_us = cpu_us();
-        let lines = outboxes.into_iter().enumerate().map(|(index, outbox)| {
+        let lines = send_queues.into_iter().enumerate().map(|(index, send_queue)| {
             let (board, nodes) = (board.clone(), vec![client.clone()]);
             let line = Line {
                 board,
@@ -64,7 +65,7 @@ async fn the_driver_alone() {
                 wind_up_us: 60_000_000,
                 give_up_us: 60_000_000,
             };
-            tokio::spawn(line.run(outbox))
+            tokio::spawn(line.run(send_queue))
         });
         futures_util::future::try_join_all(lines).await.unwrap();
         let cores = (cpu_us() - cpu_before_us) / 1e6 / SECONDS;

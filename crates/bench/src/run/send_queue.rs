@@ -18,7 +18,7 @@ const MAX_RETRY_US: u64 = 5_000_000;
 const DUPLICATE_DELAY_US: u64 = 500_000;
 const MAX_BATCH: usize = 512;
 
-pub struct Outbox {
+pub struct SendQueue {
     board: Arc<Board>,
     pub line: usize,
     pub member: u8,
@@ -52,7 +52,7 @@ enum Stage {
     Refused,
 }
 
-impl Outbox {
+impl SendQueue {
     /// One for each line to a member that `is_served`, with the `wanted` steps of that line.
     pub fn for_lines(
         board: &Arc<Board>,
@@ -69,7 +69,7 @@ impl Outbox {
                 schedule.push((step.due_us, index));
             }
         }
-        let outbox = |(line, steps): (usize, Option<Vec<(u64, u32)>>)| {
+        let send_queue = |(line, steps): (usize, Option<Vec<(u64, u32)>>)| {
             let mut steps = steps?;
             steps.sort();
             Some(Self {
@@ -88,7 +88,7 @@ impl Outbox {
                 heard: Vec::new(),
             })
         };
-        schedules.into_par_iter().enumerate().filter_map(outbox).collect()
+        schedules.into_par_iter().enumerate().filter_map(send_queue).collect()
     }
 
     pub fn schedule_duplicates(&mut self) {

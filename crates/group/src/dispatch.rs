@@ -9,7 +9,7 @@ use crate::interface::Body;
 use crate::{Effect, Message, Notice};
 
 #[derive(Default)]
-pub(crate) struct Outbox {
+pub(crate) struct Dispatch {
     effects: Vec<Effect>,
     now_us: u64,
     wake_at_us: u64,
@@ -20,7 +20,7 @@ pub(crate) struct Outbox {
     held: VecDeque<(u64, LinkId, Body)>,
 }
 
-impl Outbox {
+impl Dispatch {
     pub fn set_time(&mut self, now_us: u64) {
         self.now_us = now_us;
     }
