@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 
     let (disk, head) = (FakeDisk::new(0), HEAD.manifest.head_id());
-    let (mut log, archive, _) = open(Arc::new(disk.clone()), head, CONFIG).unwrap();
+    let (mut log, db, _) = open(Arc::new(disk.clone()), head, CONFIG).unwrap();
     let (mut state, mut rounds) = (State::new(&HEAD.manifest, 0), Vec::new());
     let transfer = sample_transfer();
     let (chunks, checked) = (Chunk::pack([&transfer[..]]), check_transfers([&transfer[..]]));
@@ -37,8 +37,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         log.append(&[Record::Round(round.clone()), Record::Certified(certificate)]).unwrap();
         rounds.push(round);
     }
-    archive.upkeep(0).unwrap();
-    drop((log, archive));
+    db.upkeep(0).unwrap();
+    drop((log, db));
 
     let names = disk.list().unwrap();
     for edits in bytes.chunks(16) {
@@ -49,9 +49,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             file.write_at(0, &content).unwrap();
         }
     }
-    let Ok((_, archive, _)) = open(Arc::new(disk), head, CONFIG) else { return };
+    let Ok((_, db, _)) = open(Arc::new(disk), head, CONFIG) else { return };
     for written in rounds {
-        if let Ok(Some(read)) = archive.round(written.header.number) {
+        if let Ok(Some(read)) = db.round(written.header.number) {
             assert_eq!(read, written);
         }
     }

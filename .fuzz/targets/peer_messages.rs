@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (manifest, head) = (HEAD.manifest.clone(), HEAD.manifest.head_id());
     let first = Arc::new(HEAD.sign(Header::first(&manifest), Vec::new()));
     let store = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 14 };
-    let (mut log, archive, summary) =
+    let (mut log, db, summary) =
         headwater_store::open(Arc::new(FakeDisk::new(0)), head, store).unwrap();
     let incarnation = |member: usize| Incarnation::new(head, 1, 1, &HEAD.members[member].head);
     let config = Config {
@@ -58,7 +58,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             events.drain(..).for_each(|event| member.handle(now, event));
             for effect in member.poll(now) {
                 match effect {
-                    Effect::Run(job) => events.push(Event::Done(job.run(&archive))),
+                    Effect::Run(job) => events.push(Event::Done(job.run(&db))),
                     Effect::Append(record) => {
                         log.append(&[record]).unwrap();
                         records += 1;

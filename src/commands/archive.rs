@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use headwater_files::read_manifest;
-use headwater_reconcile::{ArchiveFolder, Archiver, Verified, verify};
+use headwater_reconcile::{Archive, Archiver, Verified, verify};
 
 use super::client::NodeArgs;
 use crate::output::Output;
@@ -38,7 +38,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     match args.action {
         Action::Save { folder, follow, node } => super::block_on(save(folder, follow, node, out)),
         Action::Verify { folder, manifest } => {
-            let verified = verify(&ArchiveFolder::open(&folder)?, &read_manifest(&manifest)?)?;
+            let verified = verify(&Archive::open(&folder)?, &read_manifest(&manifest)?)?;
             let Verified { first, last, transfers, replayed, .. } = verified;
             let depth = match replayed {
                 true => "every round gives the same results when run again",

@@ -5,7 +5,7 @@ use headwater_claim::{Pages, pay_all, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
 use headwater_format::{Address, Manifest, Page, PublicKey, SecretKey};
 use headwater_ledger_net::Views;
-use headwater_reconcile::ArchiveFolder;
+use headwater_reconcile::Archive;
 use headwater_tower::describe;
 use serde_json::json;
 
@@ -53,7 +53,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn claim(args: Args, out: Output) -> Result<()> {
     let (payer, ledger) = (read_key(&args.key)?, args.ledger.client()?);
-    let archive = args.archive.as_deref().map(ArchiveFolder::open).transpose()?;
+    let archive = args.archive.as_deref().map(Archive::open).transpose()?;
     let manifest = match (&args.manifest, &archive, &args.data) {
         (Some(path), ..) => read_manifest(path)?,
         (_, Some(archive), _) => archive.manifest().clone(),

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_files::read_manifest;
 use headwater_format::{HeadAddress, PublicKey};
 use headwater_reconcile::{
-    ArchiveFolder, Bound, Format, Party, Sheet, Signed, Source, Statement, Totals, Written,
+    Archive, Bound, Format, Party, Sheet, Signed, Source, Statement, Totals, Written,
 };
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
@@ -99,7 +99,7 @@ async fn write(
     out: Output,
 ) -> Result<Vec<Totals>> {
     let source = match &args.archive {
-        Some(folder) => Source::Archive(ArchiveFolder::open(folder)?),
+        Some(folder) => Source::Archive(Archive::open(folder)?),
         None => Source::Member(args.node.client()?),
     };
     let statement = Statement::new(source, args.from, args.to).await?;

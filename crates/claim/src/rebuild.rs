@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use headwater_format::{AppliedRound, Header, Manifest};
 use headwater_head::load_state;
-use headwater_reconcile::ArchiveFolder;
+use headwater_reconcile::Archive;
 use headwater_state::{Pages, State};
 use headwater_store::{ReadOnlyDisk, StoreConfig};
 
@@ -15,7 +15,7 @@ pub fn rebuild(
     manifest: &Manifest,
     last: &Header,
     data: Option<&Path>,
-    archive: Option<&ArchiveFolder>,
+    archive: Option<&Archive>,
 ) -> Result<Pages> {
     let mut pages = match data {
         Some(folder) => from_data(manifest, last, folder)
@@ -56,7 +56,7 @@ fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages>
     Ok(pages)
 }
 
-fn run_archive(pages: &mut Pages, last: &Header, archive: &ArchiveFolder) -> Result<()> {
+fn run_archive(pages: &mut Pages, last: &Header, archive: &Archive) -> Result<()> {
     while pages.header().number < last.number {
         let after = pages.header().number;
         let rounds = archive.rounds_after(after)?;

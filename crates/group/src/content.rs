@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, CheckpointRef, Hash, Round, encoded_len};
 use headwater_head::{GroupLog, Logged, Target};
 use headwater_mutants::mutant;
-use headwater_store::{Archive, Record, Summary};
+use headwater_store::{Database, Record, Summary};
 
 use crate::pair::Pair;
 
@@ -62,14 +62,14 @@ pub(crate) struct Content {
 
 impl Content {
     /// Fails if a round that has no certificate cannot be read, and then holds those before it.
-    pub fn read(facts: Summary, archive: &Archive) -> (Self, io::Result<()>) {
-        let logged = archive.rounds();
-        let certified = archive.certified().unwrap_or(0).max(logged.start - 1);
+    pub fn read(facts: Summary, db: &Database) -> (Self, io::Result<()>) {
+        let logged = db.rounds();
+        let certified = db.certified().unwrap_or(0).max(logged.start - 1);
         let mut content = Self::new(facts, certified);
         content.starts_after = logged.start - 1;
-        content.newest_certificate = archive.certificate(certified).ok().flatten();
+        content.newest_certificate = db.certificate(certified).ok().flatten();
         let read = (certified + 1..logged.end).try_for_each(|number| {
-            let round = archive.round(number)?.ok_or(io::ErrorKind::NotFound)?;
+            let round = db.round(number)?.ok_or(io::ErrorKind::NotFound)?;
             content.push(round);
             Ok(())
         });

@@ -12,7 +12,7 @@ use headwater_format::{Transfer, ViewQuery};
 use headwater_group::{self as group, Core};
 use headwater_head::{Contact, Effect, Event, Job, JobKind, LinkId, Message};
 use headwater_server::Call;
-use headwater_store::{Archive, Record};
+use headwater_store::{Database, Record};
 use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 use tracing::{debug, info, warn};
 
@@ -49,7 +49,7 @@ pub struct Outlets {
     pub inputs: Inputs,
     pub peers: Peers,
     pub log: LogWriter,
-    pub archive: Archive,
+    pub db: Database,
     pub pools: Pools,
     pub saved: watch::Sender<u64>,
     pub queries: watch::Sender<Option<ViewQuery>>,
@@ -251,7 +251,7 @@ impl Driver {
 
     fn run_quick_jobs(&mut self) {
         for job in std::mem::take(&mut self.quick_jobs) {
-            self.handle(Event::Done(job.run(&self.outlets.archive)));
+            self.handle(Event::Done(job.run(&self.outlets.db)));
         }
     }
 
@@ -315,10 +315,8 @@ fn failures(
 
 impl Outlets {
     fn run_on(&self, pool: &tokio::runtime::Handle, job: Job) {
-        let (archive, inputs) = (self.archive.clone(), self.inputs.clone());
-        pool.spawn_blocking(move || {
-            _ = inputs.blocking_send(Event::Done(job.run(&archive)).into())
-        });
+        let (db, inputs) = (self.db.clone(), self.inputs.clone());
+        pool.spawn_blocking(move || _ = inputs.blocking_send(Event::Done(job.run(&db)).into()));
     }
 }
 

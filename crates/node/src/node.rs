@@ -99,7 +99,7 @@ async fn start(
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
-    bucket.map(|bucket| use_bucket(&stored.archive, bucket, manifest.clone())).transpose()?;
+    bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
@@ -133,7 +133,7 @@ async fn start(
             let links = link_to_mates(identity, listener, beats, nodes, inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
-            let replica = Replica::new(group, core_config, stored.summary, &stored.archive, now);
+            let replica = Replica::new(group, core_config, stored.summary, &stored.db, now);
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
@@ -146,7 +146,7 @@ async fn start(
         inputs: inputs.clone(),
         peers,
         log: stored.log,
-        archive: stored.archive.clone(),
+        db: stored.db.clone(),
         pools,
         saved: watch::Sender::new(0),
         queries: watch::Sender::new(None),
@@ -164,13 +164,13 @@ async fn start(
     }
     let (stop_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
-    let (saved, archive) = (outlets.saved.subscribe(), stored.archive);
+    let (saved, db) = (outlets.saved.subscribe(), stored.db);
     let backend = Backend {
         calls,
         names,
         saved,
         tuning: Tuning::default(),
-        archive,
+        db,
         manifest,
         ledger,
         plain_cursors_until,

@@ -10,7 +10,7 @@ use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
 use headwater_store::{
-    Archive, Disk, FakeDisk, Log, RealDisk, Record, SlowDisk, StoreConfig, Summary,
+    Database, Disk, FakeDisk, Log, RealDisk, Record, SlowDisk, StoreConfig, Summary,
 };
 use tokio::sync::oneshot;
 
@@ -24,7 +24,7 @@ const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
 pub struct Stored {
     pub log: LogWriter,
-    pub archive: Archive,
+    pub db: Database,
     pub summary: Summary,
     /// Why the store is an empty stand-in.
     pub failure: Option<String>,
@@ -50,14 +50,14 @@ pub fn open(
         }
         other => other,
     };
-    let (log, archive, mut summary) = opened.context("`data`")?;
+    let (log, db, mut summary) = opened.context("`data`")?;
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
     Ok(Stored {
-        log: LogWriter::spawn(log, history::spawn(&archive, &config.history)?, inputs)?,
-        archive,
+        log: LogWriter::spawn(log, history::spawn(&db, &config.history)?, inputs)?,
+        db,
         summary,
         failure,
     })
@@ -67,7 +67,7 @@ pub fn open(
 pub fn first_round_since_upgrade(data: &Path, stored: &Stored) -> u64 {
     let path = data.join(UPGRADE_FILE);
     read_json(&path).unwrap_or_else(|_| {
-        let first = stored.archive.rounds().end;
+        let first = stored.db.rounds().end;
         if stored.failure.is_none() {
             // If this fails, the next start tries again.
             let _ = replace(&path, format!("{first}\n"), Readers::OwnerOnly);

@@ -14,7 +14,7 @@ const OLD_SUFFIX: &str = ".rounds";
 /// Then come the BLAKE3 hash of the rest, and the rounds.
 const OLD_MAGIC: &[u8] = b"headwater-rounds-1\n";
 
-pub struct ArchiveFolder {
+pub struct Archive {
     folder: PathBuf,
     manifest: Manifest,
     /// Each one's rounds and name. They rise with no gaps, and may overlap.
@@ -23,7 +23,7 @@ pub struct ArchiveFolder {
     last: Option<u64>,
 }
 
-impl ArchiveFolder {
+impl Archive {
     pub fn open(folder: &Path) -> Result<Self> {
         let name = folder.display();
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));

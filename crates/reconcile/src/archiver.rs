@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use crate::archive::{ArchiveFolder, MANIFEST_FILE};
+use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
 use crate::source::{fetch, newest_saved};
 
@@ -26,7 +26,7 @@ const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Archiver {
     client: Client,
-    archive: ArchiveFolder,
+    archive: Archive,
     chain: Chain,
     unwritten: Vec<AppliedRound>,
     unwritten_bytes: usize,
@@ -56,7 +56,7 @@ impl Archiver {
         if !folder.join(MANIFEST_FILE).exists() {
             write_manifest(&folder.join(MANIFEST_FILE), &manifest)?;
         }
-        let archive = ArchiveFolder::open(folder)?;
+        let archive = Archive::open(folder)?;
         ensure!(*archive.manifest() == manifest, "{name} is another head's: give each its own");
         let last =
             archive.snapshots().map(|all| archive.rounds_after(all.end() - 1)).transpose()?;

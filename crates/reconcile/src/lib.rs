@@ -13,7 +13,7 @@ mod statement;
 mod table;
 mod verify;
 
-pub use archive::ArchiveFolder;
+pub use archive::Archive;
 pub use archiver::{Archiver, Saved};
 pub use edge::{Signed, Written};
 pub use headwater_store::Party;

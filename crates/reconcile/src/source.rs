@@ -10,7 +10,7 @@ use headwater_format::{AppliedRound, Certificate, Header, Manifest};
 use headwater_store::{Cursor, Party};
 use tokio::time::{Instant, sleep};
 
-use crate::{ArchiveFolder, chain::Chain};
+use crate::{Archive, chain::Chain};
 
 /// For a round that is saved, and whose certificate the member is about to have.
 const GAP_WAIT_MS: u64 = 5000;
@@ -25,7 +25,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 pub enum Source {
     Member(Client),
-    Archive(ArchiveFolder),
+    Archive(Archive),
 }
 
 /// The proof that every member signed a header.

@@ -10,7 +10,7 @@ use headwater_format::{
 use headwater_store::{MovementKind, Party, movements};
 use serde::Serialize;
 
-use crate::{ArchiveFolder, chain::Chain};
+use crate::{Archive, chain::Chain};
 
 #[derive(Serialize)]
 pub struct Verified {
@@ -22,7 +22,7 @@ pub struct Verified {
     pub replayed: bool,
 }
 
-pub fn verify(archive: &ArchiveFolder, manifest: &Manifest) -> Result<Verified> {
+pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
     ensure!(archive.manifest() == manifest, "the archive is of another head than that manifest");
     let (first, last) = archive.snapshots().context("the archive has no snapshots")?.into_inner();
     let (mut chain, mut transfers) = (Chain::new(manifest, first - 1), 0);

@@ -7,7 +7,7 @@ use headwater_api::{ApiError, ErrorCode, Status, name_of};
 use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
-use headwater_store::{Archive, old_reads_of_this_thread};
+use headwater_store::{Database, old_reads_of_this_thread};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -108,10 +108,10 @@ impl App {
             let turn = self.budgets.of_caller().question(&request).await;
             self.backend.calls.send(Call::Request { request, reply }).await.ok()?;
             // The member does the work also if the caller leaves, so the turn lasts until then.
-            let (pace, archive) = (self.pace.clone(), self.backend.archive.clone());
+            let (pace, db) = (self.pace.clone(), self.backend.db.clone());
             let waiting = async move {
                 let (reply, _turn) = (replied.await.ok()?, turn);
-                pace.pay(pace::cost_of(&reply, &archive), &archive).await;
+                pace.pay(pace::cost_of(&reply, &db), &db).await;
                 Some(reply)
             };
             tokio::spawn(waiting).await.ok()?
@@ -169,12 +169,12 @@ impl App {
         .await
     }
 
-    pub async fn with_archive<T: Send + 'static>(
+    pub async fn with_db<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&Archive) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&Database) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let archive = self.backend.archive.clone();
-        self.off_thread(move || read(&archive)).await
+        let db = self.backend.db.clone();
+        self.off_thread(move || read(&db)).await
     }
 
     /// Runs a reader's blocking or heavy work where it holds up no answer, in turn with others'.
@@ -183,7 +183,7 @@ impl App {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (own_turn, common_turn) = self.budgets.of_caller().thread().await;
-        let (pace, archive) = (self.pace.clone(), self.backend.archive.clone());
+        let (pace, db) = (self.pace.clone(), self.backend.db.clone());
         let working = tokio::task::spawn_blocking(move || {
             let (_turn, began, before) = (common_turn, Instant::now(), old_reads_of_this_thread());
             let done = work();
@@ -192,7 +192,7 @@ impl App {
         // A task of its own, so that the token rests also if its client leaves.
         let resting = tokio::spawn(async move {
             let ((done, cost), _turn) = (working.await.map_err(|_| Problem::stopping())?, own_turn);
-            pace.pay(cost.unwrap_or_default(), &archive).await;
+            pace.pay(cost.unwrap_or_default(), &db).await;
             done
         });
         resting.await.map_err(|_| Problem::stopping())?

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use headwater_format::{Answer, Manifest};
 use headwater_head::{Reply, Request, Tuning};
 use headwater_ledger_net::LedgerClient;
-use headwater_store::Archive;
+use headwater_store::Database;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::Seats;
@@ -36,7 +36,7 @@ pub struct Backend {
     /// The newest saved snapshot's number.
     pub saved: watch::Receiver<u64>,
     pub tuning: Tuning,
-    pub archive: Archive,
+    pub db: Database,
     pub manifest: Arc<Manifest>,
     /// By member.
     pub names: Vec<Option<String>>,

@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use headwater_api::{ApiError, ErrorCode, History, SavedRound, Snapshots};
 use headwater_format::Certificate;
-use headwater_store::{Archive, HistoryError};
+use headwater_store::{Database, HistoryError};
 use tokio::time::{Instant, sleep};
 
 use crate::app::App;
@@ -41,7 +41,7 @@ impl App {
 
     /// A member may have only a later certificate.
     pub async fn find_certificate(&self, number: u64) -> Result<Option<Certificate>> {
-        let kept = self.read_history(move |archive| archive.saved_certificate(number)).await;
+        let kept = self.read_history(move |db| db.saved_certificate(number)).await;
         if let Ok(Some(_)) = kept {
             return kept;
         }
@@ -51,10 +51,10 @@ impl App {
     }
 
     pub async fn certificates(&self, after: u64, saved: u64, limit: usize) -> Result<Snapshots> {
-        self.read_history(move |archive| {
+        self.read_history(move |db| {
             let (mut certificates, mut next) = (Vec::new(), after);
             let wanted = numbers(after, saved).take(limit);
-            for read in until_hole(wanted, |number| archive.saved_certificate(number)) {
+            for read in until_hole(wanted, |number| db.saved_certificate(number)) {
                 certificates.extend(read?);
                 next += 1;
             }
@@ -64,12 +64,11 @@ impl App {
     }
 
     pub async fn history(&self, after: u64, saved: u64, limit: usize) -> Result<History> {
-        self.read_history(move |archive| {
+        self.read_history(move |db| {
             let (mut rounds, mut ids) = (Vec::new(), 0);
             let read = |number| {
-                let certificate = archive.saved_certificate(number)?;
-                let (header, transfers) =
-                    (archive.saved_header(number)?, archive.applied_ids(number)?);
+                let certificate = db.saved_certificate(number)?;
+                let (header, transfers) = (db.saved_header(number)?, db.applied_ids(number)?);
                 Ok(SavedRound { header, certificate, transfers })
             };
             for round in until_hole(numbers(after, saved).take(limit), read) {
@@ -87,11 +86,11 @@ impl App {
 
     pub async fn read_history<T: Send + 'static>(
         &self,
-        read: impl Fn(&Archive) -> std::result::Result<T, HistoryError> + Send + Sync + Clone + 'static,
+        read: impl Fn(&Database) -> std::result::Result<T, HistoryError> + Send + Sync + Clone + 'static,
     ) -> Result<T> {
         let read = || {
             let read = read.clone();
-            self.with_archive(move |archive| Ok(read(archive)))
+            self.with_db(move |db| Ok(read(db)))
         };
         let is_lacking = |read: &_| matches!(read, Err(HistoryError::NotHereYet));
         self.patiently(read, is_lacking).await?.map_err(lack)
@@ -103,10 +102,10 @@ impl App {
         mut ask: impl FnMut() -> F,
         is_lacking: fn(&T) -> bool,
     ) -> Result<T> {
-        let (archive, deadline) = (&self.backend.archive, Instant::now() + DOWNLOAD_WAIT);
+        let (db, deadline) = (&self.backend.db, Instant::now() + DOWNLOAD_WAIT);
         loop {
-            let (before, answer) = (archive.downloads_ended(), ask().await?);
-            let may_come = archive.is_downloading() || archive.downloads_ended() != before;
+            let (before, answer) = (db.downloads_ended(), ask().await?);
+            let may_come = db.is_downloading() || db.downloads_ended() != before;
             if !is_lacking(&answer) || !may_come || Instant::now() >= deadline {
                 return Ok(answer);
             }

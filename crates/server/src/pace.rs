@@ -8,7 +8,7 @@ use std::time::Duration;
 use headwater_format::Answer;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::Reply;
-use headwater_store::Archive;
+use headwater_store::Database;
 use tokio::time::Instant;
 
 /// Of the log: about 1,000 transfers a second.
@@ -39,10 +39,10 @@ impl Pace {
     }
 
     /// Returns once a read that took `cost` is paid for.
-    pub async fn pay(&self, cost: Duration, archive: &Archive) {
+    pub async fn pay(&self, cost: Duration, db: &Database) {
         if !cost.is_zero() {
             let now = Instant::now();
-            let until = self.charge(cost, archive.appended_bytes(), now);
+            let until = self.charge(cost, db.appended_bytes(), now);
             if until > now {
                 tokio::time::sleep_until(until).await;
             }
@@ -68,11 +68,9 @@ impl Pace {
 }
 
 /// About what the member spent on old history for this reply.
-pub fn cost_of(reply: &Reply, archive: &Archive) -> Duration {
+pub fn cost_of(reply: &Reply, db: &Database) -> Duration {
     match reply {
-        Reply::Lookup(Answer::Saved { snapshot }) if *snapshot < archive.rounds().start => {
-            OLD_LOOKUP
-        }
+        Reply::Lookup(Answer::Saved { snapshot }) if *snapshot < db.rounds().start => OLD_LOOKUP,
         Reply::Receipt(Ok(receipt)) if receipt.snapshot.links.len() as u64 >= MAX_OPEN_ROUNDS => {
             FAR_RECEIPT
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{CheckpointRef, HeadId, Phase};
 use headwater_head::{Condition, Request, Status};
-use headwater_store::{Archive, FakeDisk, StoreConfig};
+use headwater_store::{Database, FakeDisk, StoreConfig};
 
 use crate::world::World;
 use crate::{Fault, Verdict};
@@ -20,18 +20,18 @@ const RESCUE_BLOCKS: u64 = 8;
 /// Whether reading all that a restart or a peer would need meets damage that the member has not.
 fn has_hidden_damage(disk: &FakeDisk, head: HeadId, config: StoreConfig) -> bool {
     let read_all = || {
-        let (_, archive, _) = headwater_store::open(Arc::new(disk.copy()), head, config)?;
-        for number in archive.rounds() {
-            archive.round(number)?;
-            archive.certificate(number)?;
+        let (_, db, _) = headwater_store::open(Arc::new(disk.copy()), head, config)?;
+        for number in db.rounds() {
+            db.round(number)?;
+            db.certificate(number)?;
         }
-        while archive.scrub_history()? {}
-        if archive.newest_hole().is_some() {
+        while db.scrub_history()? {}
+        if db.newest_hole().is_some() {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        for CheckpointRef { number, .. } in archive.checkpoints() {
-            for piece in 0..archive.checkpoint_index(number)?.map_or(0, |index| index.len()) {
-                archive.piece(number, piece)?;
+        for CheckpointRef { number, .. } in db.checkpoints() {
+            for piece in 0..db.checkpoint_index(number)?.map_or(0, |index| index.len()) {
+                db.piece(number, piece)?;
             }
         }
         io::Result::Ok(())
@@ -40,15 +40,15 @@ fn has_hidden_damage(disk: &FakeDisk, head: HeadId, config: StoreConfig) -> bool
 }
 
 /// A member that replayed past a checkpoint without writing it cannot bring a peer back yet.
-fn has_certified_checkpoint(archive: &Archive) -> bool {
-    let newest = archive.certified().and_then(|number| archive.certificate(number).ok()?);
+fn has_certified_checkpoint(db: &Database) -> bool {
+    let newest = db.certified().and_then(|number| db.certificate(number).ok()?);
     let wanted = newest.map(|it| it.header.checkpoint).filter(|it| it.number > 0);
-    wanted.is_none_or(|wanted| archive.checkpoints().contains(&wanted))
+    wanted.is_none_or(|wanted| db.checkpoints().contains(&wanted))
 }
 
 /// A log that has just restarted from a checkpoint shows no hole until it has a certified round.
-fn has_whole_history(archive: &Archive) -> bool {
-    archive.certified().is_some() && archive.newest_hole().is_none()
+fn has_whole_history(db: &Database) -> bool {
+    db.certified().is_some() && db.newest_hole().is_none()
 }
 
 impl World {
@@ -90,8 +90,8 @@ impl World {
             && !this.has_rot
             && matches!(status.condition, Condition::Saving | Condition::Stalled)
             && this.durable_best >= head.model.saved.max(head.highest_signed[member])
-            && this.archive().is_some_and(has_certified_checkpoint)
-            && this.archive().is_some_and(has_whole_history)
+            && this.db().is_some_and(has_certified_checkpoint)
+            && this.db().is_some_and(has_whole_history)
             && !(this.had_rot && has_hidden_damage(&this.disk, head.id, self.setup.store))
         {
             this.has_lost_data = false;

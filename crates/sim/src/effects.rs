@@ -60,7 +60,7 @@ impl World {
                 return self.on_append(node, &record);
             }
             Effect::Run(job) if job.kind() == JobKind::Quick => {
-                let done = job.run(&process.archive);
+                let done = job.run(&process.db);
                 self.deliver(node, Event::Done(done));
             }
             Effect::Run(job) => {

@@ -71,9 +71,8 @@ impl World {
         self.ledger.set_flood(Flood::default());
         self.let_bidder_in(0);
         self.run_blocks(1)?;
-        let is_pruned = |node: &Node| {
-            node.is_intact() && node.archive().is_some_and(|it| it.rounds().start > 1)
-        };
+        let is_pruned =
+            |node: &Node| node.is_intact() && node.db().is_some_and(|it| it.rounds().start > 1);
         self.paths.reach_if(self.nodes.iter().any(is_pruned), "log cut short");
         // Each member is asked once more, as outcomes and reads now need no peer.
         let mut has_pages = true;

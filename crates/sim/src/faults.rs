@@ -180,7 +180,7 @@ impl World {
             Fault::SilentRot { node } => {
                 // What it found on its disk at its start may not be readable there afterwards.
                 let this = &mut self.nodes[node];
-                for (number, hash) in this.archive().map(uncertified_headers).unwrap_or_default() {
+                for (number, hash) in this.db().map(uncertified_headers).unwrap_or_default() {
                     this.logged.entry(number).or_insert(hash);
                 }
                 self.rot(node);

@@ -2,7 +2,7 @@
 
 use headwater_format::Answer;
 use headwater_store::{
-    Archive, Backlog, Cursor, Disk, Horizon, Movement, Offer, Party, decode_part, encode_part,
+    Backlog, Cursor, Database, Disk, Horizon, Movement, Offer, Party, decode_part, encode_part,
 };
 
 use crate::Verdict;
@@ -28,11 +28,11 @@ impl World {
     pub(crate) fn keep_history(&mut self, node: usize) {
         let Some(process) = &mut self.nodes[node].process else { return };
         process.will_keep_history = false;
-        let share = process.archive.take_share();
+        let share = process.db.take_share();
         let steps = [
-            process.archive.write_history(),
+            process.db.write_history(),
             share.map_or(Ok(Backlog::None), |share| share.write().map(|()| Backlog::Some)),
-            process.archive.tidy_history(),
+            process.db.tidy_history(),
         ];
         let backlog = steps.into_iter().flatten().max().unwrap_or(Backlog::None);
         match backlog {
@@ -44,8 +44,8 @@ impl World {
     }
 
     pub(crate) fn scrub_history(&mut self, node: usize) {
-        if let Some(archive) = self.nodes[node].archive().filter(|_| self.nodes[node].had_rot) {
-            while archive.scrub_history().unwrap_or(false) {}
+        if let Some(db) = self.nodes[node].db().filter(|_| self.nodes[node].had_rot) {
+            while db.scrub_history().unwrap_or(false) {}
         }
         self.plan_history(node);
     }
@@ -53,14 +53,14 @@ impl World {
     /// Where history starts for the node's clients. In a group, they hear the leader, which may call
     /// gone only what every node lacks. Once the head has settled, each node speaks for itself.
     pub(crate) fn history_from(&self, node: usize) -> u64 {
-        let archive = |node: usize| self.nodes[node].archive();
+        let db = |node: usize| self.nodes[node].db();
         let is_settled = self.heads[self.nodes[node].head].books.settled.is_some();
         let is_lacked = |&first: &u64| {
             let asked = if is_settled { vec![node] } else { self.machines(node) };
-            asked.into_iter().filter_map(archive).all(|it| lacks_before(it, first))
+            asked.into_iter().filter_map(db).all(|it| lacks_before(it, first))
         };
-        let speakers = self.leader_of(node).into_iter().chain([node]).filter_map(archive);
-        speakers.map(Archive::history_from).filter(is_lacked).max().unwrap_or(1)
+        let speakers = self.leader_of(node).into_iter().chain([node]).filter_map(db);
+        speakers.map(Database::history_from).filter(is_lacked).max().unwrap_or(1)
     }
 
     /// Restarts the node without the files of its history.
@@ -108,13 +108,13 @@ impl World {
         let (limit_us, mut first) = (self.now_us() + FILLING_US, None);
         for node in honest {
             let feed = loop {
-                let archive = self.nodes[node].archive().expect("all is healed");
-                let feed = self.finds_transfers(head, archive, saved).then(|| all(archive, saved));
+                let db = self.nodes[node].db().expect("all is healed");
+                let feed = self.finds_transfers(head, db, saved).then(|| all(db, saved));
                 match feed.flatten() {
                     Some(feed) => break feed,
                     None if self.heads[head].may_close => return Ok(()),
                     None => {
-                        let hole = archive.newest_hole();
+                        let hole = db.newest_hole();
                         require!(P1, self.now_us() < limit_us, "node {node} lacks {hole:?}");
                     }
                 }
@@ -127,28 +127,28 @@ impl World {
         Ok(())
     }
 
-    fn finds_transfers(&self, head: usize, archive: &Archive, saved: u64) -> bool {
+    fn finds_transfers(&self, head: usize, db: &Database, saved: u64) -> bool {
         let (all, at) = (&self.heads[head].model.saved_in, Horizon { saved, settled: false });
         let sampled = all.iter().step_by(all.len() / SAMPLED_TRANSFERS + 1);
         sampled.filter(|(_, snapshot)| **snapshot <= saved).all(|(&id, &snapshot)| {
-            archive.verdict(id, None, None, at).is_ok_and(|it| it == Answer::Saved { snapshot })
+            db.verdict(id, None, None, at).is_ok_and(|it| it == Answer::Saved { snapshot })
         })
     }
 }
 
 /// Whether it lacks the round before `first`, or a later one that it would have to fetch first.
-fn lacks_before(archive: &Archive, first: u64) -> bool {
-    archive.history_from() >= first
-        || archive.certified().is_none_or(|last| last + 1 < first)
-        || archive.newest_hole().is_some_and(|hole| hole.end >= first)
+fn lacks_before(db: &Database, first: u64) -> bool {
+    db.history_from() >= first
+        || db.certified().is_none_or(|last| last + 1 < first)
+        || db.newest_hole().is_some_and(|hole| hole.end >= first)
 }
 
 /// None if history has a hole.
-fn all(archive: &Archive, saved: u64) -> Option<Vec<Movement>> {
+fn all(db: &Database, saved: u64) -> Option<Vec<Movement>> {
     let (mut found, mut next, at) =
         (Vec::new(), Cursor::default(), Horizon { saved, settled: false });
     while next.snapshot <= saved {
-        let page = archive.payments(Party::Everyone, next, usize::MAX, at).ok()?;
+        let page = db.payments(Party::Everyone, next, usize::MAX, at).ok()?;
         found.extend(page.movements);
         next = page.next;
     }

@@ -7,7 +7,7 @@ use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
 use headwater_marks::Contact;
-use headwater_store::{Archive, FakeDisk, Log, Record};
+use headwater_store::{Database, FakeDisk, Log, Record};
 
 use crate::Verdict;
 use crate::dice::Dice;
@@ -37,7 +37,7 @@ pub(crate) enum Task {
 pub(crate) struct Process {
     pub(crate) core: Core,
     log: Log,
-    pub archive: Archive,
+    pub db: Database,
     /// None while a group's node does not lead.
     pub incarnation: Option<Incarnation>,
     /// The member and the node at the far end of each.
@@ -148,8 +148,8 @@ impl Node {
         !self.lies && !self.has_lost_data
     }
 
-    pub fn archive(&self) -> Option<&Archive> {
-        self.process.as_ref().map(|process| &process.archive)
+    pub fn db(&self) -> Option<&Database> {
+        self.process.as_ref().map(|process| &process.db)
     }
 
     pub(crate) fn is_cut_from_ledger(&self) -> bool {
@@ -189,9 +189,9 @@ impl Node {
     }
 }
 
-pub(crate) fn uncertified_headers(archive: &Archive) -> Vec<(u64, Hash)> {
-    let rounds = archive.certified().map_or(0, |it| it + 1)..archive.rounds().end;
-    let headers = rounds.filter_map(|number| archive.header(number).ok()?);
+pub(crate) fn uncertified_headers(db: &Database) -> Vec<(u64, Hash)> {
+    let rounds = db.certified().map_or(0, |it| it + 1)..db.rounds().end;
+    let headers = rounds.filter_map(|number| db.header(number).ok()?);
     headers.map(|header| (header.number, header.hash())).collect()
 }
 
@@ -204,7 +204,7 @@ impl World {
         let this = &mut self.nodes[node];
         let head = &self.heads[this.head];
         let opened = headwater_store::open(Arc::new(this.disk.clone()), head.id, self.setup.store);
-        let (log, archive, summary) = match opened {
+        let (log, db, summary) = match opened {
             Ok(opened) => opened,
             Err(error) => {
                 broken!(P5, "node {node} cannot open its store, so has no guard: {error}")
@@ -242,16 +242,16 @@ impl World {
             None => Core::Lone(Box::new(Member::new(config, summary, now))),
             Some(listed) => {
                 // A write that was cut short may have kept more than it was known to.
-                this.logged.extend(uncertified_headers(&archive));
+                this.logged.extend(uncertified_headers(&db));
                 let group = crate::group::config_of(node, listed);
-                Core::Grouped(Box::new(Replica::new(group, config, summary, &archive, now)))
+                Core::Grouped(Box::new(Replica::new(group, config, summary, &db, now)))
             }
         };
         this.run += 1;
         this.process = Some(Process {
             core,
             log,
-            archive,
+            db,
             incarnation: this.listed.is_none().then_some(incarnation),
             links: BTreeMap::new(),
             will_dial: true,
@@ -338,7 +338,7 @@ impl World {
             Task::Sync => self.sync(node),
             Task::KeepHistory => self.keep_history(node),
             Task::Run(job) => {
-                let done = Event::Done(job.run(&process.archive));
+                let done = Event::Done(job.run(&process.db));
                 if !self.crash_if_disk_died(node) {
                     let delay_us = self.latency_us(JOB_US);
                     self.schedule(node, delay_us, Task::Event(done));

@@ -72,12 +72,12 @@ impl World {
         if earlier.is_some() || number == 0 {
             return Ok(());
         }
-        let archive = this.process.as_ref().map(|process| &process.archive);
+        let db = this.process.as_ref().map(|process| &process.db);
         let logged = this
             .logged
             .get(&number)
             .copied()
-            .or_else(|| Some(archive?.round(number).ok()??.header.hash()));
+            .or_else(|| Some(db?.round(number).ok()??.header.hash()));
         let Some(hash) = logged else {
             broken!(P1, "node {node} signed header {number} before the round was on its disk");
         };

@@ -15,7 +15,7 @@ use borsh::BorshDeserialize;
 use clap::Parser;
 use headwater_format::*;
 use headwater_store::{
-    Archive, Backlog, Cursor, Horizon, Log, Party, RealDisk, Record, StoreConfig, open,
+    Backlog, Cursor, Database, Horizon, Log, Party, RealDisk, Record, StoreConfig, open,
 };
 use measures::{percentiles, resources};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -58,11 +58,11 @@ struct Options {
     bench: bool,
 }
 
-fn start(options: &Options, path: &Path) -> (Log, Archive) {
+fn start(options: &Options, path: &Path) -> (Log, Database) {
     let disk = Arc::new(RealDisk::open(path).unwrap());
     let config = StoreConfig { history_bytes: options.history_mib << 20, ..Default::default() };
-    let (log, archive, _) = open(disk, HeadId::default(), config).unwrap();
-    (log, archive)
+    let (log, db, _) = open(disk, HeadId::default(), config).unwrap();
+    (log, db)
 }
 
 fn random(seed: u64) -> Xoshiro256PlusPlus {
@@ -146,28 +146,28 @@ fn repeat(done: &AtomicBool, mut step: impl FnMut() -> io::Result<Backlog>) -> f
 }
 
 /// Asks about recent transfers, as many as the main job's clients send twice.
-fn look_up_recent(archive: &Archive, count: u64, asked: &mut u64) {
-    let at = Horizon { saved: archive.certified().unwrap_or(0), settled: false };
+fn look_up_recent(db: &Database, count: u64, asked: &mut u64) {
+    let at = Horizon { saved: db.certified().unwrap_or(0), settled: false };
     while (*asked + 1) * TRANSFERS_PER_LOOK_UP < at.saved * count {
         *asked += 1;
         let mut sent = transfer(count + *asked * TRANSFERS_PER_LOOK_UP - 1).0;
         sent.body.outputs[0].amount += u64::from(asked.is_multiple_of(6));
-        let answer = archive.verdict(sent.id(), Some(&encode(&sent)), None, at).unwrap();
+        let answer = db.verdict(sent.id(), Some(&encode(&sent)), None, at).unwrap();
         assert!(answer.is_final(), "{answer:?}");
     }
 }
 
 fn write(options: &Options, path: &Path) {
-    let ((mut log, archive), count) = (start(options, path), options.round_transfers);
+    let ((mut log, db), count) = (start(options, path), options.round_transfers);
     let (rounds, batch) = (options.transfers / count, BATCH_TRANSFERS.div_ceil(count));
     let (logged, written, began) = (AtomicBool::new(false), AtomicBool::new(false), Instant::now());
     thread::scope(|scope| {
-        let (archive, logged, written) = (&archive, &logged, &written);
+        let (db, logged, written) = (&db, &logged, &written);
         let spawn = |name: &str, done, step: Box<dyn FnMut() -> io::Result<Backlog> + Send>| {
             let thread = thread::Builder::new().name(name.into());
             thread.spawn_scoped(scope, move || repeat(done, step)).unwrap()
         };
-        let ([a, b, c, d], mut asked) = ([(); 4].map(|()| archive.clone()), 0);
+        let ([a, b, c, d], mut asked) = ([(); 4].map(|()| db.clone()), 0);
         let writing = spawn("history", logged, Box::new(move || a.write_history_on_threads()));
         let tidying = spawn("tidy", written, Box::new(move || b.tidy_history()));
         let upkeep = move || c.upkeep(c.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
@@ -195,9 +195,9 @@ fn write(options: &Options, path: &Path) {
             let appending = Instant::now();
             log.append(&records).unwrap();
             appends.push(appending.elapsed());
-            let newest = archive.rounds().end - 1;
+            let newest = db.rounds().end - 1;
             if appends.len().is_multiple_of(16) {
-                let written_through = archive.history_status(0).unwrap().written_through;
+                let written_through = db.history_status(0).unwrap().written_through;
                 most_behind = most_behind.max(newest.saturating_sub(written_through));
             }
             let due = Duration::from_secs_f64((newest * count) as f64 / options.rate as f64);
@@ -223,7 +223,7 @@ fn write(options: &Options, path: &Path) {
     });
     // The log would answer for its own rounds, which are most of a short history.
     log.append(&[Record::Rebase(rounds)]).unwrap();
-    repeat(&written, || archive.upkeep(0).and_then(|_| archive.tidy_history()));
+    repeat(&written, || db.upkeep(0).and_then(|_| db.tidy_history()));
 }
 
 fn files(path: &Path, kind: &str) -> Vec<fs::File> {
@@ -235,7 +235,7 @@ fn files(path: &Path, kind: &str) -> Vec<fs::File> {
 
 fn read(options: &Options, path: &Path) {
     let began = Instant::now();
-    let ((_log, archive), count) = (start(options, path), options.round_transfers);
+    let ((_log, db), count) = (start(options, path), options.round_transfers);
     println!("opened in {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
     for kind in ["part", "index"] {
         let files = files(path, kind);
@@ -250,14 +250,13 @@ fn read(options: &Options, path: &Path) {
     let old = |rng: &mut Xoshiro256PlusPlus| {
         transfer(rng.random_range(count..options.transfers * 9 / 10)).0
     };
-    let verdict = |it: Transfer| archive.verdict(it.id(), Some(&encode(&it)), None, at).unwrap();
-    let feed =
-        |account| archive.payments(Party::Address(address(account)), Cursor::default(), 10, at);
+    let verdict = |it: Transfer| db.verdict(it.id(), Some(&encode(&it)), None, at).unwrap();
+    let feed = |account| db.payments(Party::Address(address(account)), Cursor::default(), 10, at);
     type Question<'a> = &'a dyn Fn(&mut Xoshiro256PlusPlus) -> bool;
     let questions: [(&str, Question); 4] = [
         ("hit", &|rng| matches!(verdict(old(rng)), Answer::Saved { .. })),
         ("miss", &|rng| matches!(verdict(transfer(rng.random()).0), Answer::Rejected(_))),
-        ("receipt", &|rng| archive.receipt(old(rng).id(), at, Vec::new()).unwrap().is_some()),
+        ("receipt", &|rng| db.receipt(old(rng).id(), at, Vec::new()).unwrap().is_some()),
         ("10 movements", &|rng| feed(rng.random_range(1000..5000)).is_ok()),
     ];
     println!("p50 / p99 / p99.9 / max in ms, from the page cache and then from the disk:");

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use headwater_format::*;
-use headwater_store::{Archive, Backlog, Horizon, Log, RealDisk, Record, StoreConfig, open};
+use headwater_store::{Backlog, Database, Horizon, Log, RealDisk, Record, StoreConfig, open};
 use measures::{percentiles, resources};
 
 const MEMBERS: usize = 16;
@@ -42,16 +42,16 @@ struct Options {
     bench: bool,
 }
 
-fn start(options: &Options, path: &Path) -> (Log, Archive) {
+fn start(options: &Options, path: &Path) -> (Log, Database) {
     let config = StoreConfig { history_bytes: options.history_mib << 20, ..Default::default() };
     let disk = Arc::new(RealDisk::open(path).unwrap());
-    let (log, archive, _) = open(disk, HeadId::default(), config).unwrap();
-    (log, archive)
+    let (log, db, _) = open(disk, HeadId::default(), config).unwrap();
+    (log, db)
 }
 
-fn is_saved(archive: &Archive, id: TransferId) -> bool {
-    let at = Horizon { saved: archive.certified().unwrap_or(0), settled: false };
-    archive.verdict(id, None, None, at).unwrap().is_final()
+fn is_saved(db: &Database, id: TransferId) -> bool {
+    let at = Horizon { saved: db.certified().unwrap_or(0), settled: false };
+    db.verdict(id, None, None, at).unwrap().is_final()
 }
 
 /// One input, a payment and change. Its bytes do not compress, like real keys and signatures.
@@ -100,18 +100,18 @@ fn records(number: u64, count: u64) -> [Record; 2] {
 }
 
 /// Returns, for each writer, how long each of its appends took.
-fn run(options: &Options, stores: &mut [(Log, Archive)]) -> Vec<Vec<Duration>> {
+fn run(options: &Options, stores: &mut [(Log, Database)]) -> Vec<Vec<Duration>> {
     let (newest, done) = (&AtomicU64::new(0), &AtomicBool::new(false));
     let length = Duration::from_secs(options.seconds);
     thread::scope(|scope| {
-        for archive in stores.iter().map(|(_, archive)| archive.clone()) {
-            let for_checkpoint = archive.clone();
+        for db in stores.iter().map(|(_, db)| db.clone()) {
+            let for_checkpoint = db.clone();
             scope.spawn(move || write_checkpoint(&for_checkpoint, options, length / 3));
             scope.spawn(move || {
                 while !done.load(Relaxed) {
-                    while archive.write_history().unwrap() == Backlog::Large {}
-                    if archive.needs_upkeep() {
-                        archive.upkeep(newest.load(Relaxed)).unwrap();
+                    while db.write_history().unwrap() == Backlog::Large {}
+                    if db.needs_upkeep() {
+                        db.upkeep(newest.load(Relaxed)).unwrap();
                     }
                     thread::sleep(Duration::from_millis(5));
                 }
@@ -147,14 +147,13 @@ fn run(options: &Options, stores: &mut [(Log, Archive)]) -> Vec<Vec<Duration>> {
     })
 }
 
-fn write_checkpoint(archive: &Archive, options: &Options, after: Duration) {
+fn write_checkpoint(db: &Database, options: &Options, after: Duration) {
     if options.checkpoint_mib > 0 {
         thread::sleep(after);
         let (number, piece) = (u64::MAX / 2, vec![1; 256 << 10]);
-        archive.begin_checkpoint(number, &[]).unwrap();
-        (0..4 * options.checkpoint_mib)
-            .for_each(|_| archive.put_pieces(number, &[&piece]).unwrap());
-        archive.finish_checkpoint(number).unwrap();
+        db.begin_checkpoint(number, &[]).unwrap();
+        (0..4 * options.checkpoint_mib).for_each(|_| db.put_pieces(number, &[&piece]).unwrap());
+        db.finish_checkpoint(number).unwrap();
     }
 }
 
@@ -177,13 +176,12 @@ fn main() {
 
     drop(stores);
     let began = Instant::now();
-    let (_, archive) = start(&options, &path(0));
+    let (_, db) = start(&options, &path(0));
     let opened = began.elapsed();
-    is_saved(&archive, TransferId([1; 32]));
+    is_saved(&db, TransferId([1; 32]));
     let look_ups = |nonce: &dyn Fn(u64) -> u64| {
         let began = Instant::now();
-        let found =
-            (0..LOOK_UPS).filter(|&at| is_saved(&archive, transfer(nonce(at)).id())).count();
+        let found = (0..LOOK_UPS).filter(|&at| is_saved(&db, transfer(nonce(at)).id())).count();
         format!("{:.0}/s ({found} found)", LOOK_UPS as f64 / began.elapsed().as_secs_f64())
     };
     let logged = look_ups(&|at| options.round_transfers + at * transfers / LOOK_UPS);

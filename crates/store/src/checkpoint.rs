@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::files::{self, STEP_BYTES};
 use crate::frame::checksum;
 use crate::index::LENGTH_BYTES;
-use crate::{Archive, Disk, DiskFile, damaged, is_damage, misuse};
+use crate::{Database, Disk, DiskFile, damaged, is_damage, misuse};
 
 const MAX_PIECE_BYTES: usize = 16 << 20;
 /// The list's offset and checksum, which end a complete file.
@@ -153,7 +153,7 @@ impl Checkpoints {
     }
 }
 
-impl Archive {
+impl Database {
     /// The complete ones, rising.
     pub fn checkpoints(&self) -> Vec<CheckpointRef> {
         self.shared.checkpoints.complete()

@@ -3,9 +3,9 @@
 //! The store has no threads, clocks or randomness of its own. All that comes through [`Disk`], so
 //! the simulator runs this very code. `docs/storage.md` describes the files.
 
-mod archive;
 mod cache;
 mod checkpoint;
+mod database;
 mod disk;
 mod files;
 mod frame;
@@ -25,9 +25,9 @@ mod spans;
 mod upkeep;
 mod verdict;
 
-pub use archive::Archive;
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
+pub use database::Database;
 pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Share, Thinning,

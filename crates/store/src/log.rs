@@ -10,7 +10,7 @@ use headwater_mutants::mutant;
 use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
 use crate::spans::Opening;
-use crate::{Archive, DiskFile, Record, Summary, misuse};
+use crate::{Database, DiskFile, Record, Summary, misuse};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -19,7 +19,7 @@ const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const SEGMENTS_IN_MEMORY: usize = 2;
 
 pub struct Log {
-    archive: Archive,
+    db: Database,
     head: HeadId,
     facts: Summary,
     next_round: u64,
@@ -46,21 +46,21 @@ struct Writer {
 
 impl Log {
     pub(crate) fn new(
-        archive: Archive,
+        db: Database,
         head: HeadId,
         facts: Summary,
         failure: Option<io::Error>,
     ) -> Self {
         let (next_round, certified) = {
-            let logged = &archive.catalog().logged;
+            let logged = &db.catalog().logged;
             (logged.rounds.end, logged.certified)
         };
         let failure = failure.map(|error| (error.kind(), error.to_string()));
         let (writer, cached) = Default::default();
-        Self { archive, head, facts, next_round, certified, writer, cached, failure }
+        Self { db, head, facts, next_round, certified, writer, cached, failure }
     }
 
-    /// On success the records are durable, and visible in the [`Archive`]. A crash keeps a prefix
+    /// On success the records are durable, and visible in the [`Database`]. A crash keeps a prefix
     /// of them. After one error, every call fails until the store is opened again.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
         if let Some((kind, text)) = &self.failure {
@@ -79,7 +79,7 @@ impl Log {
         if kind == Kind::Rebase {
             // This may be the last copy of the rounds that it drops.
             self.flush()?;
-            self.archive.flush_history()?;
+            self.db.flush_history()?;
         }
         let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
         let stays = |writer: &Writer| {
@@ -96,7 +96,7 @@ impl Log {
         let carried = self.facts.skipped.clone();
         self.facts.apply(record);
         if let Record::Skipped { transfers, .. } = record {
-            self.archive.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;
+            self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;
         }
         match kind {
             Kind::Round | Kind::Rewind => self.next_round = number + 1,
@@ -134,12 +134,12 @@ impl Log {
     fn next_segment(&mut self) -> io::Result<Writer> {
         self.flush()?;
         let (filled, writes) = self.writer.as_ref().map_or((0, 0), |old| (old.synced, old.syncs));
-        let (id, file, capacity) = self.archive.take_segment(filled, writes)?;
+        let (id, file, capacity) = self.db.take_segment(filled, writes)?;
         self.uncache_old_segment();
         let (buffer, staged) = (Vec::new(), Vec::new());
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
-        let logged = self.archive.catalog().logged.clone();
+        let logged = self.db.catalog().logged.clone();
         let opening =
             Opening { version: FORMAT_VERSION, head: self.head, facts: self.facts.clone(), logged };
         let frame = writer.put(Kind::Opening, 0, &opening)?;
@@ -151,7 +151,7 @@ impl Log {
 
     /// The new segment then goes into an old one's memory, which costs far less than fresh memory.
     fn uncache_old_segment(&mut self) {
-        if !self.archive.is_traffic_heavy() {
+        if !self.db.is_traffic_heavy() {
             return self.cached.clear();
         }
         self.cached.extend(self.writer.as_ref().map(|full| full.file.clone()));
@@ -165,7 +165,7 @@ impl Log {
             return Ok(());
         };
         writer.write_and_sync()?;
-        self.archive.publish(writer.id, writer.staged.drain(..), &self.facts.first);
+        self.db.publish(writer.id, writer.staged.drain(..), &self.facts.first);
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::history::{Key, Outline, Place};
 use crate::movement::{Walk, count_withdrawals};
-use crate::{Archive, Cursor, HistoryError, Horizon, Movement, MovementKind, Party};
+use crate::{Cursor, Database, HistoryError, Horizon, Movement, MovementKind, Party};
 
 const MAX_MOVEMENTS: usize = 10_000;
 /// A call takes up no further round once it has looked at this many transfers.
@@ -23,7 +23,7 @@ pub struct Payments {
 }
 
 struct Page<'a> {
-    archive: &'a Archive,
+    db: &'a Database,
     party: Party,
     limit: usize,
     found: Vec<Movement>,
@@ -35,7 +35,7 @@ struct Page<'a> {
     outline: Option<Outline>,
 }
 
-impl Archive {
+impl Database {
     /// At most `limit` of the party's movements at or after `from`, up to snapshot `at.saved`. A
     /// page ends before any hole in history, and one that would start in a hole is an error.
     pub fn payments(
@@ -50,8 +50,7 @@ impl Archive {
             return Err(self.lack_of(from.snapshot));
         }
         let (found, work, weight, outline) = Default::default();
-        let mut page =
-            Page { archive: self, party, limit, found, next: from, work, weight, outline };
+        let mut page = Page { db: self, party, limit, found, next: from, work, weight, outline };
         match page.fill(at.saved + 1) {
             Err(error) if page.next == from => Err(error),
             _ => {
@@ -94,7 +93,7 @@ impl Page<'_> {
     /// The next places to read, and the place up to which there are no others.
     fn places(&mut self, from: Place) -> Result<(Vec<Place>, Place), HistoryError> {
         if let Some(key) = self.party.key()
-            && let Some(found) = self.archive.history().next_places(key, from, PLACES_AT_ONCE)?
+            && let Some(found) = self.db.history().next_places(key, from, PLACES_AT_ONCE)?
         {
             return Ok(found);
         }
@@ -112,21 +111,21 @@ impl Page<'_> {
 
     fn outline(&mut self, round: u64) -> Result<&Outline, HistoryError> {
         let kept = self.outline.take().filter(|outline| outline.header.number == round);
-        Ok(self.outline.insert(kept.map_or_else(|| self.archive.outline(round), Ok)?))
+        Ok(self.outline.insert(kept.map_or_else(|| self.db.outline(round), Ok)?))
     }
 
     /// False if the page is full.
     fn read(&mut self, place: Place) -> Result<bool, HistoryError> {
-        let (archive, party, from) = (self.archive, self.party, self.next.position);
+        let (db, party, from) = (self.db, self.party, self.next.position);
         let outline = self.outline(place.round())?;
         let mut walk = Walk::new(&outline.header, &outline.events, party);
         if place.slice() < outline.slice_of(walk.transfer_at(from)) {
             return Ok(true);
         }
-        let transfers = archive.slice(outline, place.slice())?;
+        let transfers = db.slice(outline, place.slice())?;
         if count_withdrawals(&transfers) > 0 {
             for slice in outline.slices().skip(place.slice()) {
-                walk.count_back(count_withdrawals(&archive.slice(outline, slice)?));
+                walk.count_back(count_withdrawals(&db.slice(outline, slice)?));
             }
         }
         let mut movements = if place.slice() == 0 { walk.deposits() } else { Vec::new() };

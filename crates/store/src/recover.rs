@@ -11,7 +11,7 @@ use crate::frame::{Frame, Kind, Scan};
 use crate::history::History;
 use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
-use crate::{Archive, Disk, Log, Record, StoreConfig, Summary, is_damage};
+use crate::{Database, Disk, Log, Record, StoreConfig, Summary, is_damage};
 
 /// Reads only the newest segment, unless its opening is damaged.
 ///
@@ -21,7 +21,7 @@ pub fn open(
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
-) -> io::Result<(Log, Archive, Summary)> {
+) -> io::Result<(Log, Database, Summary)> {
     let version = files::check_identity(&*disk, head)?;
     let names = disk.list()?;
     let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::from_log_name(name)).collect();
@@ -49,10 +49,9 @@ pub fn open(
     repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
 
     let stock = Stock::new(&ids, written);
-    let archive =
-        Archive::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
-    let log = Log::new(archive.clone(), head, facts.clone(), failure);
-    Ok((log, archive, Summary { repairs, is_damaged, ..facts }))
+    let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
+    let log = Log::new(db.clone(), head, facts.clone(), failure);
+    Ok((log, db, Summary { repairs, is_damaged, ..facts }))
 }
 
 #[derive(Default)]

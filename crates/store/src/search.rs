@@ -6,11 +6,11 @@ use headwater_format::{Body, EntryId, Invalid, Transfer, TransferId};
 use rangemap::RangeSet;
 
 use crate::segment::Reader;
-use crate::{Archive, HistoryError, Horizon, history, index, is_damage};
+use crate::{Database, HistoryError, Horizon, history, index, is_damage};
 
 /// Looks at the certified rounds up to a horizon. It knows which of them it could not see.
 pub struct Search<'a> {
-    archive: &'a Archive,
+    db: &'a Database,
     /// Just past the horizon.
     end: u64,
     logged: Range<u64>,
@@ -28,7 +28,7 @@ pub struct Sighting {
     pub skipped: Option<Invalid>,
 }
 
-impl Archive {
+impl Database {
     /// Runs `ask`, and again on the shorter log if damage or pruning got in its way.
     pub(crate) fn search<T>(
         &self,
@@ -45,7 +45,7 @@ impl Archive {
             let spans: Vec<_> = spans.cloned().collect();
             let readers = spans.into_iter().map(|span| self.reader(&mut catalog, span)).collect();
             drop(catalog);
-            let result = ask(&Search { archive: self, end, logged, readers, whole_from: 1.into() });
+            let result = ask(&Search { db: self, end, logged, readers, whole_from: 1.into() });
             // Another reader may have met the damage, and left this one an index with a hole.
             match result {
                 Err(error) if !is_damage(&error) => return Err(error),
@@ -103,14 +103,14 @@ impl Search<'_> {
         key: history::Key,
         is_it: impl Fn(&Body) -> bool,
     ) -> io::Result<Option<Sighting>> {
-        let archive = self.archive;
-        let (places, mut seen) = archive.history().places_of(key, &self.logged)?;
+        let db = self.db;
+        let (places, mut seen) = db.history().places_of(key, &self.logged)?;
         for place in places {
             let snapshot = place.round();
             if snapshot >= self.end || self.logged.contains(&snapshot) {
                 continue;
             }
-            let read = archive.outline(snapshot).and_then(|it| archive.slice(&it, place.slice()));
+            let read = db.outline(snapshot).and_then(|it| db.slice(&it, place.slice()));
             let Some(transfers) = HistoryError::if_here(read)? else {
                 seen.remove(snapshot..snapshot + 1);
                 continue;

@@ -12,7 +12,7 @@ use crate::files::{SCRATCH, SegmentId};
 use crate::frame::{self, Frame, Kind, Scan};
 use crate::index::{IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
 use crate::spans::Span;
-use crate::{Archive, Disk, DiskFile, Record, damaged, is_damage};
+use crate::{Database, Disk, DiskFile, Record, damaged, is_damage};
 
 /// Enough for the indexes of the default history. Only look-ups open them.
 const OPEN_INDEXES: usize = 72;
@@ -106,19 +106,19 @@ impl OpenFiles {
 
 /// One segment, as it was when the reader looked at the log.
 pub struct Reader<'a> {
-    pub archive: &'a Archive,
+    pub db: &'a Database,
     pub span: Span,
     pub segment: Arc<Segment>,
 }
 
 impl Reader<'_> {
     fn disk(&self) -> &dyn Disk {
-        &*self.archive.shared.disk
+        &*self.db.shared.disk
     }
 
     fn log_file(&self) -> io::Result<Arc<dyn DiskFile>> {
         let id = self.span.id;
-        self.archive.shared.open_logs.get(id, OPEN_LOGS, || self.disk().open(&id.log_name()))
+        self.db.shared.open_logs.get(id, OPEN_LOGS, || self.disk().open(&id.log_name()))
     }
 
     /// Passes `result` on. If it shows damage, the log first starts after round `number`.
@@ -127,7 +127,7 @@ impl Reader<'_> {
             if !is_damage(&error) {
                 return error;
             }
-            self.archive.forget_through(self.span.id, number);
+            self.db.forget_through(self.span.id, number);
             damaged(format!("{} is damaged at round {number}: {error}", self.span.id))
         })
     }
@@ -187,10 +187,7 @@ impl Reader<'_> {
 
     fn index_file(&self) -> io::Result<Arc<dyn DiskFile>> {
         let id = self.span.id;
-        self.archive
-            .shared
-            .open_indexes
-            .get(id, OPEN_INDEXES, || self.disk().open(&id.index_name()))
+        self.db.shared.open_indexes.get(id, OPEN_INDEXES, || self.disk().open(&id.index_name()))
     }
 
     /// None if there is no usable index file. One found damaged is left for upkeep to replace.
@@ -201,7 +198,7 @@ impl Reader<'_> {
                 let _building = self.segment.building.lock();
                 self.scan()?;
                 *self.segment.file.lock() = None;
-                self.archive.ask_for_upkeep();
+                self.db.ask_for_upkeep();
                 Ok(None)
             }
             other => other.map(Some),
@@ -211,7 +208,7 @@ impl Reader<'_> {
     /// The span as it is now, which may have fewer rounds, or more.
     fn current_span(&self) -> io::Result<Span> {
         let pruned = || damaged(format!("{} was pruned during a read", self.span.id));
-        self.archive.span(self.span.id).ok_or_else(pruned)
+        self.db.span(self.span.id).ok_or_else(pruned)
     }
 
     /// Cuts the log so that it needs none of this segment's rounds outside `whole`. An index
@@ -220,7 +217,7 @@ impl Reader<'_> {
         let needed = self.current_span()?.rounds;
         if !needed.is_empty() && (whole.start > needed.start || whole.end < needed.end) {
             let first = if whole.end < needed.end { needed.end } else { whole.start };
-            self.archive.forget_through(self.span.id, first.min(needed.end) - 1);
+            self.db.forget_through(self.span.id, first.min(needed.end) - 1);
         }
         Ok(())
     }
@@ -269,7 +266,7 @@ impl Reader<'_> {
             None => return Ok(false),
         };
         for frame in fresh {
-            let record = match self.archive.cached_round(self.span.id, frame.number) {
+            let record = match self.db.cached_round(self.span.id, frame.number) {
                 Some(round) => Ok(Record::Round(round)),
                 None => self.read_record(frame.number, frame.offset),
             };
@@ -306,14 +303,14 @@ impl Reader<'_> {
         let bytes = building.slots.encode(&self.span, whole);
         drop(building);
 
-        let mut scratch = self.archive.create_stepped(self.disk(), SCRATCH)?;
+        let mut scratch = self.db.create_stepped(self.disk(), SCRATCH)?;
         scratch.append(&bytes)?;
         scratch.sync()?;
         self.disk().rename(SCRATCH, &self.span.id.index_name())?;
         let (index, _) = IndexFile::open(&*scratch.file, &self.span)?;
 
         let mut building = self.segment.building.lock();
-        self.archive.shared.open_indexes.keep(|id| id != self.span.id);
+        self.db.shared.open_indexes.keep(|id| id != self.span.id);
         *self.segment.file.lock() = Some(index);
         *self.segment.frames.lock() = None;
         *building = Building::default();

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, atomic::Ordering};
 
-use crate::archive::Catalog;
+use crate::database::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
 use crate::frame::BLOCK_BYTES;
 use crate::segment::Reader;
 use crate::spans::Span;
-use crate::{Archive, Disk, DiskFile, is_damage};
+use crate::{Database, Disk, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
 const LARGE_WRITE_BYTES: u32 = 128 << 10;
@@ -117,8 +117,8 @@ impl Catalog {
     }
 }
 
-impl Archive {
-    /// Whether the store has changed in a way that calls for [`Archive::upkeep`]. Call that also
+impl Database {
+    /// Whether the store has changed in a way that calls for [`Database::upkeep`]. Call that also
     /// when the certified checkpoint moves, which the store cannot know.
     pub fn needs_upkeep(&self) -> bool {
         self.shared.upkeep_due.load(Ordering::Relaxed)

@@ -10,7 +10,7 @@ use headwater_format::{
 use headwater_mutants::mutant;
 
 use crate::search::{Search, Sighting};
-use crate::{Archive, HistoryError, misuse};
+use crate::{Database, HistoryError, misuse};
 
 /// The snapshot that a question is answered at. Later rounds are ignored.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -25,7 +25,7 @@ fn blames_witnesses(reason: Invalid) -> bool {
     matches!(reason, Invalid::BadWitness | Invalid::TooLarge)
 }
 
-impl Archive {
+impl Database {
     /// The answer for a transfer: `Saved` first, then `Rejected` if history proves it, then
     /// `Refused` for the reason that this submission was `skipped`, or else `Unknown`. Where a hole
     /// in history could hide the transfer, the answer says that instead.
@@ -153,7 +153,7 @@ impl Archive {
 }
 
 /// Its errors hold a [`HistoryError`].
-struct SavedUpTo<'a>(&'a Archive, u64);
+struct SavedUpTo<'a>(&'a Database, u64);
 
 impl Snapshots for SavedUpTo<'_> {
     fn saved(&self) -> u64 {

@@ -86,7 +86,7 @@ async fn lost_and_cut_objects_are_found_unasked_and_replaced() {
     fs::write(stored.join(&left[4]), "").unwrap();
     pair.net.member(member(0)).start().unwrap();
     pair.until(|| {
-        let archive = headwater_reconcile::ArchiveFolder::open(&stored);
+        let archive = headwater_reconcile::Archive::open(&stored);
         let is_sound = |path: &PathBuf| {
             fs::read(path).is_ok_and(|bytes| headwater_store::decode_part(&bytes).is_ok())
         };

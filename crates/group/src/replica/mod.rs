@@ -11,7 +11,7 @@ mod rules;
 
 use headwater_head::{self as head, GroupNews, LinkId, Member, Now, Status};
 use headwater_mutants::mutant;
-use headwater_store::{Archive, Record, Summary};
+use headwater_store::{Database, Record, Summary};
 
 use self::roles::Stage;
 use crate::callers::Callers;
@@ -51,7 +51,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Reads the log's uncertified rounds from `archive`.
+    /// Reads the log's uncertified rounds from `db`.
     ///
     /// # Panics
     /// If the head key is not in the manifest.
@@ -59,12 +59,12 @@ impl Replica {
         config: Config,
         member: head::Config,
         summary: Summary,
-        archive: &Archive,
+        db: &Database,
         now: Now,
     ) -> Self {
         let mut out = Dispatch::default();
         out.set_time(now.mono_us);
-        let (content, read) = Content::read(summary.clone(), archive);
+        let (content, read) = Content::read(summary.clone(), db);
         if let Err(error) = read {
             out.notify(Notice::LogUnreadable(error.to_string()));
         }

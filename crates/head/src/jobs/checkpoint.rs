@@ -4,7 +4,7 @@ use std::io;
 
 use headwater_format::{CheckpointRef, Hash};
 use headwater_mutants::mutant;
-use headwater_store::{Archive, piece_hash};
+use headwater_store::{Database, piece_hash};
 
 /// The next pieces of checkpoint `number`.
 pub(crate) struct Pieces {
@@ -15,12 +15,12 @@ pub(crate) struct Pieces {
 }
 
 impl Pieces {
-    pub(super) fn write(&self, archive: &Archive) -> io::Result<Option<CheckpointRef>> {
+    pub(super) fn write(&self, db: &Database) -> io::Result<Option<CheckpointRef>> {
         if self.is_first {
-            archive.begin_checkpoint(self.number, &[])?;
+            db.begin_checkpoint(self.number, &[])?;
         }
-        archive.put_pieces(self.number, &self.pieces)?;
-        self.is_last.then(|| archive.finish_checkpoint(self.number)).transpose()
+        db.put_pieces(self.number, &self.pieces)?;
+        self.is_last.then(|| db.finish_checkpoint(self.number)).transpose()
     }
 }
 
@@ -32,17 +32,17 @@ pub(crate) enum Downloaded {
 
 /// Keeps whatever an earlier attempt, even before a restart, stored of this checkpoint.
 pub(super) fn resume_download(
-    archive: &Archive,
+    db: &Database,
     number: u64,
     index: &[Hash],
 ) -> io::Result<Downloaded> {
-    let stored = archive.begin_checkpoint(number, index)?;
-    store_download(archive, number, stored, &index[stored..], Vec::new())
+    let stored = db.begin_checkpoint(number, index)?;
+    store_download(db, number, stored, &index[stored..], Vec::new())
 }
 
 /// `wanted` has the hashes of all the pieces after the `stored` ones.
 pub(super) fn store_download(
-    archive: &Archive,
+    db: &Database,
     number: u64,
     stored: usize,
     wanted: &[Hash],
@@ -53,7 +53,7 @@ pub(super) fn store_download(
         return Ok(Downloaded::FalsePiece);
     }
     let pieces = Pieces { number, is_first: false, is_last: pieces.len() == wanted.len(), pieces };
-    Ok(match pieces.write(archive)? {
+    Ok(match pieces.write(db)? {
         None => Downloaded::Partly { number, pieces_stored: stored + hashes.len() },
         Some(_) => Downloaded::Wholly,
     })

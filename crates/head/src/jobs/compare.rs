@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use headwater_format::{AppliedRound, Manifest};
 use headwater_mutants::mutant;
-use headwater_store::{Archive, Filled, check_rounds};
+use headwater_store::{Database, Filled, check_rounds};
 
 use super::fill::Taking;
 use crate::notice::Notice;
@@ -30,7 +30,7 @@ impl Offers {
     /// all members but one may collude.
     pub(super) fn agreed(
         self,
-        archive: &Archive,
+        db: &Database,
         manifest: &Manifest,
     ) -> io::Result<Result<Vec<AppliedRound>, Taking>> {
         let plausible = |part: &[u8]| {
@@ -38,7 +38,7 @@ impl Offers {
                 Ok(_) => Ok(rounds),
                 Err(why) => Err(Filled::False(why.to_string())),
             };
-            archive.decode_offer(manifest, part).map(|rounds| rounds.and_then(checked))
+            db.decode_offer(manifest, part).map(|rounds| rounds.and_then(checked))
         };
         let mut first = match plausible(&self.first)? {
             Ok(first) => first,

@@ -6,25 +6,25 @@ use std::io;
 use headwater_format::{HeaderChain, Manifest, Part, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
-use headwater_store::Archive;
+use headwater_store::Database;
 
 use super::load::anchor;
 use crate::message::{Fetch, FetchedRound, Found};
 
 pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
 
-pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
+pub(crate) fn find(db: &Database, asked: Fetch) -> io::Result<Found> {
     match asked {
-        Fetch::Rounds { from } => find_rounds(archive, from),
-        Fetch::History { from, until } => archive.offer_history(from..until).map(Found::History),
-        Fetch::Index { checkpoint } => match archive.checkpoint_index(checkpoint)? {
+        Fetch::Rounds { from } => find_rounds(db, from),
+        Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
+        Fetch::Index { checkpoint } => match db.checkpoint_index(checkpoint)? {
             Some(index) => Ok(Found::Index(index)),
-            None => find_earlier_checkpoint(archive, checkpoint),
+            None => find_earlier_checkpoint(db, checkpoint),
         },
         Fetch::Pieces { checkpoint, from } => {
             let (mut pieces, mut bytes) = (Vec::new(), 0);
             while bytes < REPLY_BYTES
-                && let Some(piece) = archive.piece(checkpoint, from as usize + pieces.len())?
+                && let Some(piece) = db.piece(checkpoint, from as usize + pieces.len())?
             {
                 bytes += piece.len();
                 pieces.push(piece);
@@ -36,13 +36,13 @@ pub(crate) fn find(archive: &Archive, asked: Fetch) -> io::Result<Found> {
 
 /// A member that catches up may pass a checkpoint without writing it. Its log then starts at an
 /// earlier one, which is of use to others only with a certificate that names it.
-fn find_earlier_checkpoint(archive: &Archive, missing: u64) -> io::Result<Found> {
-    let own = anchor(archive, missing);
+fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
+    let own = anchor(db, missing);
     if own == 0 {
         return Ok(Found::Nothing);
     }
-    for number in own + 1..=archive.certified().unwrap_or(0) {
-        let Some(certificate) = archive.certificate(number)? else { continue };
+    for number in own + 1..=db.certified().unwrap_or(0) {
+        let Some(certificate) = db.certificate(number)? else { continue };
         match certificate.header.checkpoint.number.cmp(&own) {
             Ordering::Less => {}
             Ordering::Equal => return Ok(Found::EarlierCheckpoint(certificate)),
@@ -52,11 +52,11 @@ fn find_earlier_checkpoint(archive: &Archive, missing: u64) -> io::Result<Found>
     Ok(Found::Nothing)
 }
 
-fn find_rounds(archive: &Archive, from: u64) -> io::Result<Found> {
+fn find_rounds(db: &Database, from: u64) -> io::Result<Found> {
     let (mut rounds, mut bytes) = (Vec::new(), 0);
-    for number in from..=archive.certified().unwrap_or(0) {
-        let Some(round) = archive.round(number)? else { break };
-        let certificate = archive.certificate(number)?;
+    for number in from..=db.certified().unwrap_or(0) {
+        let Some(round) = db.round(number)? else { break };
+        let certificate = db.certificate(number)?;
         let can_end = certificate.is_some();
         let (header, inputs) = (round.header.clone(), round.inputs.clone());
         let fetched = FetchedRound { header, inputs, certificate };

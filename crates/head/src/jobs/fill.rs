@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_format::Manifest;
-use headwater_store::{Archive, Filled};
+use headwater_store::{Database, Filled};
 
 use super::compare::{Offers, needs_comparing};
 use crate::notice::Notice;
@@ -49,15 +49,15 @@ pub(crate) struct FillProgress {
 }
 
 impl FillStep {
-    pub(super) fn run(self, archive: &Archive) -> FillProgress {
+    pub(super) fn run(self, db: &Database) -> FillProgress {
         let take = |manifest: &Manifest, rounds: Result<_, Taking>| match rounds {
-            Ok(rounds) => archive.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it))),
+            Ok(rounds) => db.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it))),
             Err(taking) => Ok(Some(taking)),
         };
         let filled = match self {
             Self::Look => Ok(None),
             Self::Take { manifest, part, is_trusted } => {
-                archive.decode_offer(&manifest, &part).and_then(|rounds| match rounds {
+                db.decode_offer(&manifest, &part).and_then(|rounds| match rounds {
                     Ok(it) if !is_trusted && needs_comparing(&it) => {
                         Ok(Some(Taking::Uncompared(part)))
                     }
@@ -65,20 +65,20 @@ impl FillStep {
                 })
             }
             Self::TakeIfAgreed { manifest, offers } => {
-                offers.agreed(archive, &manifest).and_then(|agreed| take(&manifest, agreed))
+                offers.agreed(db, &manifest).and_then(|agreed| take(&manifest, agreed))
             }
-            Self::Pause { end, for_good } => archive.pause_filling(end, for_good).map(|()| None),
+            Self::Pause { end, for_good } => db.pause_filling(end, for_good).map(|()| None),
         };
-        let (wanted, awaits_store) = (archive.wanted_history(), archive.awaits_object_store());
+        let (wanted, awaits_store) = (db.wanted_history(), db.awaits_object_store());
         // The status shows a dispute until filling in has got past it.
         match &filled {
             Ok(Some(Taking::Disputed(dispute))) => {
-                _ = archive.note_trouble(TASK, Some(dispute.to_string()))
+                _ = db.note_trouble(TASK, Some(dispute.to_string()))
             }
-            Ok(Some(Taking::Done(Filled::Some))) => _ = archive.note_trouble(TASK, None),
-            _ if wanted.is_none() => _ = archive.note_trouble(TASK, None),
+            Ok(Some(Taking::Done(Filled::Some))) => _ = db.note_trouble(TASK, None),
+            _ if wanted.is_none() => _ = db.note_trouble(TASK, None),
             _ => {}
         }
-        FillProgress { filled, wanted, awaits_store, history_from: archive.history_from() }
+        FillProgress { filled, wanted, awaits_store, history_from: db.history_from() }
     }
 }

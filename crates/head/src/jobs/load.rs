@@ -8,7 +8,7 @@ use headwater_format::{
     Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
 };
 use headwater_state::{State, recall_checks};
-use headwater_store::Archive;
+use headwater_store::Database;
 
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
@@ -52,63 +52,63 @@ pub(crate) struct Loaded {
 /// Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
 /// checkpoint, goes back to that one: a peer can catch up from no other.
 pub(crate) fn load(
-    archive: &Archive,
+    db: &Database,
     manifest: &Manifest,
     hash_seed: u64,
     through: u64,
     certified: u64,
 ) -> Loaded {
-    let mut loaded = load_through(archive, manifest, hash_seed, through);
+    let mut loaded = load_through(db, manifest, hash_seed, through);
     // A close has undone those. The next start would go back to one, and drop the log again.
-    let numbers = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.filter(|&number| loaded.needs_rebase && number > through) {
-        drop_checkpoint(archive, number, &mut loaded.troubles);
-        loaded.checkpoints = archive.checkpoints();
+        drop_checkpoint(db, number, &mut loaded.troubles);
+        loaded.checkpoints = db.checkpoints();
     }
-    let anchor = anchor(archive, certified.min(through));
+    let anchor = anchor(db, certified.min(through));
     if loaded.state.header().number <= anchor
-        || !(loaded.needs_rebase || archive.rounds().start > anchor + 1)
+        || !(loaded.needs_rebase || db.rounds().start > anchor + 1)
     {
         return loaded;
     }
     let Loaded { mut troubles, .. } = { loaded };
     troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
-    let loaded = load_through(archive, manifest, hash_seed, anchor);
+    let loaded = load_through(db, manifest, hash_seed, anchor);
     troubles.extend(loaded.troubles);
     Loaded { needs_rebase: true, troubles, ..loaded }
 }
 
 /// The state after round `through`, or as near below it as the store allows.
-pub fn load_state(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
-    load_through(archive, manifest, hash_seed, through).state
+pub fn load_state(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
+    load_through(db, manifest, hash_seed, through).state
 }
 
-pub(crate) fn last_to_load(archive: &Archive, only_certified: bool) -> u64 {
-    let certified = archive.certified().unwrap_or(0).max(anchor(archive, u64::MAX));
+pub(crate) fn last_to_load(db: &Database, only_certified: bool) -> u64 {
+    let certified = db.certified().unwrap_or(0).max(anchor(db, u64::MAX));
     if only_certified { certified } else { u64::MAX }
 }
 
 /// This member's newest checkpoint up to the `certified` one, or 0. History stays from there.
-pub(crate) fn anchor(archive: &Archive, certified: u64) -> u64 {
-    let own = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+pub(crate) fn anchor(db: &Database, certified: u64) -> u64 {
+    let own = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     own.filter(|&number| number <= certified).max().unwrap_or(0)
 }
 
-fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
+fn load_through(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
     let mut troubles = Vec::new();
-    let mut state = newest_checkpoint(archive, manifest, hash_seed, through, &mut troubles);
+    let mut state = newest_checkpoint(db, manifest, hash_seed, through, &mut troubles);
     // A checkpoint is only ever written for a certified round.
     let base = state.header().number;
-    let logged_certified = archive.certified().unwrap_or(0).max(base);
+    let logged_certified = db.certified().unwrap_or(0).max(base);
     // A fetched checkpoint may outrank this member's own version of its round. Carrying on from
     // that log would show transfers as saved that never were.
-    let is_rival = archive.certified() < Some(base)
-        && archive.rounds().contains(&base)
-        && archive.header(base).ok().flatten().as_ref() != Some(state.header());
+    let is_rival = db.certified() < Some(base)
+        && db.rounds().contains(&base)
+        && db.header(base).ok().flatten().as_ref() != Some(state.header());
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
-    let numbers = base + 1..archive.rounds().end.min(through.saturating_add(1));
-    let replayed = replay(archive, &mut state, numbers, |state, round| {
+    let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
+    let replayed = replay(db, &mut state, numbers, |state, round| {
         if round.header.number == logged_certified {
             approved = state.approved();
         } else if round.header.number > logged_certified {
@@ -119,16 +119,16 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         // A log with a hole could not be replayed at the next start either, so all that follows
         // the checkpoint is fetched again.
         drop(state);
-        let mut loaded = load_through(archive, manifest, hash_seed, base);
+        let mut loaded = load_through(db, manifest, hash_seed, base);
         troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
         loaded.troubles.extend(troubles);
         return Loaded { needs_rebase: true, ..loaded };
     }
-    let (number, logged) = (state.header().number, archive.rounds());
+    let (number, logged) = (state.header().number, db.rounds());
     let certified = logged_certified.min(number);
     let recent = certified.saturating_sub(MAX_LISTED_CERTIFICATES as u64 - 1).max(1)..=certified;
     let certificates: Vec<_> =
-        recent.filter_map(|number| archive.certificate(number).ok().flatten()).collect();
+        recent.filter_map(|number| db.certificate(number).ok().flatten()).collect();
     let newest = certificates.last().map(|certificate| certificate.number());
     let needs_rebase = is_rival || !(logged.start..=logged.end).contains(&(number + 1));
     let approved = (newest == Some(logged_certified)).then_some(approved);
@@ -136,7 +136,7 @@ fn load_through(archive: &Archive, manifest: &Manifest, hash_seed: u64, through:
         state,
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
-        checkpoints: archive.checkpoints(),
+        checkpoints: db.checkpoints(),
         troubles,
     }
 }
@@ -154,14 +154,14 @@ pub(super) fn read_ahead<T: Send, R>(
 }
 
 fn replay(
-    archive: &Archive,
+    db: &Database,
     state: &mut State,
     numbers: Range<u64>,
     mut after_each: impl FnMut(&State, Arc<Round>),
 ) -> io::Result<()> {
     let read = |number| {
         let missing = || io::Error::other(format!("round {number} is not in the log"));
-        let round = archive.round(number)?.ok_or_else(missing)?;
+        let round = db.round(number)?.ok_or_else(missing)?;
         io::Result::Ok((recall_checks(&round.inputs), round))
     };
     read_ahead(numbers.map(read), |rounds| {
@@ -179,34 +179,34 @@ fn replay(
 }
 
 fn newest_checkpoint(
-    archive: &Archive,
+    db: &Database,
     manifest: &Manifest,
     hash_seed: u64,
     through: u64,
     troubles: &mut Vec<Notice>,
 ) -> State {
-    let numbers = archive.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.rev().filter(|&number| number <= through) {
-        match restore(archive, manifest, hash_seed, number) {
+        match restore(db, manifest, hash_seed, number) {
             Ok(state) => return state,
             Err(error) => {
                 troubles.push(Notice::CheckpointDamaged { number, why: error.to_string() });
-                drop_checkpoint(archive, number, troubles);
+                drop_checkpoint(db, number, troubles);
             }
         }
     }
     State::new(manifest, hash_seed)
 }
 
-fn drop_checkpoint(archive: &Archive, number: u64, troubles: &mut Vec<Notice>) {
-    if let Err(error) = archive.drop_checkpoint(number) {
+fn drop_checkpoint(db: &Database, number: u64, troubles: &mut Vec<Notice>) {
+    if let Err(error) = db.drop_checkpoint(number) {
         troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
     }
 }
 
-fn restore(archive: &Archive, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {
+fn restore(db: &Database, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {
     let missing = || io::Error::from(io::ErrorKind::NotFound);
-    let count = archive.checkpoint_index(number)?.ok_or_else(missing)?.len();
-    let pieces = (0..count).map(|index| archive.piece(number, index)?.ok_or_else(missing));
+    let count = db.checkpoint_index(number)?.ok_or_else(missing)?.len();
+    let pieces = (0..count).map(|index| db.piece(number, index)?.ok_or_else(missing));
     read_ahead(pieces, |pieces| State::restore(manifest, seed, pieces))
 }

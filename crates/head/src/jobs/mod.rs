@@ -20,7 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, check_transfers};
-use headwater_store::{Archive, Horizon};
+use headwater_store::{Database, Horizon};
 
 use self::checkpoint::Downloaded;
 use self::checks::{CheckedChunk, ChunkId, Unchecked};
@@ -234,7 +234,7 @@ impl Job {
         }
     }
 
-    pub fn run(self, archive: &Archive) -> Done {
+    pub fn run(self, db: &Database) -> Done {
         let finished = match self.0 {
             Task::CheckSubmissions { batch, transfers, .. } => {
                 let checked = check_transfers(transfers.iter().map(|bytes| &bytes[..]));
@@ -250,7 +250,7 @@ impl Job {
                 Finished::Replayed { load, replayed: replay::run(&state, rounds) }
             }
             Task::ReadLog { from } => {
-                Finished::LogRead { from, found: fetch::find(archive, Fetch::Rounds { from }) }
+                Finished::LogRead { from, found: fetch::find(db, Fetch::Rounds { from }) }
             }
             Task::Intake(turn) => Finished::Intake(Box::new(turn.take())),
             Task::Read { state, requests } => {
@@ -260,35 +260,35 @@ impl Job {
                 Finished::Read { round: state.header().number, values }
             }
             Task::Judge { asker, questions, at } => {
-                let answers: Vec<_> = questions.iter().map(|it| it.judge(archive, at)).collect();
+                let answers: Vec<_> = questions.iter().map(|it| it.judge(db, at)).collect();
                 let verdicts = questions.into_iter().zip(answers).collect();
                 Finished::Verdicts { asker, verdicts }
             }
-            Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(archive) },
+            Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(db) },
             Task::Load { manifest, hash_seed, through, checkpoint, only_certified } => {
-                let through = through.min(load::last_to_load(archive, only_certified));
-                let loaded = load::load(archive, &manifest, hash_seed, through, checkpoint);
+                let through = through.min(load::last_to_load(db, only_certified));
+                let loaded = load::load(db, &manifest, hash_seed, through, checkpoint);
                 Finished::Loaded(Box::new(loaded))
             }
             Task::Serve { peer, link, asked } => {
-                Finished::Served { peer, link, asked, found: fetch::find(archive, asked) }
+                Finished::Served { peer, link, asked, found: fetch::find(db, asked) }
             }
             Task::VerifyRounds { manifest, rounds } => {
                 Finished::VerifiedRounds(fetch::verify(&manifest, rounds))
             }
             Task::CompareHeader { number, hash } => {
-                let is_own = chain::certified_hash(archive, number).map(|own| own == hash);
+                let is_own = chain::certified_hash(db, number).map(|own| own == hash);
                 Finished::HeaderCompared { number, hash, is_own }
             }
-            Task::WriteCheckpoint(pieces) => Finished::CheckpointWritten(pieces.write(archive)),
+            Task::WriteCheckpoint(pieces) => Finished::CheckpointWritten(pieces.write(db)),
             Task::ResumeDownload { number, index } => {
-                Finished::Downloaded(checkpoint::resume_download(archive, number, &index))
+                Finished::Downloaded(checkpoint::resume_download(db, number, &index))
             }
             Task::StoreDownload { number, stored, wanted, pieces } => Finished::Downloaded(
-                checkpoint::store_download(archive, number, stored, &wanted, pieces),
+                checkpoint::store_download(db, number, stored, &wanted, pieces),
             ),
-            Task::Fill(step) => Finished::Filled(step.run(archive)),
-            Task::Upkeep => Finished::Upkeep(upkeep::run(archive)),
+            Task::Fill(step) => Finished::Filled(step.run(db)),
+            Task::Upkeep => Finished::Upkeep(upkeep::run(db)),
         };
         Done(finished, self.1)
     }

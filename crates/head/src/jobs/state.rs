@@ -8,7 +8,7 @@ use std::sync::Arc;
 use headwater_api::LaneRoom;
 use headwater_format::{CheckpointRef, HeadEvent, Header, Part};
 use headwater_state::{Checked, Room, State};
-use headwater_store::Archive;
+use headwater_store::Database;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::checkpoint::Pieces;
@@ -118,8 +118,8 @@ impl NextPieces {
         Some(Pieces { number, is_first, pieces, is_last })
     }
 
-    pub(super) fn write(self, archive: &Archive) -> io::Result<Option<CheckpointRef>> {
-        self.list().map_or(Ok(None), |pieces| pieces.write(archive))
+    pub(super) fn write(self, db: &Database) -> io::Result<Option<CheckpointRef>> {
+        self.list().map_or(Ok(None), |pieces| pieces.write(db))
     }
 }
 

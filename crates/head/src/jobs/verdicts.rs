@@ -6,7 +6,7 @@ use bytes::Bytes;
 use headwater_format::{
     Answer, Flaw, Hold, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
 };
-use headwater_store::{Archive, Horizon};
+use headwater_store::{Database, Horizon};
 
 use crate::request::Ticket;
 
@@ -51,12 +51,12 @@ impl Question {
         Self { is_owed, ..self }
     }
 
-    pub(super) fn judge(&self, archive: &Archive, at: Horizon) -> Answer {
+    pub(super) fn judge(&self, db: &Database, at: Horizon) -> Answer {
         let Ok((id, _)) = Transfer::decode_with_id(&self.bytes) else {
             return Answer::for_invalid(Flaw::Undecodable.into());
         };
         // History that cannot be read proves nothing either way.
-        let verdict = archive.verdict(id, Some(&self.bytes), self.skipped, at);
+        let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at);
         match (verdict.unwrap_or(Answer::Refused(Refusal::NotHereYet)), self.refusal) {
             (verdict, _) if verdict.is_unsure() && self.is_left_out => {
                 Answer::Rejected(Rejection::Settled)
@@ -83,13 +83,13 @@ pub(crate) struct Lookup {
 pub(crate) type LookupResult = Result<Box<Receipt>, Answer>;
 
 impl Lookup {
-    pub(super) fn run(self, archive: &Archive) -> io::Result<LookupResult> {
+    pub(super) fn run(self, db: &Database) -> io::Result<LookupResult> {
         let Self { id, bytes, skipped, at, holds } = self;
         if let Some(holds) = holds
-            && let Some(receipt) = archive.receipt(id, at, holds)?
+            && let Some(receipt) = db.receipt(id, at, holds)?
         {
             return Ok(Ok(Box::new(receipt)));
         }
-        archive.verdict(id, bytes.as_deref(), skipped, at).map(Err)
+        db.verdict(id, bytes.as_deref(), skipped, at).map(Err)
     }
 }

@@ -23,13 +23,13 @@ fn stored() -> (Manifest, Vec<Arc<Round>>) {
 fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> Member {
     let disk = Arc::new(FakeDisk::new(0));
     let opened = headwater_store::open(disk, manifest.head_id(), StoreConfig::default());
-    let (mut log, archive, summary) = opened.unwrap();
+    let (mut log, db, summary) = opened.unwrap();
     rounds.iter().for_each(|round| log.append(&[Record::Round(round.clone())]).unwrap());
     let config = Config { manifest, head_key: SecretKey::from_seed([101; 32]), ..two_members().0 };
     let mut member = Member::new(config, summary, NOW);
     for effect in member.poll(NOW) {
         if let Effect::Run(job) = effect {
-            member.handle(NOW, Event::Done(job.run(&archive)));
+            member.handle(NOW, Event::Done(job.run(&db)));
         }
     }
     member

@@ -41,11 +41,11 @@ fn far_behind() -> (Member, TestHead) {
     let (config, mut head) = two_members();
     let disk = Arc::new(FakeDisk::new(0));
     let opened = headwater_store::open(disk, config.manifest.head_id(), StoreConfig::default());
-    let (_, archive, summary) = opened.unwrap();
+    let (_, db, summary) = opened.unwrap();
     let mut member = Member::new(config, summary, at(0));
     for effect in member.poll(at(0)) {
         if let Effect::Run(load) = effect {
-            member.handle(at(0), Event::Done(load.run(&archive)));
+            member.handle(at(0), Event::Done(load.run(&db)));
         }
     }
     member.handle(at(0), Event::LinkUp { link: LINK, peer: 1, incarnation: peer_process() });
@@ -140,8 +140,8 @@ fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
         head.manifest.head_id(),
         StoreConfig::default(),
     );
-    let archive = opened.unwrap().1;
-    checks.into_iter().for_each(|job| member.handle(at(0), Event::Done(job.run(&archive))));
+    let db = opened.unwrap().1;
+    checks.into_iter().for_each(|job| member.handle(at(0), Event::Done(job.run(&db))));
     let is_resumed = |it: &Effect| matches!(it, Effect::Reading { is_paused: false, .. });
     assert!(member.poll(at(0)).iter().any(is_resumed));
 }

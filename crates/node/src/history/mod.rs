@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use headwater_store::{Archive, Backlog};
+use headwater_store::{Backlog, Database};
 use tracing::{info, warn};
 
 pub(crate) use bucket::Bucket;
@@ -25,39 +25,39 @@ const LOOK_AROUND: Duration = Duration::from_secs(1);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
 
 /// Returns the thread to unpark when the log has grown.
-pub(crate) fn spawn(archive: &Archive, config: &HistoryConfig) -> io::Result<Thread> {
+pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread> {
     let (keep_ms, mut next_look) = (config.keep_ms(), Instant::now());
-    let expire = move |archive: &Archive| {
-        keep_ms.inspect(|keep_ms| archive.expire_history(clock::now().wall_ms, *keep_ms));
+    let expire = move |db: &Database| {
+        keep_ms.inspect(|keep_ms| db.expire_history(clock::now().wall_ms, *keep_ms));
     };
     // Or what has expired would be taken for a hole, and filled in.
-    expire(archive);
+    expire(db);
     let mut next_scrub = next_look;
-    repeat(archive, "tidy", TIDY_PAUSE, move |archive| {
+    repeat(db, "tidy", TIDY_PAUSE, move |db| {
         let now = Instant::now();
         if next_look <= now {
             next_look = now + LOOK_AROUND;
-            expire(archive);
-            if next_scrub <= now && !archive.scrub_history()? {
+            expire(db);
+            if next_scrub <= now && !db.scrub_history()? {
                 next_scrub = now + BETWEEN_SCRUBS;
             }
         }
-        archive.tidy_history()
+        db.tidy_history()
     })?;
-    repeat(archive, "history", WRITE_PAUSE, Archive::write_history_on_threads)
+    repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
 }
 
 fn repeat(
-    archive: &Archive,
+    db: &Database,
     name: &'static str,
     pause: Duration,
-    mut step: impl FnMut(&Archive) -> io::Result<Backlog> + Send + 'static,
+    mut step: impl FnMut(&Database) -> io::Result<Backlog> + Send + 'static,
 ) -> io::Result<Thread> {
-    let archive = archive.clone();
+    let db = db.clone();
     let run = move || {
         loop {
-            let stepped = step(&archive);
-            report(&archive, name, "history cannot be written", stepped.as_ref().err());
+            let stepped = step(&db);
+            report(&db, name, "history cannot be written", stepped.as_ref().err());
             match stepped {
                 Ok(Backlog::Large) => {}
                 Ok(Backlog::Some) => thread::sleep(pause),
@@ -73,9 +73,9 @@ fn repeat(
 }
 
 /// Keeps a task's error for the status, and logs when it starts and ends.
-fn report(archive: &Archive, task: &'static str, what: &str, error: Option<impl fmt::Display>) {
+fn report(db: &Database, task: &'static str, what: &str, error: Option<impl fmt::Display>) {
     let trouble = error.map(|error| format!("{what}: {error}"));
-    match (archive.note_trouble(task, trouble.clone()), trouble) {
+    match (db.note_trouble(task, trouble.clone()), trouble) {
         (None, Some(trouble)) => warn!(task, ?trouble, "history is in trouble; still trying"),
         (Some(_), None) => info!(task, "history works again"),
         _ => {}

@@ -43,8 +43,8 @@ pub async fn mask_answer(app: &App, grant: &Grant, transfer: &[u8], answer: Answ
 async fn with_input_missing(app: &App, mut transfer: Transfer) -> Result<Answer> {
     transfer.body.inputs = vec![EntryId(rand::random())];
     let (at, skipped) = (Horizon { saved: app.saved(), settled: false }, Invalid::InputMissing);
-    app.read_history(move |archive| {
-        Ok(archive.verdict(transfer.id(), Some(&encode(&transfer)), Some(skipped), at)?)
+    app.read_history(move |db| {
+        Ok(db.verdict(transfer.id(), Some(&encode(&transfer)), Some(skipped), at)?)
     })
     .await
 }
@@ -110,8 +110,8 @@ async fn own_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Result<
         let message = "the history that shows whose that transfer is is not here: ask again";
         return Err(Problem::new(ErrorCode::NotHereYet, message));
     };
-    let found = app.read_history(move |archive| {
-        Ok(archive.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
+    let found = app.read_history(move |db| {
+        Ok(db.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
     });
     let own = found.await?.filter(|it| {
         pays(&it.transfer.body, accounts)

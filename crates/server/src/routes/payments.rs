@@ -1,4 +1,4 @@
-//! The feed of payments. It is read from the archive, at the reader's own pace.
+//! The feed of payments. It is read from the database, at the reader's own pace.
 
 mod places;
 
@@ -61,9 +61,9 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
         let counts = is_limited || from.is_counted;
-        let found = app.read_history(move |archive| match counts {
-            true => from.counted_page(archive, party, limit, at),
-            false => archive.payments(party, from.cursor, limit, at).map(Some),
+        let found = app.read_history(move |db| match counts {
+            true => from.counted_page(db, party, limit, at),
+            false => db.payments(party, from.cursor, limit, at).map(Some),
         });
         let unknown = || Problem::bad_request("this feed never gave that cursor");
         let mut found = found.await?.ok_or_else(unknown)?;

@@ -20,11 +20,11 @@ pub fn routes() -> Routes {
 async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result<Vec<u8>> {
     let limit = extract::limit(query.limit)?;
     let (after, saved) = await_range(&app, query).await?;
-    app.read_history(move |archive| {
+    app.read_history(move |db| {
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
         for number in numbers(after, saved) {
             // Without a certificate there is nothing to give yet, so a hole is then an error.
-            let round = match archive.applied_round(number) {
+            let round = match db.applied_round(number) {
                 Err(_) if certified > 0 => break,
                 read => read?,
             };

@@ -37,7 +37,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     });
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
     let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let history = app.backend.archive.history_status(now_ms).unwrap_or_default();
+    let history = app.backend.db.history_status(now_ms).unwrap_or_default();
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
     Ok(NodeStatus {

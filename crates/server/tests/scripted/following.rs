@@ -79,7 +79,7 @@ async fn a_cursor_before_history_is_an_error_and_not_a_gap() {
     let owner = rig.head.members[0].funds.public();
     let lacking = client.owner_payments(&owner, &Default::default()).await.unwrap_err();
     assert!(lacking.is_transient() && lacking.code() == Some(ErrorCode::NotHereYet));
-    rig.archive.pause_filling(6, true).unwrap();
+    rig.db.pause_filling(6, true).unwrap();
     for error in [
         client.snapshots(after(4)).await.unwrap_err(),
         client.history(after(4)).await.unwrap_err(),

@@ -1,4 +1,4 @@
-//! A real server and archive, and the member's end of the channels.
+//! A real server and db, and the member's end of the channels.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use headwater_http::{Scope, Server, ServerConfig, Token, TokenConfig};
 use headwater_ledger::testkit::{LEDGER_ID, TestHead, terms};
 use headwater_ledger_net::LedgerClient;
 use headwater_server::{Backend, Call};
-use headwater_store::{Archive, FakeDisk, Log, Record, StoreConfig};
+use headwater_store::{Database, FakeDisk, Log, Record, StoreConfig};
 use tempfile::TempDir;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -22,7 +22,7 @@ pub struct Rig {
     pub saved: watch::Sender<u64>,
     pub head: TestHead,
     pub log: Log,
-    pub archive: Archive,
+    pub db: Database,
     pub url: String,
     pub folder: TempDir,
     /// Dropping it stops the server.
@@ -55,8 +55,7 @@ impl Rig {
         }
         let head = TestHead::new(LEDGER_ID, 1, 2, terms());
         let disk = Arc::new(FakeDisk::new(1));
-        let (log, archive, _) =
-            headwater_store::open(disk, head.id, StoreConfig::default()).unwrap();
+        let (log, db, _) = headwater_store::open(disk, head.id, StoreConfig::default()).unwrap();
         let server = Server::bind(&config).await.unwrap();
         let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
         let backend = Backend {
@@ -65,7 +64,7 @@ impl Rig {
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
             tuning,
-            archive: archive.clone(),
+            db: db.clone(),
             manifest: head.manifest.clone().into(),
             // Never asked here.
             ledger: LedgerClient::new(&url, None).unwrap(),
@@ -74,7 +73,7 @@ impl Rig {
         };
         let (running, stopped) = oneshot::channel();
         tokio::spawn(headwater_server::serve(server, backend, async { _ = stopped.await }));
-        Self { calls, saved, head, log, archive, url, folder, running: Some(running), config }
+        Self { calls, saved, head, log, db, url, folder, running: Some(running), config }
     }
 
     pub fn token(&self, scope: Scope) -> Token {

@@ -32,8 +32,7 @@ fn pending_and_skipped(setup: Setup) -> Verdict<(World, TransferId, Answer)> {
         }
     };
     let skipped_by = world.saved();
-    while world.nodes.iter().filter_map(|it| it.archive()).any(|it| it.rounds().start <= skipped_by)
-    {
+    while world.nodes.iter().filter_map(|it| it.db()).any(|it| it.rounds().start <= skipped_by) {
         world.trade(30)?;
     }
     Ok((world, id, answer))

@@ -46,7 +46,7 @@ fn no_node_of_a_group_may_call_history_gone_that_another_has() -> Verdict {
     let (mut world, paid) = long_past(Setup { groups: 1, ..Setup::default() })?;
     world.run_blocks(4)?;
     let leader = world.leader_of(GROUP).expect("it has a leader");
-    world.nodes[leader].archive().expect("it is up").expire_history(u64::MAX, 0);
+    world.nodes[leader].db().expect("it is up").expire_history(u64::MAX, 0);
     let asked = world.reply_to(leader, Request::Lookup { id: paid[0].0.id() });
     let violation = asked.expect_err("its followers still have it");
     assert!(violation.what.contains("got Forgotten"), "{violation}");

@@ -12,10 +12,7 @@ pub fn long_past(setup: Setup) -> Verdict<(World, Vec<(Transfer, Answer)>)> {
     let (mut world, mut paid) = (World::funded(setup, 1)?, Vec::new());
     let start = world.saved();
     let is_cut = |world: &World| {
-        world
-            .nodes
-            .iter()
-            .all(|node| node.archive().is_some_and(|it| it.rounds().start > start + 40))
+        world.nodes.iter().all(|node| node.db().is_some_and(|it| it.rounds().start > start + 40))
     };
     while !is_cut(&world) {
         let payment = world.payment();
@@ -39,7 +36,7 @@ fn members_that_hold_header_time_back_get_no_history_deleted() -> Verdict {
     [0, 1].into_iter().try_for_each(|node| world.inject(jump(node)))?;
     let trade_for_parts = |world: &mut World| {
         let last = world.saved();
-        while world.nodes[0].archive().unwrap().rounds().start <= last + 40 {
+        while world.nodes[0].db().unwrap().rounds().start <= last + 40 {
             world.trade(4)?;
         }
         Ok(())
@@ -49,17 +46,17 @@ fn members_that_hold_header_time_back_get_no_history_deleted() -> Verdict {
     [2, 3].into_iter().try_for_each(|node| world.inject(jump(node)))?;
     trade_for_parts(&mut world)?;
 
-    let archive = world.nodes[0].archive().unwrap().clone();
-    archive.expire_history(header_ms(&world), 30 * DAY_MS);
-    assert_eq!(archive.history_from(), 1);
+    let db = world.nodes[0].db().unwrap().clone();
+    db.expire_history(header_ms(&world), 30 * DAY_MS);
+    assert_eq!(db.history_from(), 1);
     world.require_whole_history(0)?;
-    archive.expire_history(later_ms + 30 * DAY_MS, 30 * DAY_MS);
-    assert!(archive.history_from() > 1);
+    db.expire_history(later_ms + 30 * DAY_MS, 30 * DAY_MS);
+    assert!(db.history_from() > 1);
     Ok(())
 }
 
 fn has_hole(world: &World, node: usize) -> bool {
-    world.nodes[node].archive().is_some_and(|archive| archive.newest_hole().is_some())
+    world.nodes[node].db().is_some_and(|db| db.newest_hole().is_some())
 }
 
 fn wipe_until_filling(world: &mut World, node: usize) -> Verdict {

@@ -8,8 +8,8 @@ use crate::script::{Script, funded};
 
 /// How many transfers, applied or not, the rounds after `round` have put in node 1's log.
 fn logged_after(world: &World, round: u64) -> usize {
-    let archive = world.nodes[1].archive().expect("the node is up");
-    let rounds = (round + 1..archive.rounds().end).map(|it| archive.round(it).unwrap().unwrap());
+    let db = world.nodes[1].db().expect("the node is up");
+    let rounds = (round + 1..db.rounds().end).map(|it| db.round(it).unwrap().unwrap());
     rounds.map(|round| round.results.ids.len()).sum()
 }
 

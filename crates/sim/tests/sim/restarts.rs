@@ -8,7 +8,7 @@ use headwater_store::{Disk, FakeDisk, StoreConfig};
 use crate::script::{Script, funded, with_liar};
 
 fn log_start(world: &World, node: usize) -> u64 {
-    world.nodes[node].archive().expect("the node is up").rounds().start
+    world.nodes[node].db().expect("the node is up").rounds().start
 }
 
 fn bytes_of(disk: &FakeDisk, counts: impl Fn(&String) -> bool) -> u64 {
@@ -18,7 +18,7 @@ fn bytes_of(disk: &FakeDisk, counts: impl Fn(&String) -> bool) -> u64 {
 
 /// The segments that hold the log, and their indexes.
 fn log_bytes(world: &World, node: usize) -> u64 {
-    world.nodes[node].archive().expect("the node is up").log_bytes()
+    world.nodes[node].db().expect("the node is up").log_bytes()
 }
 
 fn rot_every(disk: &FakeDisk, signature: &[u8; 64]) {
@@ -94,7 +94,7 @@ fn an_old_disk_with_uncertified_rounds_catches_up_after_peers_have_cut_them() ->
         let next = world.saved() + 1;
         world.run_errand(0, Errand::Pay);
         world.wait_for("the round", |world| {
-            world.nodes[0].archive().is_some_and(|it| it.rounds().contains(&next))
+            world.nodes[0].db().is_some_and(|it| it.rounds().contains(&next))
         })?;
         world.back_up(0);
         // A burst fills the history before a second checkpoint is certified.
@@ -129,7 +129,7 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     let bulk = bulky_chain(&mut world);
     let tickets = world.submit(1, bulk);
     world.wait_for("the round", |world| {
-        world.nodes[0].archive().is_some_and(|it| it.rounds().contains(&round))
+        world.nodes[0].db().is_some_and(|it| it.rounds().contains(&round))
     })?;
     world.run_us(10_000)?;
     world.back_up(0);
@@ -196,7 +196,7 @@ fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
     let store = StoreConfig { history_bytes: 8 << 20, segment_bytes: 1 << 20 };
     let mut world = World::funded(Setup { liars: 1, store, ..Setup::default() }, 1)?;
     let pieces = |world: &World| {
-        let index = world.nodes[1].archive()?.checkpoint_index(checkpoint(world)).ok()?;
+        let index = world.nodes[1].db()?.checkpoint_index(checkpoint(world)).ok()?;
         index.map(|index| index.len())
     };
     while world.heads[0].model.last_saved().entries.len() < 2_500 {
@@ -227,7 +227,7 @@ fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
         world.run_blocks(1)?;
         // Rot at random seldom strikes a round that the restart needs.
         if lap % 10 == 0 {
-            let needed = world.nodes[0].archive().unwrap().round(checkpoint(&world) + 1).unwrap();
+            let needed = world.nodes[0].db().unwrap().round(checkpoint(&world) + 1).unwrap();
             needed.inspect(|it| rot_every(&world.nodes[0].disk, &it.inputs.parts[0].signature.0));
         }
         world.inject_for(Fault::LoseData { node: 0, damage: Damage::Rot }, 1)?;
@@ -389,11 +389,11 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
     world.await_outcome(tickets[0])?;
     world.inject(Fault::Pause { node: 1 })?;
     world.run_blocks(1)?;
-    let archive = world.nodes[0].archive().unwrap();
-    assert_eq!(archive.checkpoints().last().map(|it| it.number), Some(round));
-    assert_eq!(archive.certified(), Some(round));
+    let db = world.nodes[0].db().unwrap();
+    assert_eq!(db.checkpoints().last().map(|it| it.number), Some(round));
+    assert_eq!(db.certified(), Some(round));
 
-    let signature = archive.certificate(round).unwrap().unwrap().signatures[0].0;
+    let signature = db.certificate(round).unwrap().unwrap().signatures[0].0;
     rot_every(&world.nodes[0].disk, &signature);
     world.back_up(0);
     world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;

@@ -72,7 +72,7 @@ fn lose_power_with_a_pending_transfer(seed: u64) -> Verdict {
 #[test]
 fn a_pending_transfer_older_than_the_history_is_rejected_once_the_head_settles() -> Verdict {
     let mut world = funded()?;
-    while world.nodes.iter().any(|node| node.archive().is_some_and(|it| it.rounds().start == 1)) {
+    while world.nodes.iter().any(|node| node.db().is_some_and(|it| it.rounds().start == 1)) {
         world.trade(30)?;
     }
     (0..3).try_for_each(|node| world.lose_history(node))?;

@@ -7,11 +7,11 @@ use headwater_api::HistoryStatus;
 use super::HistoryError;
 use super::holdings::intersection;
 use super::part::{PartName, STORED_SUFFIX};
-use crate::{Archive, is_damage};
+use crate::{Database, is_damage};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
-impl Archive {
+impl Database {
     /// The first snapshot from which history is whole, or is still expected to become so.
     pub fn history_from(&self) -> u64 {
         let logged = self.certified_rounds();

@@ -13,7 +13,7 @@ use super::holdings::{GONE_PREFIX, with};
 use super::keys::{Posting, post};
 use super::offer::newest_header;
 use super::{HistoryError, PartName, check_rounds, decode_part};
-use crate::{Archive, files};
+use crate::{Database, files};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Filled {
@@ -38,7 +38,7 @@ pub struct Filling {
     unpacked_bytes: u64,
 }
 
-impl Archive {
+impl Database {
     /// The holes in history, oldest first. Each ends at a round that it has.
     pub(super) fn holes(&self) -> Vec<Range<u64>> {
         // In this order, a round that moves from the log to a part is seen in one of them.

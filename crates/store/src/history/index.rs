@@ -12,7 +12,7 @@ use super::holdings::{covers, with};
 use super::keys::{HASH_BITS, Key, Posting};
 use super::run::{Run, RunWriter, run_id};
 use crate::sorting::sorted_by_hash;
-use crate::{Archive, Disk, is_damage};
+use crate::{Database, Disk, is_damage};
 
 /// The runs of one moment.
 pub struct Index {
@@ -178,7 +178,7 @@ impl History {
     }
 }
 
-impl Archive {
+impl Database {
     /// `postings` are all those of `rounds`.
     pub(super) fn add_run(
         &self,

@@ -8,7 +8,7 @@ use super::holdings::{intersection, with};
 use super::keys::{Posting, post};
 use super::run::{Postings, Run, RunWriter};
 use super::{Backlog, HistoryError};
-use crate::Archive;
+use crate::Database;
 
 /// This many runs of one tier become one of the next. Each tier writes every posting once more.
 const MERGED_RUNS: usize = 8;
@@ -24,9 +24,9 @@ pub struct Merge {
     first: u64,
 }
 
-impl Archive {
+impl Database {
     /// One step of the work on history that can wait: merging the index, making again what it has
-    /// lost, and rewriting damaged parts. It may run beside [`Archive::write_history`].
+    /// lost, and rewriting damaged parts. It may run beside [`Database::write_history`].
     pub fn tidy_history(&self) -> io::Result<Backlog> {
         let mut merging = self.history().merging.lock();
         if self.history().shrink_trash()? || self.mend_part()? || self.index_part()? {

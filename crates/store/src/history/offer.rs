@@ -12,7 +12,7 @@ use super::block::{SLICE_TRANSFERS, Slice};
 use super::check::names_transfers;
 use super::part::read_slices;
 use super::{HistoryError, Thinning, encode_part};
-use crate::{Archive, damaged};
+use crate::{Database, damaged};
 
 /// Before compression. Votes wait behind an offer on their link.
 const OFFER_BYTES: usize = 256 << 10;
@@ -30,7 +30,7 @@ pub enum Offer {
     Gone,
 }
 
-impl Archive {
+impl Database {
     /// For a member that lacks `rounds`.
     pub fn offer_history(&self, rounds: Range<u64>) -> io::Result<Offer> {
         let (mut found, mut bytes) = (Vec::new(), 0);

@@ -9,7 +9,7 @@ use super::block::{Block, Outline, Place, ROUND_LIMIT, SLICE_TRANSFERS, Slice};
 use super::part::{PartName, STORED_SUFFIX, Table};
 use super::{History, HistoryError};
 use crate::cache::count_old_read;
-use crate::{Archive, DiskFile, damaged, is_damage};
+use crate::{Database, DiskFile, damaged, is_damage};
 
 const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
 /// Whoever reads on from a place reads the same block again.
@@ -47,7 +47,7 @@ fn slice_in(block: &Block, place: Place) -> io::Result<Slice<'_>> {
     slice.ok_or_else(|| damaged(format!("history lacks a slice of snapshot {}", place.round())))
 }
 
-impl Archive {
+impl Database {
     pub(crate) fn history(&self) -> &History {
         &self.shared.history
     }

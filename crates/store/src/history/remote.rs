@@ -8,7 +8,7 @@ use lru::LruCache;
 
 use super::History;
 use super::part::{PartName, STORED_SUFFIX, Table};
-use crate::Archive;
+use crate::Database;
 
 /// Fetched together: about a mebibyte.
 const GROUP_BLOCKS: usize = 16;
@@ -98,13 +98,13 @@ impl History {
     }
 }
 
-impl Archive {
-    /// `wake` is called when there is something for [`Archive::take_downloads`], and must not block.
+impl Database {
+    /// `wake` is called when there is something for [`Database::take_downloads`], and must not block.
     pub fn use_object_store(&self, wake: impl Fn() + Send + 'static) {
         self.history().remote.lock().wake = Some(Box::new(wake));
     }
 
-    /// Each must be answered with [`Archive::on_downloaded`].
+    /// Each must be answered with [`Database::on_downloaded`].
     pub fn take_downloads(&self) -> Vec<Download> {
         std::mem::take(&mut self.history().remote.lock().wanted)
     }

@@ -6,12 +6,12 @@ use super::block::Packer;
 use super::holdings::covers;
 use super::write::Thinning;
 use super::{HistoryError, PartName};
-use crate::Archive;
+use crate::Database;
 
 /// About a mebibyte.
 const SCRUBBED_BLOCKS: usize = 16;
 
-impl Archive {
+impl Database {
     /// Checks the next few blocks against their hashes. False at the end of a pass over history.
     pub fn scrub_history(&self) -> io::Result<bool> {
         let history = self.history();

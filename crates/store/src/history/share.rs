@@ -7,7 +7,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::Backlog;
 use super::write::OpenPart;
-use crate::Archive;
+use crate::Database;
 
 /// For each share that may be under way: the drafts of its part and of its run.
 const DRAFTS: [(&str, &str); 2] =
@@ -29,15 +29,15 @@ impl Shares {
     }
 }
 
-/// Rounds that [`Archive::write_history`] leaves alone until this is written or dropped.
+/// Rounds that [`Database::write_history`] leaves alone until this is written or dropped.
 pub struct Share {
-    archive: Archive,
+    db: Database,
     slot: usize,
     rounds: Range<u64>,
 }
 
-impl Archive {
-    /// [`Archive::write_history`], which also starts threads if it is far behind. What one of them
+impl Database {
+    /// [`Database::write_history`], which also starts threads if it is far behind. What one of them
     /// fails to write falls back to this one, which then reports the error.
     pub fn write_history_on_threads(&self) -> io::Result<Backlog> {
         while let Some(share) = self.take_share() {
@@ -59,32 +59,30 @@ impl Archive {
         let mut shares = history.shares.rounds.lock();
         let slot = shares.iter().position(Option::is_none)?;
         shares[slot] = Some(rounds.clone());
-        Some(Share { archive: self.clone(), slot, rounds })
+        Some(Share { db: self.clone(), slot, rounds })
     }
 }
 
 impl Share {
     pub fn write(self) -> io::Result<()> {
-        let (archive, (part_draft, run_draft)) = (&self.archive, DRAFTS[self.slot]);
-        let (history, recent, mut open) = (archive.history(), Mutex::default(), None);
+        let (db, (part_draft, run_draft)) = (&self.db, DRAFTS[self.slot]);
+        let (history, recent, mut open) = (db.history(), Mutex::default(), None);
         for number in self.rounds.clone() {
-            let Some(logged) = archive.read_logged(number)? else { return Ok(()) };
+            let Some(logged) = db.read_logged(number)? else { return Ok(()) };
             let part = match &mut open {
                 Some(part) => part,
-                none => {
-                    none.insert(OpenPart::new(archive.create_part(part_draft)?, &logged.0.header))
-                }
+                none => none.insert(OpenPart::new(db.create_part(part_draft)?, &logged.0.header)),
             };
             part.push(&logged, history.index().secret(), &recent)?;
         }
         let part = open.expect("a share has a round").finish(&*history.disk)?;
-        archive.publish_part(part, run_draft, recent.into_inner().postings)
+        db.publish_part(part, run_draft, recent.into_inner().postings)
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        let shares = &self.archive.history().shares;
+        let shares = &self.db.history().shares;
         shares.rounds.lock()[self.slot] = None;
         shares.ended.notify_all();
     }

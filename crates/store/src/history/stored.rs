@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 use super::History;
 use super::holdings::covers;
 use super::part::{PartName, STORED_SUFFIX};
-use crate::Archive;
+use crate::Database;
 
 /// An empty file of such a name, here and in the store, says that the two belong together.
 const MARKER_PREFIX: &str = "store-";
@@ -16,7 +16,7 @@ pub fn is_marker(name: &str) -> bool {
     name.starts_with(MARKER_PREFIX)
 }
 
-impl Archive {
+impl Database {
     /// The name of the object by which this data folder knows its store.
     pub fn store_marker(&self) -> Option<String> {
         self.history().store_marker.lock().clone()

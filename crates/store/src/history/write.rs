@@ -13,7 +13,7 @@ use super::kept::{KeptRound, KeptTransfer};
 use super::keys::post;
 use super::part::{PartFile, PartName};
 use super::{Backlog, History};
-use crate::{Archive, Disk, is_damage};
+use crate::{Database, Disk, is_damage};
 
 /// Of the log.
 const STEP_BYTES: u64 = 4 << 20;
@@ -63,7 +63,7 @@ pub struct OpenPart {
     file: PartFile,
 }
 
-impl Archive {
+impl Database {
     /// One step of copying the log into history. Run it off the log's thread. The log is cut only
     /// behind it, so after an error nothing is lost, and it may be tried again.
     pub fn write_history(&self) -> io::Result<Backlog> {

@@ -29,11 +29,11 @@ impl Head {
 
     fn submitted(&mut self, transfer: &Transfer, skipped: Option<Invalid>, at: Horizon) -> Answer {
         let bytes = encode(transfer);
-        self.ask(|head| head.archive.verdict(transfer.id(), Some(&bytes), skipped, at).unwrap())
+        self.ask(|head| head.db.verdict(transfer.id(), Some(&bytes), skipped, at).unwrap())
     }
 
     fn looked_up(&mut self, transfer: &Transfer, at: Horizon) -> Answer {
-        self.ask(|head| head.archive.verdict(transfer.id(), None, None, at).unwrap())
+        self.ask(|head| head.db.verdict(transfer.id(), None, None, at).unwrap())
     }
 }
 
@@ -112,9 +112,9 @@ fn a_skip_that_is_proof_needs_no_older_history() {
     assert_eq!(head.looked_up(&early, saved(last)), refused(Invalid::NotYetValid));
     assert_eq!(head.looked_up(&early, settled(last)), Rejected(Rejection::Settled));
 
-    let junk = head.archive.verdict(TransferId::default(), Some(b"junk"), None, saved(last));
+    let junk = head.db.verdict(TransferId::default(), Some(b"junk"), None, saved(last));
     assert_eq!(junk.unwrap(), Rejected(Rejection::Malformed(Flaw::Undecodable)));
-    assert!(head.archive.verdict(early.id(), Some(&encode(&expired)), None, saved(last)).is_err());
+    assert!(head.db.verdict(early.id(), Some(&encode(&expired)), None, saved(last)).is_err());
 }
 
 #[test]
@@ -136,8 +136,8 @@ fn ask_for_one_saved_before_history_begins() {
     let last = head.save(&[&paid]);
     assert_eq!(head.submitted(&paid, Some(Invalid::InputMissing), saved(last)), NOT_HERE_YET);
     assert_eq!(head.looked_up(&paid, settled(last)), NOT_HERE_YET);
-    head.archive.pause_filling(3, true).unwrap();
-    let answer = head.archive.verdict(paid.id(), Some(&encode(&paid)), None, settled(last));
+    head.db.pause_filling(3, true).unwrap();
+    let answer = head.db.verdict(paid.id(), Some(&encode(&paid)), None, settled(last));
     assert_eq!(answer.unwrap(), Answer::Forgotten);
 }
 
@@ -178,7 +178,7 @@ fn receipts_verify_also_through_links() {
     head.sign(&[]);
     let last = head.save(&[]);
     head.restart();
-    let receipt = |it: &Transfer, at| head.archive.receipt(it.id(), at, holds(last)).unwrap();
+    let receipt = |it: &Transfer, at| head.db.receipt(it.id(), at, holds(last)).unwrap();
     for (transfer, snapshot, links) in [(first, direct, 0), (second, direct, 0), (third, linked, 2)]
     {
         let receipt = receipt(transfer, saved(last)).unwrap();
@@ -194,7 +194,7 @@ fn every_transfer_of_a_round_of_many_chunks_is_found() {
     use crate::model::{certificate, open_fake, round_of, transfer};
     use headwater_store::{FakeDisk, Record, StoreConfig};
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, StoreConfig::default());
+    let (mut log, db, _) = open_fake(&disk, StoreConfig::default());
     let round = round_of(1, &(0..9000).map(|nonce| encode(&transfer(nonce))).collect::<Vec<_>>());
     let certified = Record::Certified(certificate(round.header.clone()));
     log.append(&[Record::Round(round.clone())]).unwrap();
@@ -202,9 +202,9 @@ fn every_transfer_of_a_round_of_many_chunks_is_found() {
     assert!(round.inputs.parts[0].chunks.len() > 1);
     for _from_memory_then_from_the_index_file in 0..2 {
         for id in &round.results.ids {
-            assert_eq!(archive.verdict(*id, None, None, saved(1)).unwrap(), Saved { snapshot: 1 });
+            assert_eq!(db.verdict(*id, None, None, saved(1)).unwrap(), Saved { snapshot: 1 });
         }
-        archive.upkeep(0).unwrap();
+        db.upkeep(0).unwrap();
     }
     assert!(headwater_store::Disk::list(&disk).unwrap().iter().any(|it| it.starts_with("index-")));
 }
@@ -233,7 +233,7 @@ fn a_pending_transfer_that_was_skipped_keeps_its_verdict_behind_any_number_of_ot
     let older: Vec<_> = losers.iter().filter(|it| carried.get(&it.id()).is_none()).collect();
     assert!(older.len() > losers.len() / 2);
     for loser in older {
-        let answer = head.archive.verdict(loser.id(), None, None, saved(snapshot)).unwrap();
+        let answer = head.db.verdict(loser.id(), None, None, saved(snapshot)).unwrap();
         assert_eq!(answer, Rejected(Rejection::Spent { by: rival.id() }));
     }
 }

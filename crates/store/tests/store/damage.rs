@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Answer, Refusal, Rejection, Transfer, encode};
-use headwater_store::{Archive, Disk, FakeDisk, Horizon, Record, StoreConfig, open};
+use headwater_store::{Database, Disk, FakeDisk, Horizon, Record, StoreConfig, open};
 use proptest::prelude::*;
 
 use crate::checkpoints::write_checkpoint;
@@ -14,9 +14,9 @@ const LAST: u64 = 14;
 /// Certified rounds over several segments, all indexed but the last.
 fn filled(config: StoreConfig) -> FakeDisk {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, config);
+    let (mut log, db, _) = open_fake(&disk, config);
     for number in 1..=LAST {
-        archive.upkeep(0).unwrap();
+        db.upkeep(0).unwrap();
         log.append(&certified_round(number)).unwrap();
     }
     log.append(&[Record::Closing]).unwrap();
@@ -44,18 +44,17 @@ fn rot_transfer(disk: &FakeDisk, round: u64) {
 }
 
 /// Asks as if the head had settled, when a missed transfer would be called rejected.
-fn check_nothing_is_wrong(archive: &Archive) {
+fn check_nothing_is_wrong(db: &Database) {
     let at = Horizon { saved: LAST, settled: true };
     for snapshot in 1..=LAST {
         let own = transfer(3 * snapshot);
         let mut rival = own.clone();
         rival.body.outputs[0].amount += 1;
-        let ask = |it| archive.verdict(Transfer::id(it), Some(&encode(it)), None, at).unwrap();
+        let ask = |it| db.verdict(Transfer::id(it), Some(&encode(it)), None, at).unwrap();
         let answers = [ask(&own), ask(&rival)];
         let right =
             [Answer::Saved { snapshot }, Answer::Rejected(Rejection::Spent { by: own.id() })];
-        let must_know =
-            archive.rounds().contains(&snapshot) && archive.certified() >= Some(snapshot);
+        let must_know = db.rounds().contains(&snapshot) && db.certified() >= Some(snapshot);
         for (answer, right) in answers.into_iter().zip(right) {
             assert!(
                 answer == right || (answer == Answer::Refused(Refusal::NotHereYet) && !must_know),
@@ -65,11 +64,11 @@ fn check_nothing_is_wrong(archive: &Archive) {
     }
     for number in 1..=LAST {
         let [round, certified] = certified_round(number);
-        match archive.round(number) {
+        match db.round(number) {
             Ok(Some(found)) => assert_eq!(Record::Round(found), round),
-            _ => assert!(!archive.rounds().contains(&number)),
+            _ => assert!(!db.rounds().contains(&number)),
         }
-        if let Ok(Some(found)) = archive.certificate(number) {
+        if let Ok(Some(found)) = db.certificate(number) {
             assert_eq!(Record::Certified(found), certified);
         }
     }
@@ -78,16 +77,16 @@ fn check_nothing_is_wrong(archive: &Archive) {
 /// Also through upkeep and a restart, which forgets what reads found out.
 fn check_damaged(disk: &FakeDisk, upkeep_first: bool) {
     for _ in 0..2 {
-        let (_, archive, _) = open_fake(disk, UNPRUNED);
+        let (_, db, _) = open_fake(disk, UNPRUNED);
         if upkeep_first {
-            archive.upkeep(0).unwrap();
+            db.upkeep(0).unwrap();
         }
-        check_nothing_is_wrong(&archive);
-        archive.upkeep(0).unwrap();
-        check_nothing_is_wrong(&archive);
+        check_nothing_is_wrong(&db);
+        db.upkeep(0).unwrap();
+        check_nothing_is_wrong(&db);
     }
-    let (mut log, archive, _) = open_fake(disk, UNPRUNED);
-    let next = archive.rounds().end;
+    let (mut log, db, _) = open_fake(disk, UNPRUNED);
+    let next = db.rounds().end;
     log.append(&certified_round(next)).unwrap();
     disk.crash();
     assert_eq!(open_fake(disk, UNPRUNED).1.certified(), Some(next));
@@ -138,20 +137,20 @@ fn a_damaged_index_costs_no_history() {
     for name in disk.list().unwrap().iter().filter(|name| name.starts_with("index-")) {
         assert!(disk.rot_at(name, 1024 + 20));
     }
-    let (_, archive, _) = open_fake(&disk, UNPRUNED);
-    check_nothing_is_wrong(&archive);
-    assert_eq!(archive.rounds(), 1..LAST + 1);
+    let (_, db, _) = open_fake(&disk, UNPRUNED);
+    check_nothing_is_wrong(&db);
+    assert_eq!(db.rounds(), 1..LAST + 1);
 }
 
 #[test]
 fn damage_found_by_a_read_is_an_error_and_the_log_starts_after_it() {
     let disk = filled(UNPRUNED);
     rot_transfer(&disk, 3);
-    let (_, archive, summary) = open_fake(&disk, UNPRUNED);
+    let (_, db, summary) = open_fake(&disk, UNPRUNED);
     assert!(summary.repairs.is_empty());
-    assert!(archive.round(3).unwrap_err().to_string().contains("damaged at round 3"));
-    assert_eq!(archive.rounds(), 4..LAST + 1);
-    assert_eq!(archive.round(3).unwrap(), None);
+    assert!(db.round(3).unwrap_err().to_string().contains("damaged at round 3"));
+    assert_eq!(db.rounds(), 4..LAST + 1);
+    assert_eq!(db.round(3).unwrap(), None);
 }
 
 #[test]
@@ -162,8 +161,8 @@ fn a_start_keeps_the_run_that_a_state_can_be_rebuilt_from() {
             write_checkpoint(&open_fake(&disk, UNPRUNED).1, number).unwrap();
         }
         rot_transfer(&disk, 6);
-        let (_, archive, summary) = open_fake(&disk, UNPRUNED);
-        assert_eq!((archive.certified(), archive.rounds()), (Some(kept.end - 1), kept));
+        let (_, db, summary) = open_fake(&disk, UNPRUNED);
+        assert_eq!((db.certified(), db.rounds()), (Some(kept.end - 1), kept));
         assert_eq!((summary.best.unwrap().number(), summary.closing), (LAST, true));
         assert!(summary.repairs[0].contains("is damaged at byte"), "{:?}", summary.repairs);
         check_damaged(&disk, true);
@@ -181,9 +180,9 @@ fn a_frame_inside_a_transfer_is_not_a_record() {
     log.append(&[Record::Round(round_of(1, &[encode(&transfer(3)), planted]))]).unwrap();
     log.append(&[Record::Ending]).unwrap();
     rot_transfer(&disk, 1);
-    let (_, archive, summary) = open_fake(&disk, StoreConfig::default());
+    let (_, db, summary) = open_fake(&disk, StoreConfig::default());
     assert_eq!((summary.best, summary.closing, summary.ending), (None, false, true));
-    assert_eq!(archive.rounds(), 1..1);
+    assert_eq!(db.rounds(), 1..1);
 }
 
 proptest! {

@@ -13,11 +13,11 @@ fn a_real_directory_is_private_and_has_one_user_at_a_time() {
     let parent = tempfile::tempdir().unwrap();
     let path = parent.path().join("new/data");
     let start = || open(Arc::new(RealDisk::open(&path)?), MANIFEST.head_id(), TINY);
-    let (mut log, archive, _) = start().unwrap();
+    let (mut log, db, _) = start().unwrap();
     for number in 1..100 {
         log.append(&certified_round(number)).unwrap();
-        archive.write_history().unwrap();
-        archive.upkeep(number).unwrap();
+        db.write_history().unwrap();
+        db.upkeep(number).unwrap();
     }
     assert_eq!(RealDisk::open(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
     for path in
@@ -26,10 +26,10 @@ fn a_real_directory_is_private_and_has_one_user_at_a_time() {
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
     }
 
-    drop((log, archive));
-    let (_, archive, summary) = start().unwrap();
-    assert_eq!((summary.repairs.len(), archive.certified()), (0, Some(99)));
-    assert!(archive.rounds().all(|number| archive.round(number).unwrap().is_some()));
+    drop((log, db));
+    let (_, db, summary) = start().unwrap();
+    assert_eq!((summary.repairs.len(), db.certified()), (0, Some(99)));
+    assert!(db.rounds().all(|number| db.round(number).unwrap().is_some()));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
 use headwater_format::{Answer, Chunk, encode};
-use headwater_store::{Archive, Backlog, Disk, FakeDisk, Log, Record, StoreConfig};
+use headwater_store::{Backlog, Database, Disk, FakeDisk, Log, Record, StoreConfig};
 use proptest::prelude::*;
 use rand::RngExt;
 
@@ -14,7 +14,7 @@ use crate::model::*;
 struct Trial {
     disk: FakeDisk,
     log: Log,
-    archive: Archive,
+    db: Database,
     script: Script,
     allowed: Vec<Model>,
     /// The highest checkpoint that upkeep was told of, since the last rebase.
@@ -24,8 +24,8 @@ struct Trial {
 impl Trial {
     fn new(disk_seed: u64, script_seed: u64) -> Self {
         let (disk, script) = (FakeDisk::new(disk_seed), Script::new(script_seed));
-        let (log, archive, _) = open_fake(&disk, TINY);
-        Self { disk, log, archive, script, allowed: vec![Model::default()], checkpoint: 0 }
+        let (log, db, _) = open_fake(&disk, TINY);
+        Self { disk, log, db, script, allowed: vec![Model::default()], checkpoint: 0 }
     }
 
     fn step(&mut self) -> io::Result<()> {
@@ -36,29 +36,29 @@ impl Trial {
         if records.iter().any(|record| matches!(record, Record::Rebase(_))) {
             self.checkpoint = 0;
         }
-        let share = self.archive.take_share();
-        while self.script.0.random_bool(0.8) && self.archive.write_history()? != Backlog::None {}
+        let share = self.db.take_share();
+        while self.script.0.random_bool(0.8) && self.db.write_history()? != Backlog::None {}
         if let Some(share) = share.filter(|_| self.script.0.random_bool(0.8)) {
             share.write()?;
         }
         if self.script.0.random_bool(0.5) {
-            self.archive.tidy_history()?;
+            self.db.tidy_history()?;
         }
-        if self.archive.needs_upkeep() && self.script.0.random_bool(0.7) {
+        if self.db.needs_upkeep() && self.script.0.random_bool(0.7) {
             self.checkpoint = self.checkpoint.max(self.allowed[0].certified().saturating_sub(3));
-            self.archive.upkeep(self.checkpoint)?;
+            self.db.upkeep(self.checkpoint)?;
         }
         Ok(())
     }
 
     /// Requires all that was acknowledged, and then a prefix of the append that failed.
     fn reopen(&mut self) {
-        let (log, archive, summary) = open_fake(&self.disk, TINY);
+        let (log, db, summary) = open_fake(&self.disk, TINY);
         let found = self.allowed.iter().rposition(|model| {
             let may_start_at = self.checkpoint.max(model.base) + 1;
-            archive.rounds().start <= may_start_at && model.is_in(&archive, &summary)
+            db.rounds().start <= may_start_at && model.is_in(&db, &summary)
         });
-        let found = found.unwrap_or_else(|| panic!("{archive:?} after {:?}", summary.repairs));
+        let found = found.unwrap_or_else(|| panic!("{db:?} after {:?}", summary.repairs));
         let (least, most) = (&self.allowed[0], self.allowed.last().unwrap());
         let best = summary.best.as_ref().map(|best| best.number());
         assert!((least.best()..=most.best()).contains(&best));
@@ -69,10 +69,10 @@ impl Trial {
 
         let mut model = self.allowed.swap_remove(found);
         // A crash may have come between a part and its index.
-        while archive.tidy_history().unwrap() != Backlog::None {}
-        model.check_answers(&archive);
+        while db.tidy_history().unwrap() != Backlog::None {}
+        model.check_answers(&db);
         model.facts = summary;
-        (self.log, self.archive, self.allowed) = (log, archive, vec![model]);
+        (self.log, self.db, self.allowed) = (log, db, vec![model]);
     }
 }
 
@@ -82,7 +82,7 @@ fn a_crash_at_any_write_keeps_all_that_was_acknowledged() {
     for script in 0..2 {
         let mut whole = Trial::new(0, script);
         (0..STEPS).try_for_each(|_| whole.step()).unwrap();
-        assert!(whole.archive.rounds().start > 1, "the script must reach pruning");
+        assert!(whole.db.rounds().start > 1, "the script must reach pruning");
         let crash_after = |writes| {
             let mut trial = Trial::new(writes, script);
             trial.disk.fail_after_writes(writes);
@@ -120,8 +120,8 @@ proptest! {
             }
             if (0..40).try_for_each(|_| trial.step()).is_ok() {
                 let model = &trial.allowed[0];
-                prop_assert!(model.is_in(&trial.archive, &model.facts));
-                model.check_answers(&trial.archive);
+                prop_assert!(model.is_in(&trial.db, &model.facts));
+                model.check_answers(&trial.db);
             }
             trial.disk.set_capacity(None);
             if fault == 0 || fault == 2 {
@@ -135,12 +135,12 @@ proptest! {
     }
 }
 
-fn fill(log: &mut Log, archive: &Archive, rounds: std::ops::Range<u64>, checkpoint: u64) {
+fn fill(log: &mut Log, db: &Database, rounds: std::ops::Range<u64>, checkpoint: u64) {
     for number in rounds {
         log.append(&certified_round(number)).unwrap();
-        while archive.write_history().unwrap() != Backlog::None {}
-        if archive.needs_upkeep() {
-            archive.upkeep(checkpoint.min(number)).unwrap();
+        while db.write_history().unwrap() != Backlog::None {}
+        if db.needs_upkeep() {
+            db.upkeep(checkpoint.min(number)).unwrap();
         }
     }
 }
@@ -148,12 +148,12 @@ fn fill(log: &mut Log, archive: &Archive, rounds: std::ops::Range<u64>, checkpoi
 #[test]
 fn a_failed_sync_is_never_followed_by_a_success() {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, TINY);
+    let (mut log, db, _) = open_fake(&disk, TINY);
     log.append(&certified_round(1)).unwrap();
     disk.fail_next_sync();
     assert!(log.append(&certified_round(2)).is_err());
     assert!(log.append(&[Record::Closing]).is_err());
-    assert_eq!((archive.rounds(), archive.certified()), (1..2, Some(1)));
+    assert_eq!((db.rounds(), db.certified()), (1..2, Some(1)));
 }
 
 #[test]
@@ -174,17 +174,17 @@ fn what_a_start_shows_after_a_failed_sync_survives_a_power_cut() {
 #[test]
 fn a_full_or_dead_disk_still_gives_its_certificate() {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, TINY);
-    fill(&mut log, &archive, 1..10, 0);
+    let (mut log, db, _) = open_fake(&disk, TINY);
+    fill(&mut log, &db, 1..10, 0);
     disk.set_capacity(Some(disk.used_bytes()));
     let last = (10..).find(|&number| log.append(&certified_round(number)).is_err()).unwrap() - 1;
     assert_eq!(log.append(&[]).unwrap_err().kind(), io::ErrorKind::StorageFull);
 
     disk.crash();
     disk.fail_after_writes(0);
-    let (mut log, archive, summary) = open_fake(&disk, TINY);
+    let (mut log, db, summary) = open_fake(&disk, TINY);
     assert_eq!(summary.best.unwrap().number(), last);
-    assert!(archive.round(last).unwrap().is_some());
+    assert!(db.round(last).unwrap().is_some());
     assert!(log.append(&[Record::Closing]).is_err());
 }
 
@@ -208,9 +208,9 @@ fn records_out_of_order_are_refused() {
 #[test]
 fn an_append_is_one_write_and_one_sync_even_into_a_new_segment() {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, TINY);
+    let (mut log, db, _) = open_fake(&disk, TINY);
     for number in 1..200 {
-        archive.upkeep(number - 1).unwrap();
+        db.upkeep(number - 1).unwrap();
         let before = disk.writes();
         log.append(&certified_round(number)[..1]).unwrap();
         assert_eq!(disk.writes() - before, 2);
@@ -220,7 +220,7 @@ fn an_append_is_one_write_and_one_sync_even_into_a_new_segment() {
 #[test]
 fn the_logs_disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, TINY);
+    let (mut log, db, _) = open_fake(&disk, TINY);
     let mut model = Model::default();
     let (mut facts, _) = Script::new(0).batch(&model);
     facts.truncate(1);
@@ -228,13 +228,13 @@ fn the_logs_disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
     facts.extend([Record::Closing, Record::Ending, Record::Pending { replaces: false, chunks }]);
     log.append(&facts).unwrap();
 
-    fill(&mut log, &archive, 1..200, 20);
-    let usage = archive.upkeep(20).unwrap();
+    fill(&mut log, &db, 1..200, 20);
+    let usage = db.upkeep(20).unwrap();
     assert!(usage.bytes > usage.limit_bytes, "rounds above the checkpoint must stay");
-    assert!((2..=21).contains(&archive.rounds().start));
+    assert!((2..=21).contains(&db.rounds().start));
 
-    fill(&mut log, &archive, 200..600, u64::MAX);
-    let usage = archive.upkeep(599).unwrap();
+    fill(&mut log, &db, 200..600, u64::MAX);
+    let usage = db.upkeep(599).unwrap();
     assert!((usage.limit_bytes / 2..=usage.limit_bytes).contains(&usage.bytes));
     let of_log = disk.list().unwrap().into_iter().filter(|name| !name.starts_with("history/"));
     let bytes: u64 = of_log.map(|name| disk.open(&name).unwrap().size().unwrap()).sum();
@@ -242,19 +242,19 @@ fn the_logs_disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
 
     facts.iter().chain(&certified_round(599)[1..]).for_each(|record| model.apply(record));
     disk.crash();
-    let (_, archive, summary) = open_fake(&disk, TINY);
+    let (_, db, summary) = open_fake(&disk, TINY);
     assert_eq!(summary, model.facts);
-    assert_eq!(archive.certificate(0).unwrap(), model.facts.first);
+    assert_eq!(db.certificate(0).unwrap(), model.facts.first);
 }
 
 #[test]
 fn restarts_do_not_pile_up_files() {
     let disk = FakeDisk::new(1);
     for _ in 0..50 {
-        let (mut log, archive, _) = open_fake(&disk, StoreConfig::default());
-        archive.upkeep(0).unwrap();
+        let (mut log, db, _) = open_fake(&disk, StoreConfig::default());
+        db.upkeep(0).unwrap();
         log.append(&[Record::Holds(Vec::new())]).unwrap();
-        archive.upkeep(0).unwrap();
+        db.upkeep(0).unwrap();
         disk.crash();
     }
     assert!(disk.list().unwrap().len() < 10 && disk.used_bytes() < 4 << 20);
@@ -263,35 +263,35 @@ fn restarts_do_not_pile_up_files() {
 #[test]
 fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
     const ROUNDS: u64 = 1500;
-    let (mut log, archive, _) = open_fake(&FakeDisk::new(1), TINY);
+    let (mut log, db, _) = open_fake(&FakeDisk::new(1), TINY);
     let logged = AtomicU64::new(0);
     let until_done = || Some(logged.load(Ordering::SeqCst)).filter(|&last| last < ROUNDS);
     thread::scope(|scope| {
         scope.spawn(|| {
             while let Some(last) = until_done() {
-                archive.upkeep(last.saturating_sub(20)).unwrap();
+                db.upkeep(last.saturating_sub(20)).unwrap();
                 thread::yield_now();
             }
         });
-        for task in [Archive::write_history, Archive::tidy_history] {
-            let (archive, until_done) = (&archive, &until_done);
+        for task in [Database::write_history, Database::tidy_history] {
+            let (db, until_done) = (&db, &until_done);
             scope.spawn(move || {
                 while until_done().is_some() {
-                    task(archive).unwrap();
+                    task(db).unwrap();
                     thread::yield_now();
                 }
             });
         }
         for back in [0, 15, 35, 300] {
-            let (archive, until_done) = (&archive, &until_done);
+            let (db, until_done) = (&db, &until_done);
             scope.spawn(move || {
                 while let Some(last) = until_done() {
                     let snapshot = last.saturating_sub(back);
                     let id = transfer(3 * snapshot).id();
-                    let answer = archive.verdict(id, None, None, saved(last)).unwrap();
-                    let round = archive.round(snapshot).unwrap().map(Record::Round);
+                    let answer = db.verdict(id, None, None, saved(last)).unwrap();
+                    let round = db.round(snapshot).unwrap().map(Record::Round);
                     assert!(snapshot == 0 || answer == Answer::Saved { snapshot }, "{answer:?}");
-                    if snapshot >= archive.rounds().start {
+                    if snapshot >= db.rounds().start {
                         assert_eq!(round.as_ref(), certified_round(snapshot).first());
                     }
                 }
@@ -302,6 +302,6 @@ fn readers_stay_right_while_the_log_rotates_and_upkeep_prunes() {
             logged.store(number, Ordering::SeqCst);
         }
     });
-    assert!(archive.rounds().start <= ROUNDS - 19, "a race was taken for damage");
-    assert_eq!(archive.wanted_history(), None);
+    assert!(db.rounds().start <= ROUNDS - 19, "a race was taken for damage");
+    assert_eq!(db.wanted_history(), None);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use headwater_format::*;
 use headwater_state::{State, check_transfers};
-use headwater_store::{Archive, Backlog, FakeDisk, Log, Record, StoreConfig};
+use headwater_store::{Backlog, Database, FakeDisk, Log, Record, StoreConfig};
 
 use crate::model::{MANIFEST, TINY, UNPRUNED, key, open_fake, part};
 
@@ -33,7 +33,7 @@ pub fn holds(number: u64) -> Vec<Hold> {
 pub struct Head {
     pub state: State,
     pub log: Log,
-    pub archive: Archive,
+    pub db: Database,
     pub disk: FakeDisk,
     /// Alice's, of 100 each.
     pub coins: Vec<EntryId>,
@@ -65,9 +65,9 @@ impl Head {
     }
 
     fn on(disk: FakeDisk, kind: Kind) -> Self {
-        let (log, archive, _) = open_fake(&disk, kind.config);
+        let (log, db, _) = open_fake(&disk, kind.config);
         let (state, coins, events) = (State::new(&MANIFEST, 1), Vec::new(), Vec::new());
-        Self { state, log, archive, disk, coins, height: 0, events, kind }
+        Self { state, log, db, disk, coins, height: 0, events, kind }
     }
 
     /// Of the store alone.
@@ -79,9 +79,9 @@ impl Head {
     pub fn copy_from(&self, first: u64) -> Self {
         let (mut copy, mut records) = (Self::on(FakeDisk::new(2), self.kind), vec![]);
         records.push(Record::Rebase(first - 1));
-        for number in first..self.archive.rounds().end {
-            records.extend(self.archive.round(number).unwrap().map(Record::Round));
-            records.extend(self.archive.certificate(number).unwrap().map(Record::Certified));
+        for number in first..self.db.rounds().end {
+            records.extend(self.db.round(number).unwrap().map(Record::Round));
+            records.extend(self.db.certificate(number).unwrap().map(Record::Certified));
         }
         copy.log.append(&records).unwrap();
         copy
@@ -137,21 +137,21 @@ impl Head {
 
     /// As after a lost disk: history starts with the next round.
     pub fn forget(&mut self) {
-        Self { log: self.log, archive: self.archive, disk: self.disk, .. } =
+        Self { log: self.log, db: self.db, disk: self.disk, .. } =
             self.copy_from(self.state.header().number + 1);
     }
 
     /// Does all background work, as if a checkpoint had just been certified.
     pub fn keep_up(&self) {
-        while self.archive.write_history().unwrap() != Backlog::None {}
-        while self.archive.tidy_history().unwrap() != Backlog::None {}
-        self.archive.upkeep(self.archive.rounds().end - 2).unwrap();
+        while self.db.write_history().unwrap() != Backlog::None {}
+        while self.db.tidy_history().unwrap() != Backlog::None {}
+        self.db.upkeep(self.db.rounds().end - 2).unwrap();
     }
 
     /// From here on, reads go through index files.
     pub fn restart(&mut self) {
         self.disk.crash();
-        (self.log, self.archive, _) = open_fake(&self.disk, self.kind.config);
-        self.archive.upkeep(0).unwrap();
+        (self.log, self.db, _) = open_fake(&self.disk, self.kind.config);
+        self.db.upkeep(0).unwrap();
     }
 }

@@ -3,7 +3,7 @@
 use headwater_format::*;
 use headwater_mutants::with_mutant;
 use headwater_store::{
-    Archive, Backlog, Cursor, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party,
+    Backlog, Cursor, Database, Disk, Filled, HistoryError, Horizon, Movement, Offer, Party,
     decode_part, encode_part, old_reads_of_this_thread,
 };
 
@@ -23,7 +23,7 @@ impl Past {
     /// Alice pays Bob in every round, and Carol once. The log keeps only its newest segments.
     pub fn new(head: Head, rounds: u64) -> Self {
         let past = Self::with_pauses(head, rounds, Head::keep_up);
-        assert!(past.head.archive.rounds().start > rounds / 2);
+        assert!(past.head.db.rounds().start > rounds / 2);
         past
     }
 
@@ -47,44 +47,40 @@ impl Past {
         self.head.state.header().number
     }
 
-    pub fn answer(&self, archive: &Archive, transfer: &Transfer) -> Answer {
-        archive.verdict(transfer.id(), None, None, saved(self.last())).unwrap()
+    pub fn answer(&self, db: &Database, transfer: &Transfer) -> Answer {
+        db.verdict(transfer.id(), None, None, saved(self.last())).unwrap()
     }
 
-    fn feed(&self, archive: &Archive, party: Party) -> Result<Vec<Movement>, HistoryError> {
+    fn feed(&self, db: &Database, party: Party) -> Result<Vec<Movement>, HistoryError> {
         let (mut all, mut next) = (Vec::new(), Cursor::default());
         while next.snapshot <= self.last() {
-            let page = archive.payments(party, next, 50, saved(self.last()))?;
+            let page = db.payments(party, next, 50, saved(self.last()))?;
             all.extend(page.movements);
             next = page.next;
         }
         Ok(all)
     }
 
-    pub fn assert_whole(&self, archive: &Archive) {
+    pub fn assert_whole(&self, db: &Database) {
         let at = saved(self.last());
         for (transfer, snapshot) in &self.paid {
-            assert_eq!(self.answer(archive, transfer), Answer::Saved { snapshot: *snapshot });
+            assert_eq!(self.answer(db, transfer), Answer::Saved { snapshot: *snapshot });
             let rival = by_alice(pay(&transfer.body.inputs, 1, ALICE));
-            let answer = archive.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap();
+            let answer = db.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap();
             assert_eq!(answer, Answer::Rejected(Rejection::Spent { by: transfer.id() }));
         }
-        assert_eq!(
-            self.answer(archive, &by_alice(pay(&[EntryId([8; 32])], 1, BOB))),
-            Answer::Unknown
-        );
+        assert_eq!(self.answer(db, &by_alice(pay(&[EntryId([8; 32])], 1, BOB))), Answer::Unknown);
         for (transfer, snapshot) in self.paid.iter().step_by(9) {
-            let settled =
-                (snapshot + 100 > at.saved).then(|| archive.saved_header(at.saved).unwrap());
+            let settled = (snapshot + 100 > at.saved).then(|| db.saved_header(at.saved).unwrap());
             let at = Horizon { settled: settled.is_some(), ..at };
-            let receipt = archive.receipt(transfer.id(), at, holds(at.saved)).unwrap().unwrap();
+            let receipt = db.receipt(transfer.id(), at, holds(at.saved)).unwrap().unwrap();
             assert_eq!(receipt.verify(&MANIFEST, settled.as_ref()), Ok(*snapshot));
         }
-        let all = self.feed(archive, Party::Everyone).unwrap();
+        let all = self.feed(db, Party::Everyone).unwrap();
         for owner in [ALICE, BOB, CAROL] {
-            let own = self.feed(archive, Party::Address(address(owner))).unwrap();
+            let own = self.feed(db, Party::Address(address(owner))).unwrap();
             assert!(own.iter().eq(all.iter().filter(|it| it.address == address(owner))));
-            assert_eq!(self.feed(archive, Party::Owner(key(owner).public())).unwrap(), own);
+            assert_eq!(self.feed(db, Party::Owner(key(owner).public())).unwrap(), own);
             let balance = self.head.state.balance(&address(owner)).0;
             assert_eq!(own.iter().map(Movement::change).sum::<i128>(), balance.into());
         }
@@ -100,7 +96,7 @@ fn alices(amount: u64) -> Entry {
     Entry { amount, address: address(ALICE) }
 }
 
-fn offer(from: &Archive, to: &Archive) -> Option<Vec<u8>> {
+fn offer(from: &Database, to: &Database) -> Option<Vec<u8>> {
     match from.offer_history(to.wanted_history()?).unwrap() {
         Offer::Part(part) => Some(part),
         _ => None,
@@ -108,7 +104,7 @@ fn offer(from: &Archive, to: &Archive) -> Option<Vec<u8>> {
 }
 
 /// Takes all that `from` can give.
-pub fn fill(from: &Archive, to: &Archive) {
+pub fn fill(from: &Database, to: &Database) {
     while offer(from, to).is_some_and(|it| take_offer(to, &it) == Filled::Some) {}
     to.pause_filling(0, false).unwrap();
 }
@@ -120,32 +116,32 @@ pub fn files(head: &Head, suffix: &str) -> Vec<String> {
 #[test]
 fn every_answer_outlives_the_log_and_a_restart() {
     let mut past = Past::new(Head::busy(), 700);
-    past.assert_whole(&past.head.archive);
+    past.assert_whole(&past.head.db);
     past.head.restart();
-    past.assert_whole(&past.head.archive);
+    past.assert_whole(&past.head.db);
     let (parts, runs) = (files(&past.head, ".part").len(), files(&past.head, ".index").len());
     assert!(parts > 64 && runs < parts / 4, "{runs} runs for {parts} parts");
-    let kept = (1..=past.last()).filter_map(|it| past.head.archive.saved_certificate(it).unwrap());
+    let kept = (1..=past.last()).filter_map(|it| past.head.db.saved_certificate(it).unwrap());
     assert!(kept.count() < 400, "close rounds share a certificate");
 }
 
 #[test]
 fn a_writer_that_is_far_behind_shares_out_segments() {
     let mut past = Past::with_pauses(Head::busy(), 200, |_| {});
-    let archive = past.head.archive.clone();
-    let [dropped, written] = [(); 2].map(|()| archive.take_share().unwrap());
-    assert!(archive.take_share().is_none());
+    let db = past.head.db.clone();
+    let [dropped, written] = [(); 2].map(|()| db.take_share().unwrap());
+    assert!(db.take_share().is_none());
     past.head.keep_up();
-    assert!(archive.rounds().start < 100, "the log was cut past a share");
-    past.assert_whole(&archive);
+    assert!(db.rounds().start < 100, "the log was cut past a share");
+    past.assert_whole(&db);
     written.write().unwrap();
     drop(dropped);
-    while archive.write_history_on_threads().unwrap() != Backlog::None {}
-    archive.flush_history().unwrap();
+    while db.write_history_on_threads().unwrap() != Backlog::None {}
+    db.flush_history().unwrap();
     past.head.keep_up();
-    assert!(archive.rounds().start > 100);
+    assert!(db.rounds().start > 100);
     past.head.restart();
-    past.assert_whole(&past.head.archive);
+    past.assert_whole(&past.head.db);
 }
 
 #[test]
@@ -160,7 +156,7 @@ fn a_writer_that_keeps_up_reads_nothing_back() {
     let before = old_reads_of_this_thread();
     let past = Past::new(Head::busy(), 200);
     assert_eq!(old_reads_of_this_thread(), before);
-    past.head.archive.applied_round(1).unwrap();
+    past.head.db.applied_round(1).unwrap();
     assert!(old_reads_of_this_thread() > before);
 }
 
@@ -171,8 +167,8 @@ fn an_accounts_feed_reads_only_its_own_rounds() {
     for part in files(&past.head, ".part").iter().filter(|name| **name > own) {
         past.head.disk.open(part).unwrap().resize(0).unwrap();
     }
-    assert_eq!(past.feed(&past.head.archive, Party::Address(address(CAROL))).unwrap().len(), 1);
-    assert_eq!(past.head.archive.wanted_history(), None);
+    assert_eq!(past.feed(&past.head.db, Party::Address(address(CAROL))).unwrap().len(), 1);
+    assert_eq!(past.head.db.wanted_history(), None);
 }
 
 #[test]
@@ -180,11 +176,11 @@ fn the_log_is_never_cut_ahead_of_history_whatever_its_limit() {
     let mut head = Head::busy();
     for _ in 0..200 {
         let last = head.save(&[]);
-        head.archive.upkeep(last).unwrap();
+        head.db.upkeep(last).unwrap();
     }
-    assert_eq!(head.archive.rounds().start, 1);
+    assert_eq!(head.db.rounds().start, 1);
     head.keep_up();
-    assert!(head.archive.rounds().start > 100);
+    assert!(head.db.rounds().start > 100);
 }
 
 #[test]
@@ -207,16 +203,16 @@ fn a_round_of_many_slices_reads_the_same_from_the_log_and_from_a_part() {
     let mut past = Past { head, paid: transfers.into_iter().map(|it| (it, last)).collect() };
     let read = |past: &Past| {
         [Party::Everyone, Party::Address(address(CAROL))]
-            .map(|party| past.feed(&past.head.archive, party).unwrap())
+            .map(|party| past.feed(&past.head.db, party).unwrap())
     };
-    let (from_log, round) = (read(&past), past.head.archive.applied_round(last).unwrap());
+    let (from_log, round) = (read(&past), past.head.db.applied_round(last).unwrap());
     let whole = headwater_store::movements(&round, Party::Everyone);
     assert!(from_log[0].iter().filter(|it| it.cursor.snapshot == last).cloned().eq(whole));
 
     past.head.log.append(&[headwater_store::Record::Rebase(last)]).unwrap();
     assert_eq!(read(&past), from_log);
-    assert_eq!(past.head.archive.applied_round(last).unwrap(), round);
-    let found = |(transfer, _): &(Transfer, _)| past.answer(&past.head.archive, transfer);
+    assert_eq!(past.head.db.applied_round(last).unwrap(), round);
+    let found = |(transfer, _): &(Transfer, _)| past.answer(&past.head.db, transfer);
     assert!(past.paid.iter().all(|paid| found(paid) == Answer::Saved { snapshot: last }));
 }
 
@@ -225,16 +221,16 @@ fn a_new_disk_says_not_here_yet_until_it_is_filled_in() {
     for head in [Head::busy(), Head::of_version_1()] {
         let past = Past::new(head, 400);
         let mut new = past.newcomer();
-        assert_eq!(past.answer(&new.archive, &past.paid[0].0), NOT_HERE_YET);
-        assert!(matches!(past.feed(&new.archive, Party::Everyone), Err(HistoryError::NotHereYet)));
+        assert_eq!(past.answer(&new.db, &past.paid[0].0), NOT_HERE_YET);
+        assert!(matches!(past.feed(&new.db, Party::Everyone), Err(HistoryError::NotHereYet)));
 
-        let newest = offer(&past.head.archive, &new.archive).unwrap();
-        assert_eq!(take_offer(&new.archive, &newest), Filled::Some);
+        let newest = offer(&past.head.db, &new.db).unwrap();
+        assert_eq!(take_offer(&new.db, &newest), Filled::Some);
         new.restart();
-        assert_eq!(past.answer(&new.archive, &past.paid[0].0), NOT_HERE_YET);
-        fill(&past.head.archive, &new.archive);
+        assert_eq!(past.answer(&new.db, &past.paid[0].0), NOT_HERE_YET);
+        fill(&past.head.db, &new.db);
         new.restart();
-        past.assert_whole(&new.archive);
+        past.assert_whole(&new.db);
     }
 }
 
@@ -242,17 +238,17 @@ fn a_new_disk_says_not_here_yet_until_it_is_filled_in() {
 fn history_that_nobody_has_is_gone_until_it_turns_up() {
     let past = Past::new(Head::busy(), 100);
     let (mut new, first) = (past.newcomer(), past.last());
-    new.archive.pause_filling(first, true).unwrap();
+    new.db.pause_filling(first, true).unwrap();
     new.restart();
-    assert_eq!(past.answer(&new.archive, &past.paid[0].0), Answer::Forgotten);
-    let gone = past.feed(&new.archive, Party::Address(address(BOB))).unwrap_err();
+    assert_eq!(past.answer(&new.db, &past.paid[0].0), Answer::Forgotten);
+    let gone = past.feed(&new.db, Party::Address(address(BOB))).unwrap_err();
     let kept_ms = past.head.state.header().time_ms;
     assert!(
         matches!(gone, HistoryError::Gone { first: at, time_ms } if (at, time_ms) == (first, kept_ms))
     );
-    fill(&past.head.archive, &new.archive);
-    assert_eq!(new.archive.history_from(), 1);
-    past.assert_whole(&new.archive);
+    fill(&past.head.db, &new.db);
+    assert_eq!(new.db.history_from(), 1);
+    past.assert_whole(&new.db);
 }
 
 type Lie = fn(&mut AppliedRound);
@@ -272,9 +268,9 @@ const LIES: [Lie; 9] = [
     |round| round.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1,
 ];
 
-pub fn take_offer(archive: &Archive, offer: &[u8]) -> Filled {
-    let fill = |rounds| archive.fill_history(&MANIFEST, rounds).unwrap();
-    archive.decode_offer(&MANIFEST, offer).unwrap().map_or_else(|unused| unused, fill)
+pub fn take_offer(db: &Database, offer: &[u8]) -> Filled {
+    let fill = |rounds| db.fill_history(&MANIFEST, rounds).unwrap();
+    db.decode_offer(&MANIFEST, offer).unwrap().map_or_else(|unused| unused, fill)
 }
 
 #[test]
@@ -292,8 +288,8 @@ fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
     ];
     let past = Past::new(Head::busy(), 100);
     let new = past.newcomer();
-    let sound = offer(&past.head.archive, &new.archive).unwrap();
-    assert!(new.archive.decode_offer(&MANIFEST, &sound).unwrap().is_ok());
+    let sound = offer(&past.head.db, &new.db).unwrap();
+    assert!(new.db.decode_offer(&MANIFEST, &sound).unwrap().is_ok());
     for (number, pad) in paddings.iter().enumerate() {
         let mut rounds = decode_part(&sound).unwrap().1;
         pad(rounds
@@ -302,7 +298,7 @@ fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
             .unwrap());
         let padded = encode_part(&rounds).unwrap().1;
         assert!(decode_part(&padded).is_ok());
-        let decoded = new.archive.decode_offer(&MANIFEST, &padded).unwrap();
+        let decoded = new.db.decode_offer(&MANIFEST, &padded).unwrap();
         assert!(matches!(decoded, Err(Filled::False(_))), "padding {number}");
     }
 }
@@ -310,22 +306,22 @@ fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
 fn refuse_lies(head: Head, lies: &[Lie]) {
     let past = Past::new(head, 100);
     let new = past.newcomer();
-    let (wanted, sound) = (new.archive.wanted_history(), offer(&past.head.archive, &new.archive));
+    let (wanted, sound) = (new.db.wanted_history(), offer(&past.head.db, &new.db));
     let sound = sound.unwrap();
     for (number, lie) in lies.iter().enumerate() {
         let mut rounds = decode_part(&sound).unwrap().1;
         lie(rounds.iter_mut().skip(5).find(|round| round.certificate.is_some()).unwrap());
-        let filled = take_offer(&new.archive, &encode_part(&rounds).unwrap().1);
+        let filled = take_offer(&new.db, &encode_part(&rounds).unwrap().1);
         assert!(matches!(filled, Filled::False(_)), "lie {number}: {filled:?}");
     }
     for offset in (0..sound.len()).step_by(41) {
         let mut bytes = sound.clone();
         bytes[offset] ^= 1;
         for bytes in [&bytes, &sound[..offset]] {
-            assert!(matches!(take_offer(&new.archive, bytes), Filled::False(_)));
+            assert!(matches!(take_offer(&new.db, bytes), Filled::False(_)));
         }
     }
-    assert_eq!(new.archive.wanted_history(), wanted);
+    assert_eq!(new.db.wanted_history(), wanted);
 }
 
 #[test]
@@ -340,8 +336,8 @@ fn a_certified_rival_of_the_members_own_chain_is_refused() {
     let past = Past::new(Head::busy(), 100);
     let (new, mut rival) = (past.newcomer(), Head::busy());
     while rival.save(&[]) < past.last() {}
-    let part = offer(&rival.archive, &new.archive).unwrap();
-    assert!(matches!(take_offer(&new.archive, &part), Filled::False(_)));
+    let part = offer(&rival.db, &new.db).unwrap();
+    assert!(matches!(take_offer(&new.db, &part), Filled::False(_)));
 }
 
 #[test]
@@ -362,16 +358,16 @@ fn rot_anywhere_in_history_gives_no_wrong_answer_and_is_mended() {
             }
             own.restart();
             for (transfer, snapshot) in &past.paid {
-                let answer = past.answer(&own.archive, transfer);
+                let answer = past.answer(&own.db, transfer);
                 assert!([Answer::Saved { snapshot: *snapshot }, NOT_HERE_YET].contains(&answer));
             }
-            while own.archive.scrub_history().unwrap() {}
-            fill(&past.head.archive, &own.archive);
+            while own.db.scrub_history().unwrap() {}
+            fill(&past.head.db, &own.db);
             own.keep_up();
             own.restart();
-            while own.archive.scrub_history().unwrap() {}
-            assert_eq!(own.archive.wanted_history(), None, "{name} at {offset:?}");
-            past.assert_whole(&own.archive);
+            while own.db.scrub_history().unwrap() {}
+            assert_eq!(own.db.wanted_history(), None, "{name} at {offset:?}");
+            past.assert_whole(&own.db);
         }
     }
 }
@@ -383,10 +379,10 @@ fn two_members_with_different_damage_mend_each_other() {
     for (own, part) in both.iter_mut().zip(&parts[1..]) {
         assert!(own.disk.rot_at(part, 40));
         own.restart();
-        while own.archive.scrub_history().unwrap() {}
-        assert!(own.archive.wanted_history().is_some());
+        while own.db.scrub_history().unwrap() {}
+        assert!(own.db.wanted_history().is_some());
     }
-    fill(&both[0].archive, &both[1].archive);
-    fill(&both[1].archive, &both[0].archive);
-    both.iter().for_each(|own| past.assert_whole(&own.archive));
+    fill(&both[0].db, &both[1].db);
+    fill(&both[1].db, &both[0].db);
+    both.iter().for_each(|own| past.assert_whole(&own.db));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use headwater_format::*;
-use headwater_store::{Archive, FakeDisk, Horizon, Log, Record, StoreConfig, Summary, open};
+use headwater_store::{Database, FakeDisk, Horizon, Log, Record, StoreConfig, Summary, open};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 /// Small enough that a few dozen rounds rotate, recycle and prune.
@@ -23,7 +23,7 @@ pub static MANIFEST: LazyLock<Manifest> = LazyLock::new(|| Manifest {
     members: (0..3).map(|at| MemberCard::new(&key(at), &key(10 + at), &key(20 + at))).collect(),
 });
 
-pub fn open_fake(disk: &FakeDisk, config: StoreConfig) -> (Log, Archive, Summary) {
+pub fn open_fake(disk: &FakeDisk, config: StoreConfig) -> (Log, Database, Summary) {
     open(Arc::new(disk.clone()), MANIFEST.head_id(), config).expect("the store opens")
 }
 
@@ -138,20 +138,19 @@ impl Model {
     }
 
     /// Whether the store has exactly these rounds, bar a pruned prefix, and these holds and pending.
-    pub fn is_in(&self, archive: &Archive, summary: &Summary) -> bool {
-        let rounds = archive.rounds();
+    pub fn is_in(&self, db: &Database, summary: &Summary) -> bool {
+        let rounds = db.rounds();
         (rounds.start > self.base && rounds.end == self.end())
             && (&summary.holds, &summary.pending) == (&self.facts.holds, &self.facts.pending)
             && summary.group == self.facts.group
             && rounds.into_iter().all(|number| {
-                archive.round(number).unwrap().as_ref() == Some(self.round(number))
-                    && archive.certificate(number).unwrap().as_ref()
-                        == self.certificates.get(&number)
+                db.round(number).unwrap().as_ref() == Some(self.round(number))
+                    && db.certificate(number).unwrap().as_ref() == self.certificates.get(&number)
             })
     }
 
     /// Looks up every transfer, and a rival for its input.
-    pub fn check_answers(&self, archive: &Archive) {
+    pub fn check_answers(&self, db: &Database) {
         let certified = self.saved_rounds();
         let at = saved(certified.keys().copied().max().unwrap_or(0));
         for round in self.rounds.iter().chain(self.past.values()) {
@@ -160,12 +159,12 @@ impl Model {
                 let (id, mut rival) = Transfer::decode_with_id(bytes).unwrap();
                 rival.body.outputs[0].amount += 1;
                 let answers = (
-                    archive.verdict(id, None, None, at).unwrap(),
-                    archive.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap(),
+                    db.verdict(id, None, None, at).unwrap(),
+                    db.verdict(rival.id(), Some(&encode(&rival)), None, at).unwrap(),
                 );
                 if certified.contains_key(&snapshot) {
                     let spent = Answer::Rejected(Rejection::Spent { by: id });
-                    assert_eq!(answers, (Answer::Saved { snapshot }, spent), "in {archive:?}");
+                    assert_eq!(answers, (Answer::Saved { snapshot }, spent), "in {db:?}");
                 } else {
                     assert!(answers.0.is_unsure() && answers.1.is_unsure(), "{answers:?}");
                 }

@@ -35,7 +35,7 @@ fn busy_head() -> Head {
 fn read_all(head: &Head, party: Party, limit: usize, last: u64) -> Vec<Movement> {
     let (mut all, mut cursor) = (Vec::new(), Cursor::default());
     loop {
-        let page = head.archive.payments(party, cursor, limit, saved(last)).unwrap();
+        let page = head.db.payments(party, cursor, limit, saved(last)).unwrap();
         assert!(page.movements.len() <= limit);
         all.extend(page.movements);
         cursor = page.next.to_string().parse().unwrap();
@@ -68,7 +68,7 @@ fn pages_of_any_size_give_the_same_movements_with_the_same_cursors() {
     }
     let own = read_all(&head, Party::Address(desk()), 3, 6);
     assert!(own.iter().eq(all.iter().filter(|movement| movement.address == desk())));
-    let rest = head.archive.payments(Party::Address(desk()), own[0].cursor.after(), 99, saved(6));
+    let rest = head.db.payments(Party::Address(desk()), own[0].cursor.after(), 99, saved(6));
     assert_eq!(rest.unwrap().movements, own[1..]);
     assert!(read_all(&head, Party::Everyone, 9, 3).iter().all(|it| it.cursor.snapshot <= 3));
 
@@ -125,8 +125,7 @@ fn a_feed_never_jumps_a_hole() {
     let mut head = busy_head();
     head.forget();
     let last = head.save(&[]);
-    let read =
-        |from| head.archive.payments(Party::Everyone, Cursor::start_of(from), 9, saved(last));
+    let read = |from| head.db.payments(Party::Everyone, Cursor::start_of(from), 9, saved(last));
     assert!(matches!(read(6), Err(HistoryError::NotHereYet)));
     assert!(read(7).unwrap().caught_up && read(u64::MAX).unwrap().caught_up);
 }

@@ -34,21 +34,21 @@ fn format_1_still_opens() {
     }
     let mut model = Model::default();
     records().iter().for_each(|record| model.apply(record));
-    let (_, archive, summary) = open_fake(&disk, UNPRUNED);
-    assert_eq!((&summary, archive.rounds()), (&model.facts, 3..9));
-    assert!(model.is_in(&archive, &summary));
-    model.check_answers(&archive);
-    assert_eq!(read_checkpoint(&archive, 2).unwrap(), pieces(2));
+    let (_, db, summary) = open_fake(&disk, UNPRUNED);
+    assert_eq!((&summary, db.rounds()), (&model.facts, 3..9));
+    assert!(model.is_in(&db, &summary));
+    model.check_answers(&db);
+    assert_eq!(read_checkpoint(&db, 2).unwrap(), pieces(2));
 }
 
 #[test]
 #[ignore = "writes the fixture of a new format version; an old one is never written again"]
 fn write_fixture() {
     let disk = FakeDisk::new(1);
-    let (mut log, archive, _) = open_fake(&disk, UNPRUNED);
+    let (mut log, db, _) = open_fake(&disk, UNPRUNED);
     records().chunks(2).for_each(|records| log.append(records).unwrap());
-    write_checkpoint(&archive, 2).unwrap();
-    archive.upkeep(2).unwrap();
+    write_checkpoint(&db, 2).unwrap();
+    db.upkeep(2).unwrap();
     fs::create_dir(fixture()).unwrap();
     for name in disk.list().unwrap() {
         let file = disk.open(&name).unwrap();

@@ -4,7 +4,7 @@ use headwater_format::*;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_mutants::with_mutant;
 use headwater_state::State;
-use headwater_store::{Archive, FakeDisk, Record, StoreConfig, encode_part};
+use headwater_store::{Database, FakeDisk, Record, StoreConfig, encode_part};
 
 use super::*;
 use crate::config::tests::{process, two_members};
@@ -65,23 +65,23 @@ fn offer(peer: Peer, rounds: &[Round], until: u64) -> Offer {
     Offer::Part(encode_part(&offered).unwrap().1)
 }
 
-fn newcomer(head: &TestHead, last: &Round) -> Archive {
+fn newcomer(head: &TestHead, last: &Round) -> Database {
     let disk = Arc::new(FakeDisk::new(0));
     let opened = headwater_store::open(disk, head.manifest.head_id(), StoreConfig::default());
-    let (mut log, archive, _) = opened.unwrap();
+    let (mut log, db, _) = opened.unwrap();
     let (header, hash) = (last.header.clone(), last.header.hash());
     let signatures = head.members.iter().map(|it| it.head.sign(Domain::Header, &hash)).collect();
     let certificate = Certificate { header, signatures, unpaid: Vec::new() };
     let round = Record::Round(last.clone().into());
     log.append(&[Record::Rebase(LAST - 1), round, Record::Certified(certificate.into())]).unwrap();
-    archive
+    db
 }
 
 /// Whether history has the true payer, if it has the payment. Also whether a dispute was reported.
 fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
     let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
     let rounds = rounds(&head);
-    let archive = newcomer(&head, &rounds[LAST as usize - 1]);
+    let db = newcomer(&head, &rounds[LAST as usize - 1]);
     let (manifest, head_key) = (head.manifest.clone(), head.members[0].head.clone());
     let identity = Arc::new(Identity::new(&Config { manifest, head_key, ..two_members().0 }));
     let (mut filling, mut links) = (Filling::new(identity.clone()), Links::new(identity.clone()));
@@ -95,7 +95,7 @@ fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
         filling.advance(has_ended, candidates, &mut out);
         for effect in out.take_effects() {
             match effect {
-                Effect::Run(job) => match job.run(&archive).0 {
+                Effect::Run(job) => match job.run(&db).0 {
                     Finished::Filled(progress) => filling.on_progress(progress, &mut out),
                     _ => panic!("it only fills"),
                 },
@@ -111,9 +111,9 @@ fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
             }
         }
     }
-    assert_eq!(archive.history_from(), 1, "nothing is given up");
+    assert_eq!(db.history_from(), 1, "nothing is given up");
     let true_one = AppliedRound::new(&rounds[PAID_IN as usize - 1], None);
-    (archive.applied_round(PAID_IN).ok().map(|it| it.transfers == true_one.transfers), is_disputed)
+    (db.applied_round(PAID_IN).ok().map(|it| it.transfers == true_one.transfers), is_disputed)
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Offsite {
     async fn audit(&self) -> Result<()> {
         self.require_own_store().await?;
         // In this order, as parts are stored meanwhile.
-        let (stored, listed) = (self.archive.stored_parts(), self.bucket.list().await?);
+        let (stored, listed) = (self.db.stored_parts(), self.bucket.list().await?);
         let (whole, cut): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.has_its_size);
         let whole: BTreeSet<_> = whole.into_iter().map(|it| it.part).collect();
         let missing = stored.into_iter().map(|(part, _)| part).filter(|it| !whole.contains(it));
@@ -60,7 +60,7 @@ impl Offsite {
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
-            let first = self.archive.expired_before();
+            let first = self.db.expired_before();
             let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
             // A new disk has only the head's clock to go by, so the object must be old too.
             for object in listed.iter().filter(|it| it.is_own && it.written_ms <= limit_ms) {
@@ -76,7 +76,7 @@ impl Offsite {
     async fn examine(&self, part: PartName) -> Result<()> {
         let found = self.get_from_own_store(part).await?;
         let (exists, remains) = (found.is_some(), found.unwrap_or_default());
-        let is_kept = self.on_disk(move |archive| archive.on_examined(part, &remains)).await?;
+        let is_kept = self.on_disk(move |db| db.on_examined(part, &remains)).await?;
         let mut findings = self.findings.borrow_mut();
         findings.suspects.remove(&part);
         if !is_kept {
@@ -91,7 +91,7 @@ impl Offsite {
 
     async fn delete_replaced(&self) -> Result<()> {
         let damaged = self.findings.borrow().damaged.clone();
-        for part in damaged.into_iter().filter(|part| self.archive.has_stored(&part.rounds())) {
+        for part in damaged.into_iter().filter(|part| self.db.has_stored(&part.rounds())) {
             // The sound part may have taken its place.
             if self.get_from_own_store(part).await?.is_some_and(|it| !part.is_name_of(&it)) {
                 self.bucket.delete(part).await?;
@@ -103,7 +103,7 @@ impl Offsite {
 
     fn report_lost(&self) {
         let lost = &mut self.findings.borrow_mut().lost;
-        lost.retain(|part| self.archive.lacks_any(&part.rounds()));
+        lost.retain(|part| self.db.lacks_any(&part.rounds()));
         let count = lost.len();
         let error = lost.first().map(|first| {
             anyhow!("nobody has sent {count} parts that it has lost, among them {first}")

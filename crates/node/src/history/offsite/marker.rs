@@ -18,7 +18,7 @@ impl Offsite {
 
     pub(super) async fn require_own_store(&self) -> Result<()> {
         let _alone = self.marking.lock().await;
-        let known = self.archive.store_marker();
+        let known = self.db.store_marker();
         if let Some(name) = &known
             && self.bucket.has_marker(name).await?
         {
@@ -27,14 +27,14 @@ impl Offsite {
         let may_adopt = self.may_adopt(known.is_some()).await?;
         // A new name, so that the store that is given up no longer passes.
         let name = known.clone().filter(|_| !may_adopt);
-        let name = name.unwrap_or_else(|| self.archive.draw_store_marker());
+        let name = name.unwrap_or_else(|| self.db.draw_store_marker());
         let path = self.bucket.marker_path(&name);
         if may_adopt {
             self.bucket.put_marker(&name).await?;
             self.findings.borrow_mut().next_audit = None;
         }
         if known.as_ref() != Some(&name) {
-            self.on_disk(move |archive| archive.set_store_marker(&name)).await?;
+            self.on_disk(move |db| db.set_store_marker(&name)).await?;
         }
         ensure!(
             may_adopt,
@@ -46,7 +46,7 @@ impl Offsite {
 
     /// Whether a store with no marker shows that it is this member's, or is the first that it meets.
     async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
-        let stored = self.archive.stored_parts().into_iter();
+        let stored = self.db.stored_parts().into_iter();
         let gone: Vec<_> = stored.filter(|(_, has_left)| *has_left).collect();
         // Some stores make the bucket at the first write, and cannot list it before.
         if !knows_another && gone.is_empty() {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use headwater_format::Manifest;
 use headwater_http::{on_hangup, retry::Backoff};
-use headwater_store::{Archive, Download, PartName};
+use headwater_store::{Database, Download, PartName};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::sleep;
 
@@ -21,7 +21,7 @@ const BLOCKING_THREADS: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 struct Offsite {
-    archive: Archive,
+    db: Database,
     bucket: Bucket,
     manifest: Arc<Manifest>,
     /// Held while the marker is looked for, or replaced.
@@ -29,13 +29,13 @@ struct Offsite {
     findings: RefCell<audit::Findings>,
 }
 
-pub fn use_bucket(archive: &Archive, bucket: Bucket, manifest: Arc<Manifest>) -> io::Result<()> {
+pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io::Result<()> {
     if let Some(reload) = bucket.key_reloader() {
-        let archive = archive.clone();
+        let db = db.clone();
         on_hangup("the object store's key", move || {
             let reloaded = reload();
             let error = reloaded.as_ref().err().map(|error| format!("{error:#}"));
-            report(&archive, "key", "the object store's old key stays in use", error);
+            report(&db, "key", "the object store's old key stays in use", error);
             reloaded
         })?;
     }
@@ -46,9 +46,9 @@ pub fn use_bucket(archive: &Archive, bucket: Bucket, manifest: Arc<Manifest>) ->
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
-    let offsite = Offsite { archive: archive.clone(), bucket, manifest, marking, findings };
+    let offsite = Offsite { db: db.clone(), bucket, manifest, marking, findings };
     let notify = wanted.clone();
-    archive.use_object_store(move || notify.notify_one());
+    db.use_object_store(move || notify.notify_one());
     let run = async move || {
         tokio::join!(
             offsite.keep_uploading(),
@@ -82,21 +82,21 @@ impl Offsite {
 
     fn report(&self, task: &'static str, error: Option<&anyhow::Error>) {
         let what = format!("the object store fails at {task}");
-        report(&self.archive, task, &what, error.map(|error| format!("{error:#}")));
+        report(&self.db, task, &what, error.map(|error| format!("{error:#}")));
     }
 
     async fn on_disk<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Archive) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Database) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let archive = self.archive.clone();
-        Ok(tokio::task::spawn_blocking(move || work(&archive)).await??)
+        let db = self.db.clone();
+        Ok(tokio::task::spawn_blocking(move || work(&db)).await??)
     }
 
     async fn keep_uploading(&self) {
         let mut last = None;
         self.repeat("uploading", async || {
-            let next = self.archive.next_to_store();
+            let next = self.db.next_to_store();
             if let Some(part) = next {
                 self.store(part).await?;
             }
@@ -110,7 +110,7 @@ impl Offsite {
         if self.read_back(part).await? {
             return Ok(());
         }
-        let Some(bytes) = self.on_disk(move |archive| archive.local_part(part)).await? else {
+        let Some(bytes) = self.on_disk(move |db| db.local_part(part)).await? else {
             return Ok(());
         };
         self.bucket.put(part, bytes).await.with_context(|| part.to_string())?;
@@ -120,7 +120,7 @@ impl Offsite {
 
     async fn read_back(&self, part: PartName) -> Result<bool> {
         let Some(bytes) = self.get_from_own_store(part).await? else { return Ok(false) };
-        self.on_disk(move |archive| archive.on_read_back(part, &bytes)).await
+        self.on_disk(move |db| db.on_read_back(part, &bytes)).await
     }
 
     /// Downloads what readers wait for.
@@ -129,7 +129,7 @@ impl Offsite {
         loop {
             tokio::select! {
                 () = wanted.notified() => {
-                    downloads.extend(self.archive.take_downloads().into_iter().map(|it| self.download(it)));
+                    downloads.extend(self.db.take_downloads().into_iter().map(|it| self.download(it)));
                 }
                 Some(()) = downloads.next() => {}
             }
@@ -139,7 +139,7 @@ impl Offsite {
     async fn download(&self, download: Download) {
         let part = download.part;
         let got = self.bucket.get(part, download.bytes.clone()).await;
-        if !self.archive.on_downloaded(download, got.ok().flatten()) {
+        if !self.db.on_downloaded(download, got.ok().flatten()) {
             self.findings.borrow_mut().suspects.insert(part);
         }
     }

@@ -27,13 +27,13 @@ impl Offsite {
     pub(super) async fn keep_restoring(&self) {
         let mut listing = None;
         self.repeat("restoring", async || {
-            let Some(hole) = self.archive.newest_hole() else {
+            let Some(hole) = self.db.newest_hole() else {
                 listing = None;
-                self.archive.object_store_cannot_give(0..0, false);
+                self.db.object_store_cannot_give(0..0, false);
                 return Ok(false);
             };
             let restored = self.restore_newest(hole, &mut listing).await;
-            restored.inspect_err(|_| self.archive.object_store_cannot_give(0..u64::MAX, false))
+            restored.inspect_err(|_| self.db.object_store_cannot_give(0..u64::MAX, false))
         })
         .await;
     }
@@ -57,7 +57,7 @@ impl Offsite {
             }
             None => {
                 self.require_own_store().await?;
-                self.archive.object_store_cannot_give(stored_until..hole.end, true);
+                self.db.object_store_cannot_give(stored_until..hole.end, true);
             }
         }
         *kept = Some(listing);
@@ -77,7 +77,7 @@ impl Offsite {
         for _ in 0..HEADER_TRIES {
             let (manifest, bytes) = (self.manifest.clone(), bytes.clone());
             let began = Instant::now();
-            match self.on_disk(move |archive| archive.adopt_part(&manifest, part, &bytes)).await? {
+            match self.on_disk(move |db| db.adopt_part(&manifest, part, &bytes)).await? {
                 Filled::False(why) => return Ok(Some(why)),
                 Filled::Later => sleep(HEADER_WAIT).await,
                 Filled::Some | Filled::Nothing => {

@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use headwater_store::{Archive, Cursor, HistoryError, Horizon, Party, Payments};
+use headwater_store::{Cursor, Database, HistoryError, Horizon, Party, Payments};
 
 const COUNTED: &str = ".n";
 
@@ -30,7 +30,7 @@ impl Place {
     /// positions at will would show where the items stand.
     pub fn counted_page(
         self,
-        archive: &Archive,
+        db: &Database,
         party: Party,
         limit: usize,
         at: Horizon,
@@ -41,7 +41,7 @@ impl Place {
             return Ok(Some(Payments { movements: Vec::new(), next: from, caught_up: true }));
         }
         if position > 0 {
-            let items = items_in(archive, party, snapshot)?;
+            let items = items_in(db, party, snapshot)?;
             let before = match self.is_counted {
                 true => usize::try_from(position).ok().filter(|count| *count <= items.len()),
                 false => (items.iter().position(|item| *item == from))
@@ -51,7 +51,7 @@ impl Place {
             from = items.get(before).copied().unwrap_or(Cursor::start_of(snapshot + 1));
             counted.position = before as u64;
         }
-        let mut page = archive.payments(party, from, limit, at)?;
+        let mut page = db.payments(party, from, limit, at)?;
         let mut count = |cursor: &mut Cursor| {
             counted = counted.max(Cursor::start_of(cursor.snapshot));
             *cursor = counted;
@@ -63,11 +63,11 @@ impl Place {
     }
 }
 
-fn items_in(archive: &Archive, party: Party, snapshot: u64) -> Result<Vec<Cursor>, HistoryError> {
+fn items_in(db: &Database, party: Party, snapshot: u64) -> Result<Vec<Cursor>, HistoryError> {
     let (mut items, mut from) = (Vec::new(), Cursor::start_of(snapshot));
     while from.snapshot <= snapshot {
         let at = Horizon { saved: snapshot, settled: false };
-        let page = archive.payments(party, from, usize::MAX, at)?;
+        let page = db.payments(party, from, usize::MAX, at)?;
         items.extend(page.movements.iter().map(|movement| movement.cursor));
         from = page.next;
     }

@@ -26,7 +26,7 @@ const CACHED_CERTIFICATE_BYTES: u64 = 256 << 10;
 ///
 /// A read that meets damage fails, and the log then starts after the damage.
 #[derive(Clone)]
-pub struct Archive {
+pub struct Database {
     pub(crate) shared: Arc<Shared>,
 }
 
@@ -71,13 +71,13 @@ impl Catalog {
     }
 }
 
-impl std::fmt::Debug for Archive {
+impl std::fmt::Debug for Database {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Archive(rounds {:?})", self.rounds())
+        write!(f, "Database(rounds {:?})", self.rounds())
     }
 }
 
-impl Archive {
+impl Database {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
         config: StoreConfig,
@@ -206,11 +206,7 @@ impl Archive {
     }
 
     pub(crate) fn reader(&self, catalog: &mut Catalog, span: Span) -> Reader<'_> {
-        Reader {
-            archive: self,
-            segment: catalog.segments.entry(span.id).or_default().clone(),
-            span,
-        }
+        Reader { db: self, segment: catalog.segments.entry(span.id).or_default().clone(), span }
     }
 
     pub(crate) fn span(&self, id: SegmentId) -> Option<Span> {
