@@ -76,7 +76,7 @@ async fn statements_archives_and_the_payout_agree() {
     let middle = spend(&net, desk, vec![Output::new(200, peer)]).await;
     run(&at, &format!("archive save books {node}"));
     let follow = format!("archive save {} --follow {node}", at.join("books").display());
-    let follower = background(&follow.split(' ').collect::<Vec<_>>(), &at.join("archive.log"));
+    let subscriber = background(&follow.split(' ').collect::<Vec<_>>(), &at.join("archive.log"));
     spend(&net, desk, vec![Output { to_main_ledger: true, ..Output::new(5, own) }]).await;
 
     let period = format!("statement {desk} --from {funded} --to {middle}");
@@ -102,18 +102,18 @@ async fn statements_archives_and_the_payout_agree() {
     assert_eq!(kinds, ["\u{feff}kind", "opening", "received", "paid", "closing"]);
     assert!(csv.contains(",30,1030,\"\u{2060}=HYPERLINK(\"\"a\"\",\"\"b\"\")\",0x3d"), "{csv}");
 
-    follower.kill();
-    follower.start().unwrap();
+    subscriber.kill();
+    subscriber.start().unwrap();
     assert_fails(&at, "payout data", "once its head's settlement is final");
     for index in [0, 1] {
         net.client(member(index)).unwrap().end(net.plan().manifests[0].head_id()).await.unwrap();
     }
     let is_over = || async {
-        ensure!(at.join("data/payout.csv").exists() && follower.exit_status().is_some());
+        ensure!(at.join("data/payout.csv").exists() && subscriber.exit_status().is_some());
         Ok(())
     };
     wait_for(None, is_over).await.unwrap();
-    assert!(follower.exit_status().unwrap().success(), "{}", follower.log_tail());
+    assert!(subscriber.exit_status().unwrap().success(), "{}", subscriber.log_tail());
     net.members().for_each(|(_, process)| process.kill());
 
     let payout = run(&at, "payout data");

@@ -43,7 +43,7 @@ pub struct RetryAfter {
 pub struct Follow {
     /// Without it, the stream starts at the read barrier.
     pub after: Option<u64>,
-    /// Skips to the newest each time, for followers that need not see every number.
+    /// Skips to the newest each time, for subscribers that need not see every number.
     pub newest_only: bool,
 }
 

@@ -1,4 +1,4 @@
-//! What the main ledger tells a follower about one head.
+//! What the main ledger tells a subscriber about one head.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -24,11 +24,11 @@ impl Terms {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
     pub head: HeadId,
-    /// The follower's fuel key, whose entries the view lists.
+    /// The subscriber's fuel key, whose entries the view lists.
     pub fuel: PublicKey,
     /// Asks for the final events above this height.
     pub events_after: u64,
-    /// The last final block that the follower saw, to find out if it was erased.
+    /// The last final block that the subscriber saw, to find out if it was erased.
     pub known_final: Option<BlockRef>,
 }
 

@@ -1,4 +1,4 @@
-//! Loads a running ledger with 3,000 long-polling followers in 400 heads of 16 keys. All of them
+//! Loads a running ledger with 3,000 long-polling subscribers in 400 heads of 16 keys. All of them
 //! offer each dispute, through a rollback. The ledger may be killed and restarted meanwhile.
 //!
 //! `cargo run --release -p headwater-ledger-net --example crowd -- URL ADMIN_TOKEN_FILE`
@@ -17,7 +17,7 @@ use headwater_ledger::testkit::{self, TestHead};
 use headwater_ledger_net::{Erased, LedgerClient, LedgerError, Rollback};
 
 const HEADS: usize = 400;
-const FOLLOWERS: usize = 3_000;
+const SUBSCRIBERS: usize = 3_000;
 const FUEL: u64 = 1_000_000;
 
 struct Head {
@@ -35,7 +35,7 @@ struct Log {
     settled_height: u64,
 }
 
-/// The first follower of a head closes it stale, and then all of them contest and settle.
+/// The first subscriber of a head closes it stale, and then all of them contest and settle.
 fn duty(head: &Head, seat: usize, view: &HeadView) -> Option<Operation> {
     let Some(on_ledger) = &view.head else { return Some(head.keys.open()) };
     match on_ledger.phase {
@@ -108,7 +108,7 @@ async fn main() -> anyhow::Result<()> {
         .map(|_| TestHead::new(ledger, rand::random(), 16, testkit::terms()))
         .map(|mut keys| Arc::new(Head { stale: keys.certify(), fresh: keys.certify(), keys }))
         .collect();
-    let seats = (0..FOLLOWERS).map(|index| (&heads[index % HEADS], index / HEADS));
+    let seats = (0..SUBSCRIBERS).map(|index| (&heads[index % HEADS], index / HEADS));
     let address = |head: &Head, seat: usize| testkit::address(&head.keys.members[seat].head);
     let fuel =
         seats.clone().map(|(head, seat)| Entry { amount: FUEL, address: address(head, seat) });
@@ -118,7 +118,7 @@ async fn main() -> anyhow::Result<()> {
     let start = info.height;
     let spawn =
         |(head, seat): (&Arc<Head>, _)| tokio::spawn(follow(client.clone(), head.clone(), seat));
-    let followers: Vec<_> = seats.map(spawn).collect();
+    let subscribers: Vec<_> = seats.map(spawn).collect();
     while info.height < start + 10 {
         info = client.info_past(info.tip()).await?;
     }
@@ -126,7 +126,7 @@ async fn main() -> anyhow::Result<()> {
     let erased = admin.roll_back(Rollback::new(10, Erased::Requeue)).await?.erased.len();
     println!("rolled back {erased} transactions in {} ms", began.elapsed().as_millis());
 
-    let logs = try_join_all(followers).await?;
+    let logs = try_join_all(subscribers).await?;
     let mut first_seen = BTreeMap::new();
     for &(tip, at) in logs.iter().flat_map(|log| &log.tips) {
         first_seen

@@ -281,7 +281,7 @@ impl LedgerAdmin {
         self.configure(ConfigChange { block_ms: Some(block_ms), ..ConfigChange::default() }).await
     }
 
-    /// Makes this many blocks now, besides the regular ones. Followers see only the last.
+    /// Makes this many blocks now, besides the regular ones. Subscribers see only the last.
     pub async fn mine(&self, blocks: u64) -> Answer<Info> {
         self.post("mine", &MineRequest { blocks }).await
     }

@@ -2,7 +2,7 @@
 //!
 //! The file starts with a magic string and a length that is known to be synced. Bad bytes beyond
 //! that length are a torn tail, and are cut off. Bad bytes before it are damage: cutting there
-//! would erase blocks that followers have seen.
+//! would erase blocks that subscribers have seen.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read};

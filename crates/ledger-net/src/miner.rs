@@ -28,7 +28,7 @@ pub(crate) fn run(
     rollbacks: Option<RandomRollbacks>,
     signals: &Receiver<Signal>,
 ) -> Result<(), Failure> {
-    // After a restart, followers get a whole interval to come back.
+    // After a restart, subscribers get a whole interval to come back.
     let mut previous = Instant::now();
     loop {
         let interval = Duration::from_millis(service.info()?.config.block_ms);

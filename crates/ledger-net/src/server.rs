@@ -16,7 +16,7 @@ use crate::miner::{self, Signal};
 use crate::service::Service;
 use crate::{Info, RandomRollbacks, routes};
 
-/// Several for each of thousands of followers.
+/// Several for each of thousands of subscribers.
 pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
 /// Open files that are not connections.
 const OTHER_FILES: u64 = 64;
@@ -73,7 +73,7 @@ impl LedgerServer {
     pub async fn bind(options: ServerOptions) -> anyhow::Result<Self> {
         options.config.check()?;
         let open_files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
-            tracing::warn!("cannot raise the limit on open files, which caps followers: {error}");
+            tracing::warn!("cannot raise the limit on open files, which caps subscribers: {error}");
             rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
         });
         // A full listener shares its room fairly. One that is out of files accepts nobody.

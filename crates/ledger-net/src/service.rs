@@ -1,7 +1,7 @@
 //! The ledger behind a lock, with a journal of every call that changed it.
 //!
 //! The core is deterministic, so replaying those calls restores the chain and the queue alike.
-//! The lock is held until a change is durable: no follower sees a block that a crash could erase.
+//! The lock is held until a change is durable: no subscriber sees a block that a crash could erase.
 
 use std::io;
 use std::path::Path;

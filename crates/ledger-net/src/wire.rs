@@ -78,7 +78,7 @@ pub(crate) struct ViewRequest {
     pub wait_ms: u64,
 }
 
-/// Borsh does not describe itself, so a follower names the layout that it can read.
+/// Borsh does not describe itself, so a subscriber names the layout that it can read.
 #[derive(Deserialize)]
 pub(crate) struct ViewVersion {
     pub version: Option<u8>,

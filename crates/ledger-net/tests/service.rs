@@ -139,7 +139,7 @@ async fn long_lists_come_in_pages() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_follower_hears_of_a_block_and_of_a_rollback_and_one_rival_close_wins() {
+async fn every_subscriber_hears_of_a_block_and_of_a_rollback_and_one_rival_close_wins() {
     let folder = TempDir::new().unwrap();
     let ledger = start(options(&folder)).await;
     let (client, mut head) = (&ledger.client, TestHead::new(LEDGER_ID, 0, 16, testkit::terms()));
@@ -157,13 +157,13 @@ async fn every_follower_hears_of_a_block_and_of_a_rollback_and_one_rival_close_w
     };
     assert_eq!(outcomes.iter().filter(lost).count(), 15);
 
-    let followers =
+    let subscribers =
         |tip| try_join_all((0..100).map(|_| client.view(&query, Some(tip))).collect::<Vec<_>>());
     let tip = client.info().await.unwrap().tip();
-    let (views, info) = tokio::try_join!(followers(tip), ledger.admin.mine(1)).unwrap();
+    let (views, info) = tokio::try_join!(subscribers(tip), ledger.admin.mine(1)).unwrap();
     assert!(views.iter().all(|view| view.shows_close() && view.crowded_out_fee == 0));
     let rollback = ledger.admin.roll_back(Rollback::new(1, Erased::Drop));
-    let (views, done) = tokio::try_join!(followers(info.tip()), rollback).unwrap();
+    let (views, done) = tokio::try_join!(subscribers(info.tip()), rollback).unwrap();
     assert!(views.iter().all(|view| view.phase() == Some(&Phase::Open)));
     assert_eq!((done.kept_height, done.height, done.erased.len()), (1, 2, 1));
 }

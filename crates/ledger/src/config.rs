@@ -17,7 +17,7 @@ const MAX_QUEUE_TX: u32 = 1_000_000;
 )]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Only passed on to followers: the caller decides when to mine.
+    /// Only passed on to subscribers: the caller decides when to mine.
     pub block_ms: u64,
     pub tx_per_block: u32,
     /// Room in each block that outsiders take, whatever others bid.

@@ -74,7 +74,7 @@ impl Ledger {
     }
 
     /// Erases the last `depth` blocks, final or not, and replaces them by as many empty ones. No
-    /// real ledger may do this: it is for testing what followers do when their assumption fails.
+    /// real ledger may do this: it is for testing what subscribers do when their assumption fails.
     #[cfg(feature = "testkit")]
     pub fn break_finality(&mut self, depth: u64) -> Vec<Arc<Block>> {
         let kept = self.tip().height.saturating_sub(depth);

@@ -1,7 +1,7 @@
 //! The main ledger, with no I/O, clock or randomness: the same calls give the same chain.
 //!
 //! [`Ledger::offer`] queues a transfer, [`Ledger::mine`] makes a block, [`Ledger::roll_back`]
-//! replaces recent blocks, and [`Ledger::view`] tells a follower about its head.
+//! replaces recent blocks, and [`Ledger::view`] tells a subscriber about its head.
 
 mod block;
 mod candidate;

@@ -1,4 +1,4 @@
-//! Reading the ledger: a follower's view, and look-ups for wallets and auditors.
+//! Reading the ledger: a subscriber's view, and look-ups for wallets and auditors.
 
 use std::cmp::Reverse;
 use std::ops::Bound::{Excluded, Included};

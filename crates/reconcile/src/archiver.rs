@@ -21,7 +21,7 @@ use crate::source::{fetch, newest_saved};
 /// Rounds are written once they are this large or this old.
 const FILE_BYTES: usize = 16 << 20;
 const FILE_AGE: Duration = Duration::from_secs(60);
-/// A follower takes a busy head's rounds in batches, not one by one.
+/// A subscriber takes a busy head's rounds in batches, not one by one.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Archiver {

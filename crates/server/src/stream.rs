@@ -27,7 +27,7 @@ use crate::submit::{self, Answers, Submitter, Unanswered};
 
 const FRAME_SNAPSHOTS: usize = 64;
 const JOINED_BYTES: usize = 128 * 1024;
-/// Before a follower looks again for something that the member could not give yet.
+/// Before a subscriber looks again for something that the member could not give yet.
 const FOLLOW_RETRY: Duration = Duration::from_millis(200);
 /// For what is over its token's rate, which is no reason to put other tokens off.
 const OVER_RATE_RETRY: Duration = Duration::from_millis(200);
@@ -52,7 +52,7 @@ struct Stream {
     /// Taken by the first `Follow`.
     snapshots: Option<mpsc::Sender<Message>>,
     /// Aborted with the connection.
-    follower: JoinSet<()>,
+    subscriber: JoinSet<()>,
 }
 
 /// Runs until the client leaves, the node stops, or `cut_off` completes.
@@ -65,7 +65,7 @@ pub async fn converse(
 ) {
     let (submitter, mut unanswered) = submit::channel(&app);
     let (snapshots, followed) = mpsc::channel(1);
-    let (submitting, follower) = (Fuse::terminated(), JoinSet::new());
+    let (submitting, subscriber) = (Fuse::terminated(), JoinSet::new());
     let snapshots = Some(snapshots);
     let stream = Stream {
         app,
@@ -76,7 +76,7 @@ pub async fn converse(
         submitter,
         submitting,
         snapshots,
-        follower,
+        subscriber,
     };
     tokio::select! { _ = stream.run(&mut unanswered, followed) => {}, _ = cut_off => {} }
     tokio::spawn(unanswered.settle());
@@ -198,7 +198,7 @@ impl Stream {
             Problem::bad_request("a connection takes one Follow: open another for a new cursor")
         })?;
         let app = self.app.clone();
-        self.follower.spawn(self.app.budgets.of_caller().charge(async move {
+        self.subscriber.spawn(self.app.budgets.of_caller().charge(async move {
             if let Err(problem) = send_snapshots(&app, follow, &frames).await {
                 let _ = frames.send(error_frame(problem)).await;
             }
@@ -252,7 +252,7 @@ async fn send_snapshots(app: &App, follow: Follow, frames: &mpsc::Sender<Message
     Ok(())
 }
 
-/// Outlasts a stall: a follower has nothing else to wait for.
+/// Outlasts a stall: a subscriber has nothing else to wait for.
 async fn pass_barrier(app: &App) -> Result<u64> {
     loop {
         match app.barrier().await {

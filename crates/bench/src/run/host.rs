@@ -82,8 +82,8 @@ impl Host<'_> {
         }
 
         let mut background = self.faults(clock);
-        let (follower, meter) = (Arc::clone(stage), Arc::clone(stage));
-        background.spawn(async move { ledger::follow_tip(&follower, clock).await });
+        let (subscriber, meter) = (Arc::clone(stage), Arc::clone(stage));
+        background.spawn(async move { ledger::follow_tip(&subscriber, clock).await });
         let metering = tokio::spawn(measure(meter, clock));
         let uploads = tokio::spawn(measure_uploads(Arc::clone(stage), clock));
         let histories = self.traffic(heads, clock).await?;

@@ -120,7 +120,7 @@ fn grants_survive_rollbacks() {
 }
 
 #[test]
-fn a_follower_learns_when_finality_is_broken() {
+fn a_subscriber_learns_when_finality_is_broken() {
     let mut world = World::funded();
     world.mine(FINALITY_BLOCKS);
     let query = ViewQuery { known_final: Some(world.ledger.last_final()), ..world.query() };

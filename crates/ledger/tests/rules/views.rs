@@ -1,4 +1,4 @@
-//! What followers and wallets can read.
+//! What subscribers and wallets can read.
 
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_APPROVED};
 use headwater_format::{Address, EventKind, Terms, ViewQuery};

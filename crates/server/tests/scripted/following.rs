@@ -24,7 +24,7 @@ fn after(number: u64) -> SnapshotsQuery {
 }
 
 #[tokio::test]
-async fn followers_never_get_past_saved_or_the_same_snapshot_twice() {
+async fn subscribers_never_get_past_saved_or_the_same_snapshot_twice() {
     let mut rig = Rig::start(|_| {}).await;
     for number in 1..=7 {
         rig.log_round(number != 3);
@@ -51,7 +51,7 @@ async fn followers_never_get_past_saved_or_the_same_snapshot_twice() {
 }
 
 #[tokio::test]
-async fn a_follower_with_no_cursor_waits_out_a_stall_for_the_barrier() {
+async fn a_subscriber_with_no_cursor_waits_out_a_stall_for_the_barrier() {
     let mut rig = Rig::start(|_| {}).await;
     (1..=3).for_each(|_| rig.log_round(true));
     rig.saved.send_replace(1);
