@@ -11,7 +11,7 @@ use headwater_client::wallet::payment_body;
 use headwater_files::read_key;
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
-use headwater_wallet::engine::Mark;
+use headwater_wallet::engine::Memo;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -143,7 +143,7 @@ async fn plan(client: &Client, from: Address, to: Address) -> Result<std::vec::I
     // With no expiry: the key may be a long way off, and a late sweep is still wanted.
     let body = |group: &[Unspent]| {
         let mut body = payment_body(group, Vec::new(), to, &status)?;
-        body.outputs[0].reference = Mark::Moved.reference(Default::default());
+        body.outputs[0].reference = Memo::Moved.reference(Default::default());
         Ok(Body { valid_until: None, ..body })
     };
     let groups = largest.chunks(1).chain(rest.chunks(MAX_INPUTS));

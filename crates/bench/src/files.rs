@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use crate::audit::{Findings, audit};
 use crate::history::History;
 
-const HISTORY_MARK: &[u8] = b"headwater history 1\n";
+const HISTORY_MAGIC: &[u8] = b"headwater history 1\n";
 
 pub fn write_history(file: File, history: &History) -> Result<()> {
     let mut writer = BufWriter::new(file);
-    writer.write_all(HISTORY_MARK)?;
+    writer.write_all(HISTORY_MAGIC)?;
     borsh::to_writer(&mut writer, history)?;
     Ok(writer.flush()?)
 }
@@ -26,10 +26,10 @@ pub fn write_findings(file: File, findings: &Findings) -> Result<()> {
 
 pub fn read_history(path: &Path) -> Result<Option<History>> {
     let mut reader = BufReader::new(File::open(path)?);
-    if !reader.fill_buf()?.starts_with(HISTORY_MARK) {
+    if !reader.fill_buf()?.starts_with(HISTORY_MAGIC) {
         return Ok(None);
     }
-    reader.consume(HISTORY_MARK.len());
+    reader.consume(HISTORY_MAGIC.len());
     Ok(Some(borsh::from_reader(&mut reader).context("the history is damaged or cut short")?))
 }
 

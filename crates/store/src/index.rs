@@ -65,7 +65,7 @@ pub struct Slot {
     pub offset: u32,
     /// Of a transfer's bytes, so that they can be read without the rest of their round.
     pub check: u32,
-    /// An encoded [`Invalid`], or one of the marks below.
+    /// An encoded [`Invalid`], or one of the constants below.
     outcome: [u8; 2],
 }
 

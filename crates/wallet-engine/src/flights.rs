@@ -7,8 +7,8 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, Transfer, TransferId, encode};
 
-use crate::mark::returns_to;
-use crate::{Coin, IdHash, Mark};
+use crate::memo::returns_to;
+use crate::{Coin, IdHash, Memo};
 
 const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(50))
@@ -26,7 +26,7 @@ impl Signed {
         let outputs = self.transfer.body.outputs.iter().enumerate();
         let own = outputs.filter(|(_, it)| {
             returns_to(account, it)
-                && !matches!(Mark::on(it, account), Some(Mark::Earmarked { .. }))
+                && !matches!(Memo::on(it, account), Some(Memo::Earmarked { .. }))
         });
         own.map(|(at, it)| Coin { id: EntryId::of_output(self.id, at), amount: it.amount })
             .collect()

@@ -255,7 +255,7 @@ pub enum ItemKind {
     },
     /// A new entry: a deposit, a payment or change.
     Entry(Coin),
-    /// A new entry with [`Mark::Moved`](crate::Mark::Moved), and its one payer.
+    /// A new entry with [`Memo::Moved`](crate::Memo::Moved), and its one payer.
     MovedIn(Coin, Address),
     Withdrawal {
         number: u64,

@@ -1,6 +1,6 @@
 //! Pays each payment id at most once, whatever its journal holds and however many copies run.
 //!
-//! The head's history is the record of what was paid: each transfer carries a mark of its id.
+//! The head's history is the record of what was paid: each transfer carries a memo of its id.
 //!
 //! 1. An engine first *sweeps*: it merges every entry of every account, which kills whatever was
 //!    signed before, here or elsewhere.
@@ -18,7 +18,7 @@ mod cache;
 mod engine;
 mod flights;
 mod interface;
-mod mark;
+mod memo;
 mod memory;
 pub mod order_log;
 mod payment;
@@ -27,6 +27,6 @@ mod purse;
 pub use cache::{Cache, Place, Rows};
 pub use engine::Engine;
 pub use interface::*;
-pub use mark::{IdHash, Mark, short_hash};
+pub use memo::{IdHash, Memo, short_hash};
 pub use memory::{Bookmark, Lineage, Memory};
 pub use payment::*;

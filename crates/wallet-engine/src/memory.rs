@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, EntryId, HeadId, Output};
 use headwater_mutants::mutant;
 
-use crate::mark::Earmarks;
+use crate::memo::Earmarks;
 use crate::{IdHash, Payout, Record};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use headwater_client::api::{Payment, PaymentKind, PaymentsQuery};
 use headwater_format::{Address, EntryId, TransferId, reference_text};
-use headwater_wallet_engine::Mark;
+use headwater_wallet_engine::Memo;
 use serde::Serialize;
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 use tokio::time::Instant;
@@ -36,7 +36,7 @@ impl Incoming {
     /// The payer, if it says that this address replaces it.
     pub fn swept_from(&self) -> Option<Address> {
         let [payer] = self.from[..] else { return None };
-        (Mark::in_reference(&self.reference_hex) == Some(Mark::Moved)).then_some(payer)
+        (Memo::in_reference(&self.reference_hex) == Some(Memo::Moved)).then_some(payer)
     }
 }
 

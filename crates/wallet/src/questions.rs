@@ -8,7 +8,7 @@ use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Mark, Page, Question, read_through};
+use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Memo, Page, Question, read_through};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -163,7 +163,7 @@ fn page(Payments { payments, next, caught_up }: Payments) -> Result<Page> {
             PaymentKind::Spent { inputs, outputs } => ItemKind::Spent { inputs, outputs },
             PaymentKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
             PaymentKind::Received { entry, reference, from }
-                if from.len() == 1 && Mark::in_reference(&reference) == Some(Mark::Moved) =>
+                if from.len() == 1 && Memo::in_reference(&reference) == Some(Memo::Moved) =>
             {
                 ItemKind::MovedIn(Coin { id: entry, amount }, from[0])
             }

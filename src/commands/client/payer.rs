@@ -170,7 +170,7 @@ impl PayerArgs {
         let output = output(to.in_head(head).context("nothing was paid")?);
         let journal = self.journal(head, &describe(&output))?;
         let wallet = Wallet::new(client.clone(), key, from)?;
-        // Release 0.4.0 left no mark in history, so only its journal knows what it paid.
+        // Release 0.4.0 left no memo in history, so only its journal knows what it paid.
         let mut earlier = journal.recall()?;
         loop {
             let resumed = earlier.is_some();

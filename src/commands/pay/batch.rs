@@ -78,7 +78,7 @@ pub struct Batch<'a> {
     payer: &'a PayerArgs,
     client: &'a Client,
     head: HeadId,
-    /// A run for that id alone may have left no mark in history.
+    /// A run for that id alone may have left no memo in history.
     journaled: Vec<&'a Row>,
     fresh: Vec<&'a Row>,
     /// One for each fresh row.

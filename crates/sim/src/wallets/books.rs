@@ -1,6 +1,6 @@
 //! What callers ordered and were told, held against what the head paid.
 //!
-//! A payment is known by its reference, so nothing here believes the wallet's own marks.
+//! A payment is known by its reference, so nothing here believes the wallet's own memos.
 
 use std::collections::BTreeMap;
 

@@ -7,7 +7,7 @@ use headwater_format::{
     Address, Answer, Entry, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, Venue,
     check_shape, check_spend, hash_of,
 };
-use headwater_wallet_engine::{Coin, Item, ItemKind, Mark, Page};
+use headwater_wallet_engine::{Coin, Item, ItemKind, Memo, Page};
 
 #[derive(Default)]
 pub struct Head {
@@ -112,15 +112,15 @@ impl Head {
                 );
                 self.withdrawals += 1;
             } else {
-                let mark = Mark::in_reference(&output.reference);
-                if let Some(Mark::Sweep { is_service: true, .. }) = mark {
+                let memo = Memo::in_reference(&output.reference);
+                if let Some(Memo::Sweep { is_service: true, .. }) = memo {
                     self.served.insert(payer);
                 }
                 self.create(
                     id,
                     index,
                     output.entry(),
-                    (mark == Some(Mark::Moved)).then_some(payer),
+                    (memo == Some(Memo::Moved)).then_some(payer),
                 );
             }
         }

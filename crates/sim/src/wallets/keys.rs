@@ -1,22 +1,22 @@
 //! Changes of key, thieves who have the old ones, and commands that list only one account.
 
 use headwater_format::{Body, Entry, Output, limits::MAX_INPUTS};
-use headwater_wallet_engine::{IdHash, Mark, Role, Signer, order_log};
+use headwater_wallet_engine::{IdHash, Memo, Role, Signer, order_log};
 
 use super::disk::Disk;
 use super::world::{World, account};
 
 impl World {
-    /// Empties an account into a new address, as `sweep` does or with no mark.
+    /// Empties an account into a new address, as `sweep` does or with no memo.
     pub(super) fn change_key(&mut self) {
         let slot = self.dice.index(self.signers.len());
         let new = account(&self.owner, self.signers.len() + self.old_keys.len());
         let (to, old) = (new.address, std::mem::replace(&mut self.signers[slot], new));
         let coins = self.head.coins(old.address);
-        let is_marked = !coins.is_empty() && self.dice.percent(70);
+        let has_memo = !coins.is_empty() && self.dice.percent(70);
         self.head.begin_round(0);
         for coins in coins.chunks(MAX_INPUTS) {
-            let reference = if is_marked { Mark::Moved.reference([0; 7]) } else { Vec::new() };
+            let reference = if has_memo { Memo::Moved.reference([0; 7]) } else { Vec::new() };
             let all =
                 Output { reference, ..Output::new(coins.iter().map(|it| it.amount).sum(), to) };
             let body = Body::new(coins.iter().map(|it| it.id).collect(), vec![all]);
@@ -25,9 +25,9 @@ impl World {
         // Payers go on using it.
         self.deposit(Entry { amount: 1000, address: old.address });
         self.books.origins.insert(to, self.books.origin(old.address));
-        self.old_keys.push((old, is_marked));
-        // Only a mark that it can read stops a wallet that is left running.
-        if !is_marked || self.loses_history || self.dice.percent(30) {
+        self.old_keys.push((old, has_memo));
+        // Only a memo that it can read stops a wallet that is left running.
+        if !has_memo || self.loses_history || self.dice.percent(30) {
             (0..self.wallets.len()).for_each(|wallet| self.restart(wallet));
         }
     }
@@ -37,7 +37,7 @@ impl World {
         let tasks = order_log::read(&self.wallets[wallet].disk.0.borrow().orders).tasks;
         let mut payers = tasks.iter().flat_map(|task| &task.order).map(|order| order.from);
         let is_listing = payers.any(|from| self.signers.iter().all(|it| it.address != from))
-            || self.old_keys.iter().any(|(_, is_marked)| !is_marked)
+            || self.old_keys.iter().any(|(_, has_memo)| !has_memo)
             || self.dice.percent(20);
         let with_formers = |signer: &Signer| {
             let old = self.old_keys.iter().map(|(old, _)| old.address);
@@ -53,14 +53,14 @@ impl World {
     }
 
     /// Says with a replaced key that an id is cancelled.
-    pub(super) fn forge_mark(&mut self) {
+    pub(super) fn forge_memo(&mut self) {
         let Some((old, true)) = self.dice.pick(self.old_keys.clone()) else { return };
         let coin = self.dice.pick(self.head.coins(old.address));
         let id = self.dice.pick(self.books.invoices.keys());
-        // A wallet that still has that key as its own believes it, and so does one that missed the mark.
+        // A wallet that still has that key as its own believes it, and so does one that missed the memo.
         let is_in_use = (0..self.wallets.len()).any(|it| !self.is_up_to_date(it));
         if let Some((coin, id)) = coin.zip(id).filter(|_| !is_in_use && !self.loses_history) {
-            let reference = Mark::Cancelled(IdHash::of(id)).reference([0; 7]);
+            let reference = Memo::Cancelled(IdHash::of(id)).reference([0; 7]);
             let output = Output { reference, ..Output::new(coin.amount, old.address) };
             self.offer(Body::new(vec![coin.id], vec![output]).sign([&old.key]));
         }

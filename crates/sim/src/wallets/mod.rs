@@ -87,7 +87,7 @@ impl World {
                     .into_iter()
                     .for_each(|trouble| self.cause(trouble));
             }
-            self.forge_mark();
+            self.forge_memo();
             let pause_us = self.dice.up_to(longest_pause_us.max(20_000));
             self.run_us(pause_us)?;
         }

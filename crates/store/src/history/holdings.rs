@@ -73,8 +73,8 @@ impl Holdings {
             holdings.hold(part, part.rounds());
             if is_local { &mut holdings.local } else { &mut holdings.stored }.set(part, true);
         }
-        let marks = names.iter().filter_map(|name| name.strip_prefix(GONE_PREFIX)?.parse().ok());
-        holdings.gone_before = marks.max().unwrap_or(0);
+        let bounds = names.iter().filter_map(|name| name.strip_prefix(GONE_PREFIX)?.parse().ok());
+        holdings.gone_before = bounds.max().unwrap_or(0);
         holdings
     }
 

@@ -127,7 +127,7 @@ impl Model {
             Record::Publish(least) => {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
-            Record::Group(mark) => self.facts.group = Some(mark),
+            Record::Group(group) => self.facts.group = Some(group),
             Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::Skipped { .. } => self.facts.apply(record),
             Record::Rebase(base) => {

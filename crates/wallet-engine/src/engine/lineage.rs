@@ -4,7 +4,7 @@ use headwater_format::Address;
 use headwater_mutants::mutant;
 
 use super::{Account, Engine};
-use crate::mark::Spend;
+use crate::memo::Spend;
 use crate::*;
 
 /// Bounds what strangers and thieves can have a wallet read and keep.
@@ -80,10 +80,10 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn note_lineage(&mut self, spend: Spend) {
-        let mark = spend.outputs.last().and_then(|output| Mark::on(output, spend.from));
+        let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
         let lineage = self.lineage(spend.from);
         lineage.has_spent = true;
-        lineage.is_served |= matches!(mark, Some(Mark::Sweep { is_service: true, .. }));
+        lineage.is_served |= matches!(memo, Some(Memo::Sweep { is_service: true, .. }));
         if lineage.moved_to.len() < MAX_FORMERS {
             lineage.moved_to.extend(spend.moves_to());
         }

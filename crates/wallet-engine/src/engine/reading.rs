@@ -7,7 +7,7 @@ use headwater_format::TransferId;
 use headwater_mutants::mutant;
 
 use super::{Engine, Phase};
-use crate::mark::Spend;
+use crate::memo::Spend;
 use crate::*;
 
 /// New money and other spenders are seen within this time, or at once when a payment needs to know.
@@ -92,7 +92,7 @@ impl<R: Rows> Engine<R> {
         if matches!(self.phase, Phase::Listing(_)) || self.checks_gap() {
             return;
         }
-        // The present addresses go first, so that a thief's later marks do not stand for theirs.
+        // The present addresses go first, so that a thief's later memos do not stand for theirs.
         let has_begun = self.paying_accounts().iter().all(|it| it.feed.tried > 0);
         let count = if has_begun { self.accounts.len() } else { self.signers.len() };
         for (index, account) in self.accounts[..count].iter_mut().enumerate() {
@@ -208,8 +208,8 @@ impl<R: Rows> Engine<R> {
         {
             self.on_conflict(index);
         }
-        let mark = spend.outputs.last().and_then(|output| Mark::on(output, spend.from));
-        if let Some(Mark::Sweep { wallet, is_service }) = mark.filter(|_| is_later) {
+        let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
+        if let Some(Memo::Sweep { wallet, is_service }) = memo.filter(|_| is_later) {
             self.on_later_sweep(wallet, is_service);
         }
     }

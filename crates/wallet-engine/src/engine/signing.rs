@@ -7,7 +7,7 @@ use headwater_format::{Answer, Body, EntryId, Output, Rejection, Transfer, Witne
 
 use super::{Engine, Open, Phase, Recurring};
 use crate::flights::{Pays, Signed};
-use crate::mark::{Earmarks, Spend};
+use crate::memo::{Earmarks, Spend};
 use crate::purse::{MAX_PIECES, Plan, total};
 use crate::*;
 
@@ -103,7 +103,7 @@ impl<R: Rows> Engine<R> {
     fn pay(&mut self, index: usize, coins: &[Coin], sum: u64, batch: Vec<(IdHash, Output)>) {
         let (mut outputs, change) = (Vec::new(), amount_of(coins) - sum);
         for (key, output) in &batch {
-            outputs.extend(self.split(index, output.amount, &[Some(Mark::earmark(*key, output))]));
+            outputs.extend(self.split(index, output.amount, &[Some(Memo::earmark(*key, output))]));
         }
         if change > 0 {
             let pieces = self.accounts[index].purse.pieces(change, sum) as usize;
@@ -149,7 +149,7 @@ impl<R: Rows> Engine<R> {
             return false;
         };
         let Some(coin) = self.accounts[index].purse.largest().next() else { return false };
-        let (mut keys, mut marks) = (Vec::new(), Vec::new());
+        let (mut keys, mut memos) = (Vec::new(), Vec::new());
         while (keys.len() as u64) < coin.amount.min(MAX_PIECES)
             && let Some(&key) = self.verdicts.front()
         {
@@ -161,12 +161,12 @@ impl<R: Rows> Engine<R> {
                     break;
                 }
                 keys.push(key);
-                marks.push(Some(Mark::unpaid(key, why)));
+                memos.push(Some(Memo::unpaid(key, why)));
             }
             self.verdicts.pop_front();
         }
         if !keys.is_empty() {
-            let outputs = self.split(index, coin.amount, &marks);
+            let outputs = self.split(index, coin.amount, &memos);
             let flight = self.launch(index, &[coin], outputs, None);
             for key in keys {
                 self.open.entry(key).and_modify(|open| open.flight = Some(flight));
@@ -181,7 +181,7 @@ impl<R: Rows> Engine<R> {
         let flight = self.flights.get(number).expect("a pending id's flight is open");
         let (index, body) = (flight.account, flight.first.transfer.body.clone());
         let all = body.outputs.iter().map(|output| output.amount).sum();
-        let outputs = self.split(index, all, &[Some(Mark::Cancelled(key))]);
+        let outputs = self.split(index, all, &[Some(Memo::Cancelled(key))]);
         self.flights.cancel(number, self.sign(index, Body { outputs, ..body }));
     }
 
@@ -214,20 +214,20 @@ impl<R: Rows> Engine<R> {
         due.into_iter().for_each(|(.., key)| self.enqueue(key));
     }
 
-    pub(super) fn merge(&mut self, index: usize, coins: &[Coin], mark: Option<Mark>) {
-        let outputs = self.split(index, amount_of(coins), &[mark]);
+    pub(super) fn merge(&mut self, index: usize, coins: &[Coin], memo: Option<Memo>) {
+        let outputs = self.split(index, amount_of(coins), &[memo]);
         self.launch(index, coins, outputs, None);
         self.counts.merges += 1;
     }
 
-    /// Returns `amount` to the account, in one even piece for each of `marks`.
-    fn split(&mut self, index: usize, amount: u64, marks: &[Option<Mark>]) -> Vec<Output> {
-        let (address, count) = (self.accounts[index].address, marks.len() as u64);
-        let piece = |(mark, number): (&Option<Mark>, u64)| Output {
-            reference: mark.map_or_else(Vec::new, |mark| mark.reference(self.draw())),
+    /// Returns `amount` to the account, in one even piece for each of `memos`.
+    fn split(&mut self, index: usize, amount: u64, memos: &[Option<Memo>]) -> Vec<Output> {
+        let (address, count) = (self.accounts[index].address, memos.len() as u64);
+        let piece = |(memo, number): (&Option<Memo>, u64)| Output {
+            reference: memo.map_or_else(Vec::new, |memo| memo.reference(self.draw())),
             ..Output::new(amount / count + u64::from(number < amount % count), address)
         };
-        marks.iter().zip(0..).map(piece).collect()
+        memos.iter().zip(0..).map(piece).collect()
     }
 
     /// Returns the flight's number.

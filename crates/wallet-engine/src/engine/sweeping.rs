@@ -11,7 +11,7 @@ use crate::*;
 
 const FIRST_PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 1000;
-/// A service pays only this soon after a sweep. Commands know it by that mark, so the mark must
+/// A service pays only this soon after a sweep. Commands know it by that memo, so the memo must
 /// stay in history about as long as what it paid from any account.
 pub const SWEEP_LASTS_MS: u64 = 3_600_000;
 
@@ -207,7 +207,7 @@ impl<R: Rows> Engine<R> {
         Ok(())
     }
 
-    /// A service keeps what is pending, which its successor's marks or its partner may yet end.
+    /// A service keeps what is pending, which its successor's memos or its partner may yet end.
     fn stop_if_barred(&mut self) -> bool {
         self.bar = self.find_bar();
         let Some(bar) = self.bar.clone() else { return false };
@@ -234,7 +234,7 @@ impl<R: Rows> Engine<R> {
     fn sweep(&mut self, listings: Vec<(u64, Vec<Coin>)>) {
         self.check_held_entries(&listings);
         (self.phase, self.attempts.swept_ms) = (Phase::Sweeping, self.now_ms);
-        let mark = Mark::Sweep { wallet: self.name(), is_service: self.role != Role::Command };
+        let memo = Memo::Sweep { wallet: self.name(), is_service: self.role != Role::Command };
         let accounts = if mutant("wallet-sweeps-one-account") { 1 } else { usize::MAX };
         for (index, (snapshot, coins)) in listings.into_iter().enumerate() {
             let with_formers = self.accounts.iter_mut().filter(|it| it.heir == index);
@@ -242,7 +242,7 @@ impl<R: Rows> Engine<R> {
             if mutant("wallet-does-not-sweep") || index >= accounts {
                 self.accounts[index].purse.exchange(&[], &[], &coins);
             } else if !self.is_settled() {
-                coins.chunks(MAX_INPUTS).for_each(|coins| self.merge(index, coins, Some(mark)));
+                coins.chunks(MAX_INPUTS).for_each(|coins| self.merge(index, coins, Some(memo)));
             }
         }
     }

@@ -84,7 +84,7 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// History has ended without the id, which shows as much as a mark would. It is listed last.
+    /// History has ended without the id, which shows as much as a memo would. It is listed last.
     fn settled(&self, task: Task) -> Record {
         let ending = match self.doubt(&task) {
             Some(_) => Ending::Unpaid(Unpaid::Stopped),

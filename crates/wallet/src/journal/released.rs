@@ -11,7 +11,7 @@ use borsh::BorshDeserialize;
 use headwater_files::remove;
 use headwater_format::{Address, EntryId, HeadId, Rejection, Transfer, TransferId, decode};
 use headwater_wallet_engine::{
-    Ending, IdHash, Mark, Order, Record, Rows, Task, Unpaid, short_hash,
+    Ending, IdHash, Memo, Order, Record, Rows, Task, Unpaid, short_hash,
 };
 
 use super::{Contents, Store, check_head, in_use, try_lock, write_orders};
@@ -31,7 +31,7 @@ enum Key {
     Bookmark(AccountKey),
     Held(AccountKey, EntryId),
     /// An ending that history had yet to show.
-    OwedNote(#[expect(dead_code)] AccountKey, Mark),
+    OwedNote(#[expect(dead_code)] AccountKey, Memo),
     Found(IdHash),
 }
 
@@ -143,18 +143,18 @@ fn read_open(table: &Store, accounts: &[Address], into: &mut Contents) -> Result
                 ));
             }
             Row::Other(Key::Bookmark(of)) => {
-                let (first_unknown, trusts_marks, trails_payments): (u64, bool, bool) =
+                let (first_unknown, trusts_memos, trails_payments): (u64, bool, bool) =
                     decode(value)?;
                 let bookmark = bookmarks.entry(account(of)?).or_default();
-                if trusts_marks && trails_payments {
+                if trusts_memos && trails_payments {
                     bookmark.known_through = first_unknown.saturating_sub(1);
                 }
-                is_sound &= trusts_marks;
+                is_sound &= trusts_memos;
             }
             Row::Other(Key::Held(of, entry)) => {
                 bookmarks.entry(account(of)?).or_default().held.get_or_insert_default().push(entry)
             }
-            Row::Other(Key::OwedNote(_, Mark::Cancelled(key) | Mark::TooLittle(key))) => {
+            Row::Other(Key::OwedNote(_, Memo::Cancelled(key) | Memo::TooLittle(key))) => {
                 owed.insert(key);
             }
             Row::Other(_) => {}

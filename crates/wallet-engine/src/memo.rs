@@ -1,6 +1,6 @@
 //! What a wallet writes into the head, which makes history the record of its ids.
 //!
-//! A mark is the reference of an output that returns to the account. It counts only in a transfer
+//! A memo is the reference of an output that returns to the account. It counts only in a transfer
 //! that spends from that account, so only a holder of its keys can make one.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use headwater_mutants::mutant;
 
 use crate::{Ending, Order, Record, Unpaid};
 
-/// Not UTF-8, so no caller's reference passes for a mark.
+/// Not UTF-8, so no caller's reference passes for a memo.
 const MAGIC: &[u8] = b"\xffw";
 
 /// Keeps apart the transfers of two wallets that list the same entries.
@@ -31,7 +31,7 @@ impl IdHash {
 
 /// Histories store these by position, so new ones go last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Mark {
+pub enum Memo {
     /// This transfer's first output is the payment. Only releases before 0.6.0 wrote it.
     Paid(IdHash),
     /// The payment spends this entry alone into that output. So its receipt shows no change.
@@ -51,7 +51,7 @@ pub enum Mark {
     Moved,
 }
 
-impl Mark {
+impl Memo {
     pub(crate) fn earmark(id: IdHash, output: &Output) -> Self {
         Self::Earmarked { id, output: output_hash(output) }
     }
@@ -68,13 +68,13 @@ impl Mark {
         [MAGIC, &encode(&(self, nonce))].concat()
     }
 
-    /// The mark on an output of a transfer that spends from `account`.
+    /// The memo on an output of a transfer that spends from `account`.
     pub fn on(output: &Output, account: Address) -> Option<Self> {
         Self::in_reference(&output.reference).filter(|_| returns_to(account, output))
     }
 
     pub fn in_reference(reference: &[u8]) -> Option<Self> {
-        decode::<(Self, Nonce)>(reference.strip_prefix(MAGIC)?).ok().map(|(mark, _)| mark)
+        decode::<(Self, Nonce)>(reference.strip_prefix(MAGIC)?).ok().map(|(memo, _)| memo)
     }
 }
 
@@ -96,7 +96,7 @@ impl Spend<'_> {
     /// The account's new address, if this is part of a change of key.
     pub fn moves_to(&self) -> Option<Address> {
         let [only] = self.outputs else { return None };
-        (Mark::in_reference(&only.reference) == Some(Mark::Moved)).then_some(only.address)
+        (Memo::in_reference(&only.reference) == Some(Memo::Moved)).then_some(only.address)
     }
 }
 
@@ -125,17 +125,17 @@ impl Earmarks {
         }
         let mut ended = Vec::new();
         for (index, output) in outputs.iter().enumerate() {
-            ended.extend(match Mark::on(output, from) {
-                Some(Mark::Paid(id)) => Some((id, paid())),
-                Some(Mark::Cancelled(id)) => Some((id, record(Ending::Unpaid(Unpaid::Cancelled)))),
-                Some(Mark::TooLittle(id)) => Some((id, record(Ending::Unpaid(Unpaid::TooLittle)))),
-                Some(Mark::Stopped(id)) => Some((id, record(Ending::Unpaid(Unpaid::Stopped)))),
-                Some(Mark::Earmarked { .. }) if mutant("wallet-ignores-earmarks") => None,
-                Some(Mark::Earmarked { id, output }) => {
+            ended.extend(match Memo::on(output, from) {
+                Some(Memo::Paid(id)) => Some((id, paid())),
+                Some(Memo::Cancelled(id)) => Some((id, record(Ending::Unpaid(Unpaid::Cancelled)))),
+                Some(Memo::TooLittle(id)) => Some((id, record(Ending::Unpaid(Unpaid::TooLittle)))),
+                Some(Memo::Stopped(id)) => Some((id, record(Ending::Unpaid(Unpaid::Stopped)))),
+                Some(Memo::Earmarked { .. }) if mutant("wallet-ignores-earmarks") => None,
+                Some(Memo::Earmarked { id, output }) => {
                     self.0.insert(EntryId::of_output(transfer, index), (id, output));
                     None
                 }
-                Some(Mark::Sweep { .. } | Mark::Moved) | None => None,
+                Some(Memo::Sweep { .. } | Memo::Moved) | None => None,
             });
         }
         ended
