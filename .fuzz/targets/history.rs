@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use headwater_format::{
-    Address, AppliedRound, Body, Chunk, Entry, EntryId, EventKind, HeadEvent, Output, Part, Seal,
+    Address, AppliedRound, Body, Chunk, Entry, EntryId, EventKind, HeadEvent, Output, Parcel, Seal,
     decode, encode,
 };
 use headwater_fuzz::{HEAD, edit};
@@ -31,7 +31,7 @@ static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
             final_height: 1,
             proposals: Default::default(),
         };
-        let parts = vec![Part { seal, signature: Default::default(), chunks }; 2];
+        let parts = vec![Parcel { seal, signature: Default::default(), chunks }; 2];
         let events = vec![HeadEvent { height: 1, kind: kind.clone() }];
         AppliedRound::new(&state.execute(parts, events, &[&checked[0]; 2]), None)
     };

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Chunk, Part, Seal, decode, encode};
+use headwater_format::{Chunk, Parcel, Seal, decode, encode};
 use headwater_fuzz::{HEAD, edit, sample_transfer};
 use headwater_state::{State, check_transfers};
 use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open};
@@ -31,8 +31,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             final_height: 0,
             proposals,
         };
-        let part = Part { seal, signature: Default::default(), chunks: chunks.clone() };
-        let round = Arc::new(state.execute(vec![part; 2], Vec::new(), &[&checked[0]; 2]));
+        let parcel = Parcel { seal, signature: Default::default(), chunks: chunks.clone() };
+        let round = Arc::new(state.execute(vec![parcel; 2], Vec::new(), &[&checked[0]; 2]));
         let certificate = Arc::new(HEAD.sign(round.header.clone(), Vec::new()));
         log.append(&[Record::Round(round.clone()), Record::Certified(certificate)]).unwrap();
         rounds.push(round);

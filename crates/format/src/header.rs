@@ -192,7 +192,7 @@ impl Header {
             let (manifest, record) = (self.manifest_hash(), Hash::default());
             self.version = HeaderVersion::V2 { manifest, record, time_fall: None };
         }
-        self.take_time(&inputs.parts);
+        self.take_time(&inputs.parcels);
     }
 
     /// The value of all entries in the head.

@@ -29,4 +29,4 @@ pub const PAGE_OWNERS: usize = 256;
 pub const MAX_OPEN_ROUNDS: u64 = 64;
 pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 /// The most that one member may put into one round.
-pub const MAX_PART_BYTES: usize = 2 * 1024 * 1024;
+pub const MAX_PARCEL_BYTES: usize = 2 * 1024 * 1024;

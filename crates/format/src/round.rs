@@ -106,13 +106,13 @@ pub struct Proposals {
     pub end: bool,
 }
 
-/// Closes one member's part of a round.
+/// Closes one member's parcel of a round.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Seal {
     pub round: u64,
     /// Keeps outsiders from guessing what the round's header hides. None in version 1.
     pub salt: Option<Salt>,
-    /// The hash of each chunk of the part.
+    /// The hash of each chunk of the parcel.
     pub chunks: Vec<Hash>,
     pub clock_ms: u64,
     /// The member knows every final event up to this height.
@@ -144,13 +144,13 @@ impl BorshDeserialize for Seal {
 
 /// One member's share of a round.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Part {
+pub struct Parcel {
     pub seal: Seal,
     pub signature: Signature,
     pub chunks: Vec<Chunk>,
 }
 
-impl Part {
+impl Parcel {
     pub fn matches_seal(&self) -> bool {
         self.chunks.iter().map(Chunk::hash).eq(self.seal.chunks.iter().copied())
     }
@@ -161,7 +161,7 @@ impl Part {
 pub struct RoundInputs {
     pub number: u64,
     /// In the manifest's order.
-    pub parts: Vec<Part>,
+    pub parcels: Vec<Parcel>,
     /// The final events above the previous ledger height, up to the new one.
     pub events: Vec<HeadEvent>,
     /// Rising positions of the well-formed transfers with a wrong signature. Headers pin this, so
@@ -186,16 +186,16 @@ pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Sea
 }
 
 impl RoundInputs {
-    /// Covers the chunks through their seals; see [`Part::matches_seal`].
+    /// Covers the chunks through their seals; see [`Parcel::matches_seal`].
     pub fn digest(&self) -> Hash {
-        let seals: Vec<&Seal> = self.parts.iter().map(|part| &part.seal).collect();
+        let seals: Vec<&Seal> = self.parcels.iter().map(|parcel| &parcel.seal).collect();
         hash_of("inputs", &(self.number, seals, &self.events, &self.forged))
     }
 
     /// Every transfer's bytes in execution order. A *position* is an index into this.
     pub fn transfers(&self) -> impl Iterator<Item = &[u8]> {
-        lane_order(self.number, self.parts.len())
-            .flat_map(|member| &self.parts[member].chunks)
+        lane_order(self.number, self.parcels.len())
+            .flat_map(|member| &self.parcels[member].chunks)
             .flat_map(Chunk::transfers)
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, HeaderVersion, Part};
+use crate::{Header, HeaderVersion, Parcel};
 
 /// Time stands still for clocks that are up to this far behind it, and falls back to others.
 pub const TIME_SLACK_MS: u64 = 60_000;
@@ -33,8 +33,8 @@ impl Header {
     }
 
     /// The header already has its new number and version.
-    pub(crate) fn take_time(&mut self, parts: &[Part]) {
-        let (clock_ms, peak_ms) = (median_clock_ms(parts), self.highest_time_ms());
+    pub(crate) fn take_time(&mut self, parcels: &[Parcel]) {
+        let (clock_ms, peak_ms) = (median_clock_ms(parcels), self.highest_time_ms());
         match &mut self.version {
             HeaderVersion::V2 { time_fall, .. }
                 if self.time_ms.saturating_sub(clock_ms) > TIME_SLACK_MS =>
@@ -48,8 +48,8 @@ impl Header {
 }
 
 /// Of an even number of clocks, the lower of the middle two.
-fn median_clock_ms(parts: &[Part]) -> u64 {
-    let mut clocks: Vec<_> = parts.iter().map(|part| part.seal.clock_ms).collect();
+fn median_clock_ms(parcels: &[Parcel]) -> u64 {
+    let mut clocks: Vec<_> = parcels.iter().map(|parcel| parcel.seal.clock_ms).collect();
     clocks.sort_unstable();
     clocks.get(clocks.len().saturating_sub(1) / 2).copied().unwrap_or(0)
 }

@@ -68,7 +68,7 @@ impl Tuning {
 /// Rises in the order in which connections were accepted or made.
 pub type LinkId = u64;
 
-/// What never changes while a process runs. Every part may read it.
+/// What never changes while a process runs. Every module may read it.
 pub(crate) struct Identity {
     pub manifest: Arc<Manifest>,
     pub head: HeadId,

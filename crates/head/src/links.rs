@@ -32,7 +32,7 @@ impl Peer {
     fn note_greeting(&mut self, note: impl FnOnce(&mut Link)) {
         let Some(link) = &mut self.link else { return };
         note(link);
-        let has_come = |in_bulk| in_bulk <= link.handed_back || mutant("sync-ahead-of-parts");
+        let has_come = |in_bulk| in_bulk <= link.handed_back || mutant("sync-ahead-of-parcels");
         self.has_synced |= link.in_bulk.is_some_and(has_come);
     }
 }
@@ -45,7 +45,7 @@ struct Link {
     pinged_us: u64,
     pings: u32,
     silent_pings: u32,
-    /// The parts that the peer's greeting hands back as bulk data: how many it says, and have come.
+    /// The parcels that the peer's greeting hands back as bulk data: how many it says, and have come.
     in_bulk: Option<u32>,
     handed_back: u32,
 }

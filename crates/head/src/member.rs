@@ -1,7 +1,7 @@
 //! A member is a [`Keeper`] and, unless it follows its group's leader, a [`Voter`].
 //!
 //! This module routes events, runs the stages in order, and makes the changes that touch both.
-//! Every decision of substance is some part's.
+//! Every decision of substance is some module's.
 
 use headwater_store::Summary;
 

@@ -6,13 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Standing;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    Certificate, Chunk, Hash, Header, Hold, Part, RoundInputs, Seal, Signature,
+    Certificate, Chunk, Hash, Header, Hold, Parcel, RoundInputs, Seal, Signature,
 };
 use headwater_store::Offer;
 
 use crate::incarnation::{Incarnation, Succession};
 
-/// Room for a fetched round in which every member's part is full.
+/// Room for a fetched round in which every member's parcel is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
 pub(crate) const MAX_LISTED_CERTIFICATES: usize = 2 * MAX_OPEN_ROUNDS as usize;
 
@@ -25,22 +25,22 @@ pub enum Message {
     Certificates(Vec<Arc<Certificate>>),
     /// Extends the unsealed tail of the sender's lane.
     Chunk(Chunk),
-    /// Makes a part of the first `seal.chunks.len()` chunks of that tail.
+    /// Makes a parcel of the first `seal.chunks.len()` chunks of that tail.
     Seal {
         seal: Seal,
         signature: Signature,
     },
-    /// A part sent again on a new link: the sender's own, or the receiver's handed back.
-    Part {
+    /// A parcel sent again on a new link: the sender's own, or the receiver's handed back.
+    Parcel {
         member: u8,
-        part: Part,
+        parcel: Parcel,
         is_bulk: bool,
         /// Bulk data may overtake the greeting's certificates, so it brings the sender's best.
         best: Option<Arc<Certificate>>,
     },
     /// The sender has sent all that it owes on a new link.
     Synced {
-        /// How many of the receiver's parts it hands back as bulk data.
+        /// How many of the receiver's parcels it hands back as bulk data.
         in_bulk: u32,
     },
     Signature {
@@ -86,7 +86,7 @@ impl Message {
         matches!(
             self,
             Self::Slice(_)
-                | Self::Part { is_bulk: true, .. }
+                | Self::Parcel { is_bulk: true, .. }
                 | Self::Fetched { asked: Fetch::History { .. }, .. }
         )
     }

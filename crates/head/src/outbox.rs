@@ -1,4 +1,4 @@
-//! All that parts do to the outside: effects, the next wake-up, and their places in the log.
+//! All that modules do to the outside: effects, the next wake-up, and their places in the log.
 //!
 //! Invariant: no more records are durable than were appended.
 
@@ -145,7 +145,7 @@ impl Outbox {
         self.era += 1;
     }
 
-    /// Whether the part that asked for this job has been replaced since.
+    /// Whether the module that asked for this job has been replaced since.
     pub fn is_outdated(&self, Done(finished, era): &Done) -> bool {
         *era < self.era && finished.is_for_one_role()
     }

@@ -1,4 +1,4 @@
-//! Works out what the member waits for, and its status. It reads every part, and changes none.
+//! Works out what the member waits for, and its status. It reads every module, and changes none.
 
 use headwater_api::{
     CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status,

@@ -1,6 +1,6 @@
 //! Asserts the safety rules on all that leaves a member, in release builds too.
 //!
-//! It goes by the effects alone, and shares no code with the parts that keep the rules. A member
+//! It goes by the effects alone, and shares no code with the modules that keep the rules. A member
 //! that is about to break one stops, before the effect has left.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -58,7 +58,7 @@ impl Model {
         inputs: &RoundInputs,
         is_forged: impl Fn(u32, &Transfer) -> bool,
     ) -> RoundResults {
-        let seals = inputs.parts.iter().map(|part| &part.seal);
+        let seals = inputs.parcels.iter().map(|part| &part.seal);
         let heights = seals.clone().map(|seal| seal.final_height);
         self.height = heights.clone().min().unwrap_or(0).max(self.height);
         for height in heights {
@@ -66,9 +66,9 @@ impl Model {
         }
         self.is_version_1 &= seals.clone().all(|seal| seal.salt.is_none());
         inputs.events.iter().for_each(|event| self.take_in(event));
-        let (mut results, lanes) = (RoundResults::default(), inputs.parts.len());
+        let (mut results, lanes) = (RoundResults::default(), inputs.parcels.len());
         for lane in (0..lanes).map(|turn| (inputs.number as usize + turn) % lanes) {
-            for bytes in inputs.parts[lane].chunks.iter().flat_map(|chunk| chunk.transfers()) {
+            for bytes in inputs.parcels[lane].chunks.iter().flat_map(|chunk| chunk.transfers()) {
                 let (position, transfer) = (results.ids.len() as u32, decode::<Transfer>(bytes));
                 results.ids.push(transfer.as_ref().map(Transfer::id).unwrap_or_default());
                 let debits = transfer.or(Err(Flaw::Undecodable.into())).and_then(|transfer| {

@@ -225,7 +225,7 @@ async fn receive(socket: &mut WebSocket, read_ahead: &mut Option<Received>) -> R
     }
 }
 
-/// Reads from the db at the client's pace, so nothing queues up for a slow one.
+/// Reads from the database at the client's pace, so nothing queues up for a slow one.
 async fn send_snapshots(app: &App, follow: Follow, frames: &mpsc::Sender<Message>) -> Result<()> {
     let mut first_unsent = match follow.after {
         Some(after) => after.saturating_add(1),

@@ -62,7 +62,7 @@ pub fn message(message: &Message) -> String {
         }
         Message::Seals(seals) => format!("Seals of round {:?}", seals.first().map(|it| it.0.round)),
         Message::Seal { seal, .. } => format!("{seal:?}"),
-        Message::Part { member, part, .. } => format!("Part of {member}: {:?}", part.seal),
+        Message::Parcel { member, parcel, .. } => format!("Parcel of {member}: {:?}", parcel.seal),
         Message::Fetched { found: Found::Rounds(rounds), .. } => {
             format!(
                 "Fetched rounds {:?}",

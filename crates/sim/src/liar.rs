@@ -180,10 +180,10 @@ impl World {
                     Message::Seal { seal, signature } => {
                         *signature = self.fork((node, to), lie, seal)
                     }
-                    Message::Part { member, part, .. }
+                    Message::Parcel { member, parcel, .. }
                         if usize::from(*member) == self.nodes[node].member =>
                     {
-                        part.signature = self.fork((node, to), lie, &mut part.seal);
+                        parcel.signature = self.fork((node, to), lie, &mut parcel.seal);
                     }
                     // Its own core has a third version, which would give it away.
                     Message::Seals(_) | Message::Signature { .. } => return Vec::new(),
@@ -208,18 +208,18 @@ impl World {
                 }
                 vec![Message::Certificates(old.into_iter().map(Arc::new).collect())]
             }
-            (Lie::InRecovery, Message::Part { member, mut part, is_bulk, best }) => {
+            (Lie::InRecovery, Message::Parcel { member, mut parcel, is_bulk, best }) => {
                 if usize::from(member) == self.nodes[node].member {
-                    part.seal.clock_ms ^= 1;
-                    part.signature = self
+                    parcel.seal.clock_ms ^= 1;
+                    parcel.signature = self
                         .head_key(node)
-                        .sign(Domain::Seal, &part.seal.digest(self.heads[head].id));
+                        .sign(Domain::Seal, &parcel.seal.digest(self.heads[head].id));
                 } else if self.dice.percent(70) {
                     return Vec::new();
                 } else {
-                    part.seal.proposals.end = true;
+                    parcel.seal.proposals.end = true;
                 }
-                vec![Message::Part { member, part, is_bulk, best }]
+                vec![Message::Parcel { member, parcel, is_bulk, best }]
             }
             (Lie::InStateTransfer, Message::Fetched { asked, found }) => self
                 .falsify(found)
@@ -358,13 +358,13 @@ impl World {
                 let round = &mut rounds[at];
                 match how {
                     1 => round.inputs.forged.insert(0, 0),
-                    2 => round.inputs.parts.iter_mut().for_each(|part| part.chunks.clear()),
+                    2 => round.inputs.parcels.iter_mut().for_each(|parcel| parcel.chunks.clear()),
                     3 => {
-                        round.inputs.parts[0].seal.clock_ms ^= 1;
+                        round.inputs.parcels[0].seal.clock_ms ^= 1;
                         (round.header.inputs, round.certificate) = (round.inputs.digest(), None);
                     }
                     4 => {
-                        round.inputs.parts[0].seal.clock_ms ^= 1;
+                        round.inputs.parcels[0].seal.clock_ms ^= 1;
                         round.header.inputs = round.inputs.digest();
                         round
                             .certificate

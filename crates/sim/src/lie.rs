@@ -16,7 +16,7 @@ pub enum Lie {
     /// The same, but it signs whatever the others have signed.
     LowHeight,
     InflatedHeight,
-    /// Tells a new link of old certificates only, and keeps or forges the parts it should hand back.
+    /// Tells a new link of old certificates only, and keeps or forges the parcels it should hand back.
     InRecovery,
     /// Gives false, partial or no history to a member that is catching up.
     InStateTransfer,

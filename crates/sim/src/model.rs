@@ -41,7 +41,7 @@ impl Snapshot {
 
     fn after(&self, round: &Round) -> Verdict<Self> {
         let (header, number) = (round.header.clone(), round.header.number);
-        let is_old = round.inputs.parts.iter().all(|part| part.seal.salt.is_none());
+        let is_old = round.inputs.parcels.iter().all(|parcel| parcel.seal.salt.is_none());
         require!(P1, is_old || !header.is_v1(), "header {number} leaves its payers open to change");
         let mut credited = self.credited.clone();
         for event in &round.inputs.events {

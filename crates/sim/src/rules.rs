@@ -47,9 +47,9 @@ impl World {
         match *message {
             Message::Signature { number, signature } => self.on_signature(node, number, signature),
             Message::Synced { .. } => self.check_greeting(node, link),
-            Message::Part { ref part, .. } if self.setup.is_relaying() => {
-                let is_aside = part.chunks.is_empty() || message.is_bulk();
-                require!(Progress, is_aside, "node {node} sent a heavy part ahead of its votes");
+            Message::Parcel { ref parcel, .. } if self.setup.is_relaying() => {
+                let is_aside = parcel.chunks.is_empty() || message.is_bulk();
+                require!(Progress, is_aside, "node {node} sent a heavy parcel ahead of its votes");
                 Ok(())
             }
             Message::Hold(hold) => self.on_hold(node, hold),

@@ -75,7 +75,7 @@ impl Traffic {
         let checkpoint = state.pending_checkpoint().filter(|_| state.frozen().is_none());
         let checkpoint = checkpoint.map(|number| CheckpointRef { number, digest: Hash::default() });
         let mut lanes = transfers.chunks(transfers.len().div_ceil(MEMBERS as usize).max(1));
-        let part = |_| {
+        let parcel = |_| {
             let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
             let seal = Seal {
                 round: number,
@@ -85,10 +85,10 @@ impl Traffic {
                 final_height: number,
                 proposals: Proposals { checkpoint, ..Proposals::default() },
             };
-            Part { seal, signature: Signature::default(), chunks }
+            Parcel { seal, signature: Signature::default(), chunks }
         };
-        let parts = (0..MEMBERS).map(part).collect();
-        RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() }
+        let parcels = (0..MEMBERS).map(parcel).collect();
+        RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() }
     }
 
     fn deposit_round(&mut self, state: &State) -> RoundInputs {
@@ -197,7 +197,7 @@ fn main() {
         let checked = std::thread::scope(|scope| scope.spawn(decoding).join()).expect("no panic");
         let checked: Vec<_> = checked.iter().collect();
         let times = if state.frozen().is_some() { &mut frozen } else { &mut plain };
-        let done = timed(times, || state.execute(inputs.parts, inputs.events, &checked));
+        let done = timed(times, || state.execute(inputs.parcels, inputs.events, &checked));
         assert_eq!(done.results.skipped, []);
         for _ in 0..state.frozen().map_or(0, |_| PIECES_PER_ROUND.max(round / 200)) {
             match timed(&mut piece, || state.next_piece()) {

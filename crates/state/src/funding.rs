@@ -89,8 +89,8 @@ impl Funding {
 
 /// In the first member's order. Only the first `MAX_APPROVED` of a seal count, which bounds the work.
 fn unanimous_deposits(inputs: &RoundInputs) -> Vec<DepositId> {
-    let mut lists = inputs.parts.iter().map(|part| {
-        let deposits = &part.seal.proposals.deposits;
+    let mut lists = inputs.parcels.iter().map(|parcel| {
+        let deposits = &parcel.seal.proposals.deposits;
         &deposits[..deposits.len().min(MAX_APPROVED)]
     });
     let mut common = lists.next().unwrap_or_default().to_vec();

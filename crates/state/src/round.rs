@@ -1,7 +1,7 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Part, Round, RoundInputs, RoundResults,
+    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Parcel, Round, RoundInputs, RoundResults,
     check_spend, lane_order, next_ledger_height, record_hash,
 };
 use headwater_mutants::mutant;
@@ -16,21 +16,21 @@ pub(crate) const PREFETCH_TRANSFERS: usize = 64;
 impl State {
     /// Runs the next round, whatever its members put in it.
     ///
-    /// `parts` are in the manifest's order, and `checked` has one item for each of their transfers,
+    /// `parcels` are in the manifest's order, and `checked` has one item for each of their transfers,
     /// in the order of [`RoundInputs::transfers`]. Events outside the round's heights are left out.
     pub fn execute(
         &mut self,
-        parts: Vec<Part>,
+        parcels: Vec<Parcel>,
         events: Vec<HeadEvent>,
         checked: &[&Checked],
     ) -> Round {
         // Only a round that all sealed before an upgrade can have been signed before it.
-        let is_old = |part: &Part| part.seal.salt.is_none();
+        let is_old = |parcel: &Parcel| parcel.seal.salt.is_none();
         let stays_v1 =
-            parts.iter().all(is_old) || (mutant("one-old-seal") && parts.iter().any(is_old));
-        let seals = parts.iter().map(|part| &part.seal);
+            parcels.iter().all(is_old) || (mutant("one-old-seal") && parcels.iter().any(is_old));
+        let seals = parcels.iter().map(|parcel| &parcel.seal);
         let height = next_ledger_height(self.header.ledger_height, seals);
-        self.run(parts, events, checked, stays_v1, height)
+        self.run(parcels, events, checked, stays_v1, height)
     }
 
     /// As [`Self::execute`], for a round that is logged or certified with `header`. It keeps that
@@ -38,29 +38,30 @@ impl State {
     /// took the lowest height however far it lagged.
     pub fn execute_again(
         &mut self,
-        parts: Vec<Part>,
+        parcels: Vec<Parcel>,
         events: Vec<HeadEvent>,
         checked: &[&Checked],
         header: &Header,
     ) -> Round {
-        self.run(parts, events, checked, header.is_v1(), header.ledger_height)
+        self.run(parcels, events, checked, header.is_v1(), header.ledger_height)
     }
 
     fn run(
         &mut self,
-        parts: Vec<Part>,
+        parcels: Vec<Parcel>,
         mut events: Vec<HeadEvent>,
         checked: &[&Checked],
         stays_v1: bool,
         height: u64,
     ) -> Round {
-        let transfers: usize = parts.iter().flat_map(|part| &part.chunks).map(Chunk::count).sum();
+        let transfers: usize =
+            parcels.iter().flat_map(|parcel| &parcel.chunks).map(Chunk::count).sum();
         assert_eq!(transfers, checked.len(), "each transfer of a round needs its own check");
         let old_height = self.header.ledger_height;
         events.retain(|event| old_height < event.height && event.height <= height);
         let forged = (0..).zip(checked).filter(|(_, one)| one.is_forged()).map(|(at, _)| at);
         let number = self.header.number + 1;
-        let inputs = RoundInputs { number, parts, events, forged: forged.collect() };
+        let inputs = RoundInputs { number, parcels, events, forged: forged.collect() };
 
         let header = &mut self.header;
         let was_version_1 = header.is_v1();
@@ -69,7 +70,7 @@ impl State {
             self.schedule.leave_version_1();
         }
         header.ledger_height = height;
-        header.last |= inputs.parts.iter().all(|part| part.seal.proposals.end);
+        header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
         self.funding.open_round(&inputs, header, &mut self.book);
         self.withdrawal_lanes.forget_old(header);
         let results = self.run_lanes(checked, &inputs);
@@ -82,7 +83,7 @@ impl State {
     /// As [`Self::execute`], without checking the round's signatures; see [`recall_checks`].
     pub fn replay(&mut self, inputs: RoundInputs) -> Round {
         let checked = recall_checks(&inputs);
-        self.execute(inputs.parts, inputs.events, &checked.iter().collect::<Vec<_>>())
+        self.execute(inputs.parcels, inputs.events, &checked.iter().collect::<Vec<_>>())
     }
 
     fn run_lanes(&mut self, checked: &[&Checked], inputs: &RoundInputs) -> RoundResults {
@@ -93,8 +94,8 @@ impl State {
         };
         let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
         let mut witnesses = Vec::with_capacity(checked.len());
-        let lanes = lane_order(inputs.number, inputs.parts.len()).flat_map(|lane| {
-            std::iter::repeat_n(lane, inputs.parts[lane].chunks.iter().map(Chunk::count).sum())
+        let lanes = lane_order(inputs.number, inputs.parcels.len()).flat_map(|lane| {
+            std::iter::repeat_n(lane, inputs.parcels[lane].chunks.iter().map(Chunk::count).sum())
         });
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
             if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {

@@ -53,7 +53,7 @@ impl State {
     }
 
     pub(crate) fn advance_checkpoints(&mut self, inputs: &RoundInputs) {
-        let chunks = inputs.parts.iter().flat_map(|part| &part.chunks);
+        let chunks = inputs.parcels.iter().flat_map(|parcel| &parcel.chunks);
         let work: u64 = chunks
             .map(|chunk| {
                 (chunk.byte_len() as u64 / TYPICAL_TRANSFER_BYTES).max(chunk.count() as u64)
@@ -61,7 +61,8 @@ impl State {
             .sum();
         self.schedule.work = self.schedule.work.saturating_add(work + ROUND_WORK);
         if let Some(pending) = self.schedule.pending {
-            let mut proposals = inputs.parts.iter().map(|part| part.seal.proposals.checkpoint);
+            let mut proposals =
+                inputs.parcels.iter().map(|parcel| parcel.seal.proposals.checkpoint);
             if let Some(Some(first)) = proposals.next()
                 && first.number == pending
                 && proposals.all(|other| other == Some(first))

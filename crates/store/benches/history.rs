@@ -105,9 +105,9 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let (bytes, mut rng) = (transfers.iter().map(encode).collect::<Vec<_>>(), random(number << 32));
     let (salt, chunks, proposals) = (Some(Salt::default()), Vec::new(), Proposals::default());
     let seal = Seal { round: number, salt, chunks, clock_ms: 0, final_height: 0, proposals };
-    let mut parts =
-        vec![Part { seal, signature: Signature::default(), chunks: Vec::new() }; MEMBERS];
-    parts[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
+    let mut parcels =
+        vec![Parcel { seal, signature: Signature::default(), chunks: Vec::new() }; MEMBERS];
+    parcels[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
     let mut header: Header = Header::deserialize(&mut &[&[1], &[0; 500][..]].concat()[..]).unwrap();
     let (manifest, record) = (Hash::default(), Hash(rng.random()));
     (header.version, header.number) =
@@ -118,7 +118,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     (header.transfer_count, header.time_ms) = (count as u32, number * count / 20);
     let signatures = (0..MEMBERS).map(|_| Signature(rng.random())).collect();
     let certificate = Certificate { header: header.clone(), signatures, unpaid: Vec::new() };
-    let inputs = RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() };
+    let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
     let (ids, debits) = (transfers.iter().map(Transfer::id).collect(), (0..).zip(debits).collect());
     let results = RoundResults { ids, skipped: Vec::new(), debits };
     [

@@ -71,7 +71,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let bytes: Vec<_> = transfers.iter().map(encode).collect();
     let signature = transfers[0].witnesses[0].signature;
     let mut lanes = bytes.chunks(bytes.len().div_ceil(MEMBERS));
-    let mut parts = Vec::new();
+    let mut parcels = Vec::new();
     for _ in 0..MEMBERS {
         let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
         let (hashes, proposals) = (vec![Hash::default(); chunks.len()], Proposals::default());
@@ -83,9 +83,9 @@ fn records(number: u64, count: u64) -> [Record; 2] {
             final_height: 0,
             proposals,
         };
-        parts.push(Part { seal, signature, chunks });
+        parcels.push(Parcel { seal, signature, chunks });
     }
-    parts.rotate_right(number as usize % MEMBERS);
+    parcels.rotate_right(number as usize % MEMBERS);
     let debits = (0..).zip(transfers.iter().map(|it| it.body.outputs[1].entry())).collect();
     let ids = transfers.iter().map(Transfer::id).collect();
     let (ledger, nonce, terms, members) = Default::default();
@@ -93,7 +93,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let header = Header { number, member_totals: vec![1; MEMBERS], ..first };
     let (signatures, unpaid) = (vec![signature; MEMBERS], Vec::new());
     let certificate = Certificate { header: header.clone(), signatures, unpaid };
-    let inputs = RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() };
+    let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
     let round =
         Round { header, inputs, results: RoundResults { ids, skipped: Vec::new(), debits } };
     [Record::Round(Arc::new(round)), Record::Certified(Arc::new(certificate))]

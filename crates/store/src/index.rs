@@ -164,7 +164,7 @@ impl Slots {
 
 /// Each transfer in execution order, with the offset of its length prefix in the segment.
 fn transfer_offsets<'a>(frame: &Frame, round: &'a Round) -> impl Iterator<Item = (u32, &'a [u8])> {
-    let (number, parts) = (round.inputs.number, &round.inputs.parts);
+    let (number, parts) = (round.inputs.number, &round.inputs.parcels);
     let before_parts = encoded_len(&(0u8, &round.header, number)) + LENGTH_BYTES;
     let mut next = frame.offset as usize + HEADER_BYTES + before_parts;
     let mut lanes = Vec::new();

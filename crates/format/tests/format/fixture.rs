@@ -122,7 +122,7 @@ pub fn round(is_v2: bool) -> RoundInputs {
 
 fn seal_round(is_v2: bool) -> RoundInputs {
     let mut inputs =
-        RoundInputs { number: 7, parts: Vec::new(), events: Vec::new(), forged: vec![1] };
+        RoundInputs { number: 7, parcels: Vec::new(), events: Vec::new(), forged: vec![1] };
     for (key, case) in head_keys().iter().zip(crate::transfers::cases()) {
         let chunks = Chunk::pack([&encode(&case.value)[..]]);
         let seal = Seal {
@@ -138,7 +138,7 @@ fn seal_round(is_v2: bool) -> RoundInputs {
             },
         };
         let signature = key.sign(Domain::Seal, &seal.digest(header().head));
-        inputs.parts.push(Part { seal, signature, chunks });
+        inputs.parcels.push(Parcel { seal, signature, chunks });
     }
     let absorbed = EventKind::Absorbed { number: 3, id: approved()[0], entries: unpaid() };
     inputs.events = [absorbed, EventKind::WithdrawalsPaid { count: 1 }]

@@ -138,7 +138,7 @@ fn head() {
 fn head_v2() {
     let (header, mut fallen) = (header_v2(), header_v2());
     let mut inputs = RoundInputs { number: 8, ..crate::fixture::round(true) };
-    inputs.parts.iter_mut().for_each(|part| part.seal.clock_ms = 5);
+    inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.clock_ms = 5);
     fallen.begin_round(&inputs, false);
     let headers = [&header, &fallen].map(|header| {
         json!({ "header": header, "bytes": bytes(header), "summary": header.summary(), "hash": header.hash() })

@@ -7,9 +7,9 @@ use crate::fixture::*;
 
 fn next(header: &Header, mut inputs: RoundInputs, clock_ms: u64) -> Header {
     inputs.number = header.number + 1;
-    inputs.parts.iter_mut().for_each(|part| part.seal.clock_ms = clock_ms);
+    inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.clock_ms = clock_ms);
     let mut next = header.clone();
-    next.begin_round(&inputs, inputs.parts.iter().all(|part| part.seal.salt.is_none()));
+    next.begin_round(&inputs, inputs.parcels.iter().all(|parcel| parcel.seal.salt.is_none()));
     next
 }
 
@@ -51,7 +51,7 @@ fn knowing_all_but_one_members_salt_does_not_let_one_test_a_guess() {
         header.summary().unwrap()
     };
     let mut guess = round(true);
-    guess.parts[2].seal.salt = Some(Salt::default());
+    guess.parcels[2].seal.salt = Some(Salt::default());
     let (real, guess) = (summary(round(true)), summary(guess));
     assert_ne!(real.totals_root, guess.totals_root);
     assert_ne!(real.transfers_root, guess.transfers_root);
@@ -79,7 +79,7 @@ proptest! {
         prop_assert_eq!(encode(&old), encode(&(number, old.signature)));
         let holds = vec![old, Hold::new(header().head, number, header().hash(), &key(1)), old];
         prop_assert_eq!(decode::<Vec<Hold>>(&encode(&holds)).unwrap(), holds);
-        let seals = [false, true].map(|v2| Seal { round: number, ..round(v2).parts.remove(0).seal });
+        let seals = [false, true].map(|v2| Seal { round: number, ..round(v2).parcels.remove(0).seal });
         prop_assert_eq!(decode::<[Seal; 2]>(&encode(&seals)).unwrap(), seals);
     }
 }

@@ -1,4 +1,4 @@
-//! Joins a member to its group: routes events to the parts, and runs their stages in order.
+//! Joins a member to its group: routes events to the modules, and runs their stages in order.
 
 mod beating;
 mod clients;

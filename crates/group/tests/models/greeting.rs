@@ -113,9 +113,9 @@ impl Model for Without {
             }
             Action::Hear(at, peer) => {
                 let Leader { links, seal } = &mut leaders[at];
-                let part = links[peer].handed_back.filter(|_| links[peer].is_confirmed)?;
+                let parcel = links[peer].handed_back.filter(|_| links[peer].is_confirmed)?;
                 links[peer].is_heard = true;
-                *seal = seal.or(part.filter(|_| *self != Self::TakingBack));
+                *seal = seal.or(parcel.filter(|_| *self != Self::TakingBack));
             }
             Action::Seal(at) => {
                 leaders[at].links.iter().all(|link| link.is_heard).then_some(())?;

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::io;
 
-use headwater_format::{HeaderChain, Manifest, Part, all_valid, encoded_len};
+use headwater_format::{HeaderChain, Manifest, Parcel, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
@@ -86,7 +86,7 @@ fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
     let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
     let is_sound = |FetchedRound { header, inputs, certificate }: &FetchedRound| {
         inputs.digest() == header.inputs
-            && inputs.parts.iter().all(Part::matches_seal)
+            && inputs.parcels.iter().all(Parcel::matches_seal)
             && chain.push(header, certificate.as_deref()).map(|more| claims.extend(more)).is_ok()
     };
     rounds.last().is_some_and(|last| last.certificate.is_some())

@@ -167,9 +167,10 @@ fn replay(
     read_ahead(numbers.map(read), |rounds| {
         for read in rounds {
             let (checked, round) = read?;
-            let RoundInputs { number, parts, events, .. } = round.inputs.clone();
+            let RoundInputs { number, parcels, events, .. } = round.inputs.clone();
             let checked: Vec<_> = checked.iter().collect();
-            if state.execute_again(parts, events, &checked, &round.header).header != round.header {
+            if state.execute_again(parcels, events, &checked, &round.header).header != round.header
+            {
                 return Err(io::Error::other(format!("round {number} of the log does not replay")));
             }
             after_each(state, round);

@@ -193,7 +193,7 @@ pub(crate) enum Finished {
 }
 
 impl Finished {
-    /// Whether it is for a part that a change of role replaces: intake, lanes or reads.
+    /// Whether it is for a module that a change of role replaces: intake, lanes or reads.
     pub fn is_for_one_role(&self) -> bool {
         use Finished::{Chunks, Intake, Lookup, Read, Submissions, Verdicts};
         matches!(

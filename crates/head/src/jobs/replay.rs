@@ -23,7 +23,7 @@ pub(crate) fn run_one(
 ) -> Option<(Executed, View)> {
     let checked: Vec<_> = checked.iter().collect();
     let mut state = state.write();
-    let round = state.execute_again(inputs.parts, inputs.events, &checked, &header);
+    let round = state.execute_again(inputs.parcels, inputs.events, &checked, &header);
     (round.header == header).then(|| (Executed::new(Arc::new(round), &state), View::of(&state)))
 }
 

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, HeadEvent, Header, Part};
+use headwater_format::{CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Room, State};
 use headwater_store::Database;
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -61,7 +61,7 @@ impl View {
 /// All of a round that has yet to run.
 pub(crate) struct FullRound {
     /// In the manifest's order.
-    pub parts: Vec<Part>,
+    pub parcels: Vec<Parcel>,
     pub events: Vec<HeadEvent>,
     /// In the order of execution.
     pub checked: Vec<Arc<CheckedChunk>>,
@@ -81,10 +81,10 @@ impl FullRound {
 
     /// No close can settle below `certified`, so the pages before it are of no more use.
     pub fn run(self, state: &mut State, certified: u64) -> Ran {
-        let Self { parts, events, checked } = self;
+        let Self { parcels, events, checked } = self;
         let in_order: Vec<&Checked> = checked.iter().flat_map(|chunk| &chunk.transfers).collect();
         state.forget_pages_below(certified);
-        let round = Arc::new(state.execute(parts, events, &in_order));
+        let round = Arc::new(state.execute(parcels, events, &in_order));
         Ran { executed: Executed::new(round, state), view: View::of(state), checked }
     }
 }

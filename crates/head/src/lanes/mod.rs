@@ -1,10 +1,10 @@
-//! From streamed transfers to a full round: takes in peers' parts, and seals this member's own.
+//! From streamed transfers to a full round: takes in peers' parcels, and seals this member's own.
 //!
 //! Invariant: a process seals each round once, and in order.
 
 mod chunks;
 mod pacing;
-mod parts;
+mod parcels;
 mod receiving;
 mod round_size;
 mod routes;
@@ -15,9 +15,9 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PART_BYTES};
+use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
 use headwater_format::{
-    Chunk, Domain, HeadEvent, Header, Part, Proposals, Round, Salt, Seal, Signature, hash_of,
+    Chunk, Domain, HeadEvent, Header, Parcel, Proposals, Round, Salt, Seal, Signature, hash_of,
     lane_order, next_ledger_height,
 };
 use headwater_mutants::mutant;
@@ -25,7 +25,7 @@ use headwater_mutants::mutant;
 use self::chunks::MAX_WEIGHT_UNDER_CHECK;
 pub(crate) use self::chunks::weight;
 use self::pacing::{Demand, Pacer, Progress};
-pub(crate) use self::parts::{MAX_OPEN_WEIGHT, Parts};
+pub(crate) use self::parcels::{MAX_OPEN_WEIGHT, Parcels};
 use self::receiving::Receiving;
 use self::round_size::good_batch;
 pub(crate) use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
@@ -44,7 +44,7 @@ use crate::outbox::Outbox;
 use crate::votes::Votes;
 
 /// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
-const BACKLOG_WEIGHT: usize = MAX_PART_BYTES / 4;
+const BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 4;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
@@ -81,7 +81,7 @@ struct Lane {
 
 pub(crate) struct Lanes {
     identity: Arc<Identity>,
-    parts: Parts,
+    parcels: Parcels,
     routes: Routes,
     sending: Sending,
     receiving: Receiving,
@@ -104,7 +104,7 @@ impl Lanes {
     pub fn new(identity: Arc<Identity>) -> Self {
         let members = identity.members();
         Self {
-            parts: Parts::new(members),
+            parcels: Parcels::new(members),
             routes: Routes::new(&identity),
             sending: Sending::new(identity.me),
             receiving: Receiving::new(identity.me, members),
@@ -120,8 +120,8 @@ impl Lanes {
         }
     }
 
-    pub fn parts(&self) -> &Parts {
-        &self.parts
+    pub fn parcels(&self) -> &Parcels {
+        &self.parcels
     }
 
     pub fn pacer(&self) -> &Pacer {
@@ -156,12 +156,12 @@ impl Lanes {
         let now_us = out.now_us();
         let since =
             |known: Option<(u64, u64)>, id| known.filter(|it| it.0 == id).unwrap_or((id, now_us));
-        self.open_round = self.parts.lowest_round().map(|round| since(self.open_round, round));
+        self.open_round = self.parcels.lowest_round().map(|round| since(self.open_round, round));
         for peer in self.identity.peers() {
             let lane = &mut self.lanes[peer];
-            lane.tail_front = self.parts.tail_front(peer).map(|id| since(lane.tail_front, id));
+            lane.tail_front = self.parcels.tail_front(peer).map(|id| since(lane.tail_front, id));
             let limit = MAX_WEIGHT_UNDER_CHECK >> usize::from(lane.is_reading_paused);
-            let is_paused = self.parts.chunks.weight_under_check(peer) >= limit;
+            let is_paused = self.parcels.chunks.weight_under_check(peer) >= limit;
             if let Some(link) = links.link_to(peer).filter(|_| is_paused != lane.is_reading_paused)
             {
                 lane.is_reading_paused = is_paused;
@@ -171,7 +171,7 @@ impl Lanes {
             }
         }
         let is_unread = |peer: usize| self.lanes[peer].is_reading_paused;
-        self.receiving.chase(&mut self.parts, is_unread, self.pacer.save_delay_us(), links, out);
+        self.receiving.chase(&mut self.parcels, is_unread, self.pacer.save_delay_us(), links, out);
     }
 
     fn note_seal(&mut self, member: usize, seal: &Seal) {
@@ -190,7 +190,7 @@ impl Lanes {
     }
 
     pub fn on_link_lost(&mut self, peer: usize) {
-        self.parts.drop_unfinished(peer);
+        self.parcels.drop_unfinished(peer);
         self.receiving.forget(peer);
     }
 
@@ -200,7 +200,7 @@ impl Lanes {
 
     /// Forgets all that a restart would.
     pub fn clear(&mut self) {
-        self.parts.drop_rounds_through(u64::MAX);
+        self.parcels.drop_rounds_through(u64::MAX);
         (0..self.lanes.len()).for_each(|member| self.on_link_lost(member));
         self.sending.clear();
         self.lanes.fill(Lane::default());
@@ -208,9 +208,9 @@ impl Lanes {
         (self.sealed, self.run_began_us) = (0, None);
     }
 
-    /// Certified rounds are fetched whole. Keeping parts of them would let a liar fill memory.
+    /// Certified rounds are fetched whole. Keeping parcels of them would let a liar fill memory.
     pub fn drop_past_rounds(&mut self, executed: u64, certified: u64) {
-        self.parts.drop_rounds_through(executed.max(certified));
+        self.parcels.drop_rounds_through(executed.max(certified));
         self.sending.on_certified(if mutant("owe-only-until-executed") {
             executed
         } else {
@@ -219,8 +219,8 @@ impl Lanes {
     }
 
     pub fn extend_own(&mut self, chunk: Chunk, checked: Option<Arc<CheckedChunk>>) {
-        let id = self.parts.chunks.add(self.identity.me, chunk, checked);
-        self.parts.extend_tail(self.identity.me, id);
+        let id = self.parcels.chunks.add(self.identity.me, chunk, checked);
+        self.parcels.extend_tail(self.identity.me, id);
         self.own_chunks.push_back(id);
     }
 
@@ -228,7 +228,7 @@ impl Lanes {
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
         let batch = self.round_size.share(STREAMS_PER_ROUND);
-        let waiting = self.parts.unstreamed_transfers(self.identity.me, batch);
+        let waiting = self.parcels.unstreamed_transfers(self.identity.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
             let overdue_us = since_us + OVERDUE_TICKS * self.pacer.tick_us();
@@ -242,12 +242,13 @@ impl Lanes {
     /// its greeting.
     pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
         self.unstreamed_since_us = None;
-        let ids: Vec<_> = std::iter::from_fn(|| self.parts.stream_next(self.identity.me)).collect();
+        let ids: Vec<_> =
+            std::iter::from_fn(|| self.parcels.stream_next(self.identity.me)).collect();
         if !ids.is_empty() {
-            let bytes = ids.iter().map(|&id| self.parts.chunks.own(id).byte_len()).sum();
+            let bytes = ids.iter().map(|&id| self.parcels.chunks.own(id).byte_len()).sum();
             self.routes.on_streamed(self.identity.me, bytes, out.now_us());
             let to_all = (self.routes.choose(bytes), None);
-            self.sending.send(&ids, &self.parts.chunks, to_all, &mut self.routes, links, out);
+            self.sending.send(&ids, &self.parcels.chunks, to_all, &mut self.routes, links, out);
         }
     }
 
@@ -258,7 +259,7 @@ impl Lanes {
 
     /// Sends a new link what the others have had of this member's tail.
     pub fn stream_again(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
-        let (ids, chunks) = (self.parts.streamed_tail(self.identity.me), &self.parts.chunks);
+        let (ids, chunks) = (self.parcels.streamed_tail(self.identity.me), &self.parcels.chunks);
         let is_heavy =
             self.is_heavy_greeting(ids.iter().map(|&id| chunks.own(id).byte_len()).sum());
         let route = if is_heavy { Route::Direct } else { Route::Inline };
@@ -274,8 +275,8 @@ impl Lanes {
 
     pub fn on_chunk(&mut self, peer: usize, chunk: Chunk, now_us: u64) -> Result<(), Offence> {
         self.routes.on_streamed(peer, chunk.byte_len(), now_us);
-        let id = self.parts.chunks.add(peer, chunk, None);
-        self.parts.extend_streamed(peer, id)
+        let id = self.parcels.chunks.add(peer, chunk, None);
+        self.parcels.extend_streamed(peer, id)
     }
 
     pub fn on_announce(
@@ -285,7 +286,7 @@ impl Lanes {
         chunks: &[Announced],
         now_us: u64,
     ) -> Result<(), Offence> {
-        self.receiving.on_announce(peer, first, chunks, &mut self.parts)?;
+        self.receiving.on_announce(peer, first, chunks, &mut self.parcels)?;
         self.routes.on_streamed(peer, chunks.iter().map(|it| it.bytes as usize).sum(), now_us);
         Ok(())
     }
@@ -297,7 +298,7 @@ impl Lanes {
         links: &Links,
         out: &mut Outbox,
     ) -> Result<(), Offence> {
-        self.receiving.on_slice(peer, slice, &mut self.parts, links, out)
+        self.receiving.on_slice(peer, slice, &mut self.parcels, links, out)
     }
 
     /// The link vouches for the sender, so the signature only matters when the seal is passed on.
@@ -312,37 +313,37 @@ impl Lanes {
         check_seal(&seal, votes)?;
         self.note_seal(peer, &seal);
         self.pacer.on_peer_seal(peer, seal.round, !seal.chunks.is_empty(), now_us);
-        self.parts.seal_tail(peer, seal, signature)
+        self.parcels.seal_tail(peer, seal, signature)
     }
 
-    /// Takes a part that `peer` sends again: its own, or one of this member's that it `takes_back`.
+    /// Takes a parcel that `peer` sends again: its own, or one of this member's that it `takes_back`.
     /// Returns the round of one that was taken back.
-    pub fn on_part(
+    pub fn on_parcel(
         &mut self,
         (peer, author): (usize, usize),
-        part: Part,
+        parcel: Parcel,
         takes_back: bool,
         executed: u64,
         votes: &Votes,
     ) -> Result<Option<u64>, Offence> {
-        check_seal(&part.seal, votes)?;
-        let (round, is_own) = (part.seal.round, author == self.identity.me);
+        check_seal(&parcel.seal, votes)?;
+        let (round, is_own) = (parcel.seal.round, author == self.identity.me);
         if author != peer && !is_own {
-            return Err("it passed on another member's part");
+            return Err("it passed on another member's parcel");
         }
         if !is_own {
-            self.note_seal(peer, &part.seal);
+            self.note_seal(peer, &parcel.seal);
         }
-        if round <= executed || self.parts.has_part(round, author) || (is_own && !takes_back) {
+        if round <= executed || self.parcels.has_parcel(round, author) || (is_own && !takes_back) {
             return Ok(None);
         }
         if is_own
-            && !(self.identity.is_sealed_by(author, &part.seal, part.signature)
-                && part.matches_seal())
+            && !(self.identity.is_sealed_by(author, &parcel.seal, parcel.signature)
+                && parcel.matches_seal())
         {
-            return Err("it handed back a part that this member never sealed");
+            return Err("it handed back a parcel that this member never sealed");
         }
-        self.parts.add_part(author, part)?;
+        self.parcels.add_parcel(author, parcel)?;
         Ok(is_own.then_some(round))
     }
 
@@ -352,7 +353,7 @@ impl Lanes {
         chunks: Vec<(ChunkId, Option<CheckedChunk>)>,
     ) -> BTreeMap<usize, Offence> {
         let offence = |(id, checked)| {
-            let mismatch = self.parts.chunks.on_checked(id, checked)?;
+            let mismatch = self.parcels.chunks.on_checked(id, checked)?;
             Some((mismatch.sender, self.receiving.on_mismatch(mismatch).err()?))
         };
         chunks.into_iter().filter_map(offence).collect()
@@ -360,16 +361,16 @@ impl Lanes {
 
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
-        let waiting = self.parts.chunks.unchecked_transfers();
+        let waiting = self.parcels.chunks.unchecked_transfers();
         let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
-            self.parts.seals(executed + 1).is_some()
+            self.parcels.seals(executed + 1).is_some()
                 || self.lanes.iter().any(|it| it.is_reading_paused)
         };
         if waiting == 0 || (waiting < usual && !is_urgent()) {
             return;
         }
-        let unchecked = self.parts.chunks.take_unchecked();
+        let unchecked = self.parcels.chunks.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
         let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light =
@@ -387,10 +388,10 @@ impl Lanes {
         }
     }
 
-    /// The next round that this member has not sealed. Parts taken back from peers count as sealed.
+    /// The next round that this member has not sealed. Parcels taken back from peers count as sealed.
     pub fn next_to_seal(&mut self, executed: u64) -> u64 {
         self.sealed = self.sealed.max(executed);
-        while self.parts.has_part(self.sealed + 1, self.identity.me) {
+        while self.parcels.has_parcel(self.sealed + 1, self.identity.me) {
             self.sealed += 1;
         }
         self.sealed + 1
@@ -405,10 +406,10 @@ impl Lanes {
         if round > saved + MAX_OPEN_ROUNDS {
             return false;
         }
-        if round <= self.parts.highest_round() {
+        if round <= self.parcels.highest_round() {
             return true;
         }
-        let demand = match self.parts.tail_weight(self.identity.me) {
+        let demand = match self.parcels.tail_weight(self.identity.me) {
             BACKLOG_WEIGHT.. => Demand::Backlog,
             0 if !has_news => Demand::Nothing,
             _ => Demand::News,
@@ -439,7 +440,7 @@ impl Lanes {
         let seal = Seal {
             round,
             salt: salt.map(Salt),
-            chunks: self.parts.next_part_hashes(*me),
+            chunks: self.parcels.next_parcel_hashes(*me),
             clock_ms: out.now().wall_ms,
             final_height: statement.final_height,
             proposals: statement.proposals.clone(),
@@ -448,8 +449,8 @@ impl Lanes {
         self.pacer.on_own_seal(round, !seal.chunks.is_empty(), out.now_us());
         (self.sealed, self.lanes[*me].said) = (round, statement);
         links.broadcast(Message::Seal { seal: seal.clone(), signature }, out);
-        self.parts.seal_tail(*me, seal, signature).expect("its own part fits");
-        if let Some(&last) = self.parts.chunk_ids(round, *me).last() {
+        self.parcels.seal_tail(*me, seal, signature).expect("its own parcel fits");
+        if let Some(&last) = self.parcels.chunk_ids(round, *me).last() {
             self.sending.on_sealed(round, last);
         }
         self.stream(links, out);
@@ -464,33 +465,35 @@ impl Lanes {
     ) -> Result<Option<FullRound>, usize> {
         let (number, members) = (previous.number + 1, self.identity.members());
         let Some(events) = self.events_after(previous, ledger) else { return Ok(None) };
-        Ok(self.parts.is_whole(number)?.then(|| FullRound {
-            parts: (0..members).filter_map(|member| self.parts.part(number, member)).collect(),
+        Ok(self.parcels.is_whole(number)?.then(|| FullRound {
+            parcels: (0..members)
+                .filter_map(|member| self.parcels.parcel(number, member))
+                .collect(),
             events,
             checked: (lane_order(number, members))
-                .flat_map(|member| self.parts.checked(number, member))
+                .flat_map(|member| self.parcels.checked(number, member))
                 .collect(),
         }))
     }
 
     /// The next round's ledger events, once its seals are in and the events known.
     fn events_after(&self, previous: &Header, ledger: &LedgerView) -> Option<Vec<HeadEvent>> {
-        let seals = self.parts.seals(previous.number + 1).filter(|_| !previous.last)?;
+        let seals = self.parcels.seals(previous.number + 1).filter(|_| !previous.last)?;
         let height = next_ledger_height(previous.ledger_height, seals);
         ledger.events_between(previous.ledger_height, height)
     }
 
     pub fn on_executed(&mut self, round: &Arc<Round>) -> Placed {
-        let (me, number, parts) = (self.identity.me, round.header.number, &round.inputs.parts);
-        // A part that was taken back from peers has none of the intake's chunks.
-        let own = self.parts.chunk_ids(number, me).iter().zip(&self.own_chunks);
+        let (me, number, parcels) = (self.identity.me, round.header.number, &round.inputs.parcels);
+        // A parcel that was taken back from peers has none of the intake's chunks.
+        let own = self.parcels.chunk_ids(number, me).iter().zip(&self.own_chunks);
         let chunks = own.take_while(|(ran, waiting)| ran == waiting).count();
         self.own_chunks.drain(..chunks);
-        self.parts.drop_rounds_through(number);
-        self.receiving.on_executed(parts);
+        self.parcels.drop_rounds_through(number);
+        self.receiving.on_executed(parcels);
         self.round_size.on_executed(round.results.ids.len());
-        let before = lane_order(number, parts.len()).take_while(|&member| member != me);
-        let before: usize = before.flat_map(|it| &parts[it].chunks).map(Chunk::count).sum();
+        let before = lane_order(number, parcels.len()).take_while(|&member| member != me);
+        let before: usize = before.flat_map(|it| &parcels[it].chunks).map(Chunk::count).sum();
         Placed { round: round.clone(), first_position: before as u32, chunks }
     }
 }

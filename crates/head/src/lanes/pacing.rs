@@ -8,7 +8,7 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 
 use crate::timing::{DISTANT_ROUND_TRIP_US, DISTANT_TICK_US, LONGEST_ROUND_TRIP_US};
 
-/// Rounds that may be unsaved on a fast network while members have whole parts waiting. Fewer
+/// Rounds that may be unsaved on a fast network while members have whole parcels waiting. Fewer
 /// would leave the workers, the member's thread and the disk idle in turn.
 const BACKLOG_WINDOW_ROUNDS: u64 = 8;
 /// Traffic counts as steady while transfers come at least this many ticks apart.

@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::limits::{MAX_CHUNK_BYTES, MAX_PART_BYTES};
-use headwater_format::{Chunk, Part};
+use headwater_format::limits::{MAX_CHUNK_BYTES, MAX_PARCEL_BYTES};
+use headwater_format::{Chunk, Parcel};
 use headwater_mutants::mutant;
 
 use super::chunks::{Mismatch, Name, chunk_weight};
-use super::parts::{MAX_OPEN_WEIGHT, Parts};
+use super::parcels::{MAX_OPEN_WEIGHT, Parcels};
 use super::sending::SLICE_BYTES;
 use crate::links::Links;
 use crate::message::{Announced, Message, Offence, Slice};
@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::timing::{CHASE_US, EARLY_BYTES_US};
 
 /// What one peer may have sent ahead of the announcements. More is dropped.
-const MAX_EARLY_WEIGHT: usize = MAX_PART_BYTES;
+const MAX_EARLY_WEIGHT: usize = MAX_PARCEL_BYTES;
 /// The most that is passed on beyond what lanes have put in rounds, in equal shares for each author.
 /// Otherwise one could use up this member's upload, and have it lose its links. A share is twice
 /// what an honest author has open with one relay.
@@ -81,7 +81,7 @@ impl Receiving {
         author: usize,
         first: u64,
         chunks: &[Announced],
-        parts: &mut Parts,
+        parcels: &mut Parcels,
     ) -> Result<(), Offence> {
         if first <= self.authors[author].newest {
             return Err("it announced chunks out of order");
@@ -94,11 +94,11 @@ impl Receiving {
             }
             let sender = if usize::from(sender) == self.me { author } else { sender.into() };
             self.authors[author].newest = name.number;
-            let id = parts.chunks.announce(name, announced, sender);
-            parts.extend_streamed(author, id)?;
+            let id = parcels.chunks.announce(name, announced, sender);
+            parcels.extend_streamed(author, id)?;
             if let Some((chunk, _)) = self.senders[sender].early.remove(&name) {
                 self.senders[sender].early_weight -= chunk_weight(&chunk);
-                self.fill(name, sender, chunk, parts)?;
+                self.fill(name, sender, chunk, parcels)?;
             } else if sender == author && name.number <= self.authors[author].dropped {
                 self.authors[author].wanted.push(name.number);
             }
@@ -110,7 +110,7 @@ impl Receiving {
         &mut self,
         sender: usize,
         slice: Slice,
-        parts: &mut Parts,
+        parcels: &mut Parcels,
         links: &Links,
         out: &mut Outbox,
     ) -> Result<(), Offence> {
@@ -127,7 +127,7 @@ impl Receiving {
         }
         for (name, chunk) in names.zip(slice.chunks) {
             match name.number <= self.authors[author].newest {
-                true => self.fill(name, sender, chunk, parts)?,
+                true => self.fill(name, sender, chunk, parcels)?,
                 false => self.keep_early(name, sender, chunk, out.now_us()),
             }
         }
@@ -146,9 +146,11 @@ impl Receiving {
         }
     }
 
-    pub fn on_executed(&mut self, parts: &[Part]) {
-        for (author, part) in self.authors.iter_mut().zip(parts).filter(|it| it.0.used_credit > 0) {
-            let weight = part.chunks.iter().map(chunk_weight).sum();
+    pub fn on_executed(&mut self, parcels: &[Parcel]) {
+        for (author, parcel) in
+            self.authors.iter_mut().zip(parcels).filter(|it| it.0.used_credit > 0)
+        {
+            let weight = parcel.chunks.iter().map(chunk_weight).sum();
             author.used_credit = author.used_credit.saturating_sub(weight);
         }
     }
@@ -158,9 +160,9 @@ impl Receiving {
         name: Name,
         sender: usize,
         chunk: Chunk,
-        parts: &mut Parts,
+        parcels: &mut Parcels,
     ) -> Result<(), Offence> {
-        match parts.chunks.fill(name, sender, chunk) {
+        match parcels.chunks.fill(name, sender, chunk) {
             Ok(was_awaited) => self.senders[sender].has_delivered |= was_awaited,
             Err(mismatch) => self.on_mismatch(mismatch)?,
         }
@@ -201,16 +203,17 @@ impl Receiving {
     /// Asks authors for what is late or false. Nothing is late from a peer that `is_unread`.
     pub fn chase(
         &mut self,
-        parts: &mut Parts,
+        parcels: &mut Parcels,
         is_unread: impl Fn(usize) -> bool,
         delay_us: u64,
         links: &Links,
         out: &mut Outbox,
     ) {
         let next_us = out.now_us() + CHASE_US + delay_us;
-        self.next_look_us = parts.chunks.awaits_any().then(|| self.next_look_us.unwrap_or(next_us));
+        self.next_look_us =
+            parcels.chunks.awaits_any().then(|| self.next_look_us.unwrap_or(next_us));
         if self.next_look_us.is_some_and(|at_us| out.reached_or_wake(at_us)) {
-            self.look_for_late(parts, is_unread);
+            self.look_for_late(parcels, is_unread);
             self.next_look_us = Some(next_us);
             out.wake_by(next_us);
         }
@@ -222,9 +225,9 @@ impl Receiving {
         self.expire_early(out);
     }
 
-    fn look_for_late(&mut self, parts: &mut Parts, is_unread: impl Fn(usize) -> bool) {
+    fn look_for_late(&mut self, parcels: &mut Parcels, is_unread: impl Fn(usize) -> bool) {
         // What an author has sent itself can only be lost with its link.
-        let relayed = parts.chunks.awaited().filter(|(name, it)| it.sender != name.author);
+        let relayed = parcels.chunks.awaited().filter(|(name, it)| it.sender != name.author);
         for (name, awaited) in relayed.filter(|(_, it)| !is_unread(it.sender)) {
             let Some(lateness) = &mut awaited.lateness else { continue };
             let is_silent = !self.senders[awaited.sender].has_delivered;

@@ -49,7 +49,7 @@ impl Rig {
 
     /// The bytes that would go to jobs now.
     fn take_for_checks(&mut self) -> usize {
-        self.lanes.parts.chunks.take_unchecked().iter().map(|it| it.chunk.byte_len()).sum()
+        self.lanes.parcels.chunks.take_unchecked().iter().map(|it| it.chunk.byte_len()).sum()
     }
 
     fn sent(&mut self) -> Vec<(Vec<u64>, Message)> {
@@ -157,7 +157,7 @@ fn only_the_named_relay_has_a_try_and_only_one() {
     assert_eq!(rig.take_for_checks(), 0);
     for (sender, blamed) in [(RELAY, vec![]), (AUTHOR, vec![AUTHOR])] {
         rig.deliver(sender, 1, &chunk);
-        let id = rig.lanes.parts.chunks.take_unchecked()[0].id;
+        let id = rig.lanes.parcels.chunks.take_unchecked()[0].id;
         assert_eq!(Vec::from_iter(rig.lanes.on_checked(vec![(id, None)]).into_keys()), blamed);
         rig.deliver(RELAY, 1, &chunk);
         assert_eq!(rig.take_for_checks(), 0);

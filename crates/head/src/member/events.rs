@@ -1,4 +1,4 @@
-//! Hands each event to the parts that it concerns.
+//! Hands each event to the modules that it concerns.
 
 use headwater_format::Certificate;
 use headwater_lookout::Sighting;

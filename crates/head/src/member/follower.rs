@@ -134,7 +134,7 @@ impl Member {
         self.replay_at_once(rounds);
         let (mut count, mut transfers) = (0, 0);
         while let Some(round) = new.get(count).filter(|_| transfers < JOB_TRANSFERS) {
-            let chunks = round.inputs.parts.iter().flat_map(|part| &part.chunks);
+            let chunks = round.inputs.parcels.iter().flat_map(|parcel| &parcel.chunks);
             (count, transfers) = (count + 1, transfers + chunks.map(Chunk::count).sum::<usize>());
         }
         let Keeper { executor, identity, out, .. } = &mut self.keeper;

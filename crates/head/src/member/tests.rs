@@ -80,7 +80,7 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
         }
     }
     member.poll(at(0));
-    assert_eq!(member.role.voter().unwrap().lanes.parts().backlog(), 0);
+    assert_eq!(member.role.voter().unwrap().lanes.parcels().backlog(), 0);
     assert!((1..1_000).all(|round| !member.keeper.votes.signing().has_signature(round, 1)));
 }
 
@@ -205,7 +205,7 @@ fn a_peer_that_keeps_making_new_links_gets_no_more_checked() {
         _ => 0,
     };
     assert!((1..8 << 20).contains(&jobs.iter().map(bytes).sum::<usize>()));
-    assert!(member.role.voter().unwrap().lanes.parts().backlog() <= 4 * chunk.count());
+    assert!(member.role.voter().unwrap().lanes.parcels().backlog() <= 4 * chunk.count());
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::lanes::{HEAVY_ROUND_TRANSFERS, Lanes, Statement};
 use crate::message::{Message, Offence};
 use crate::notice::{CloseReason, Halt, Notice};
 use crate::stall::Stalls;
-use crate::sync::{Source, greet, part_messages};
+use crate::sync::{Source, greet, parcel_messages};
 use crate::timing::{QUIET_US, STALL_US};
 
 pub(super) struct Voter {
@@ -81,13 +81,13 @@ impl Voter {
             Message::Seal { seal, signature } => {
                 lanes.on_seal(peer, seal, signature, votes, out.now_us())?;
             }
-            Message::Part { member, part, is_bulk, best } => {
+            Message::Parcel { member, parcel, is_bulk, best } => {
                 if !best.is_none_or(|best| votes.learn(best, life, links, out)) {
                     return Err("it sent a false certificate");
                 }
                 let (from, executed) = ((peer, member.into()), keeper.executor.executed());
                 let taken_back =
-                    lanes.on_part(from, part, !life.is_caught_up(), executed, votes)?;
+                    lanes.on_parcel(from, parcel, !life.is_caught_up(), executed, votes)?;
                 taken_back.into_iter().for_each(|round| keeper.reads.raise_floor(round));
                 if is_bulk && usize::from(member) == identity.me {
                     links.on_handed_back_in_bulk(peer);
@@ -165,9 +165,9 @@ impl Voter {
     }
 
     pub fn on_view(&mut self, keeper: &Keeper) {
-        let parts = (&self.lanes, &keeper.duties, &keeper.executor);
+        let modules = (&self.lanes, &keeper.duties, &keeper.executor);
         let block_us = keeper.ledger.block_us().unwrap_or(0);
-        self.stalls.proposals.on_view(&keeper.identity, parts, block_us, keeper.out.now_us());
+        self.stalls.proposals.on_view(&keeper.identity, modules, block_us, keeper.out.now_us());
     }
 
     pub fn tend_links(&mut self, keeper: &mut Keeper) {
@@ -185,11 +185,11 @@ impl Voter {
         }
     }
 
-    /// Only one peer may have had each part that was taken back.
+    /// Only one peer may have had each parcel that was taken back.
     pub fn on_caught_up(&self, keeper: &mut Keeper) {
         let me = keeper.identity.me;
-        let parts = self.lanes.parts().parts_of(me).collect();
-        for message in part_messages(me, parts, &keeper.votes, &self.lanes) {
+        let parcels = self.lanes.parcels().parcels_of(me).collect();
+        for message in parcel_messages(me, parcels, &keeper.votes, &self.lanes) {
             keeper.links.broadcast(message, &mut keeper.out);
         }
     }
@@ -235,7 +235,7 @@ impl Voter {
                 let certified = keeper.votes.certificates().certified();
                 if let Some(ran) = keeper.executor.start(round, certified, &mut keeper.out) {
                     self.on_ran(ran, keeper);
-                    if self.lanes.parts().lowest_round().is_some() {
+                    if self.lanes.parcels().lowest_round().is_some() {
                         // What this round brought about leaves before the next one runs.
                         keeper.out.poll_again();
                     }
@@ -289,7 +289,7 @@ impl Voter {
         self.watch_peers(keeper);
         self.watch_silence(keeper);
         keeper.guard();
-        self.lanes.parts().check_invariants();
+        self.lanes.parcels().check_invariants();
     }
 
     fn watch_peers(&mut self, keeper: &mut Keeper) {

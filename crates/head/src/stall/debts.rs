@@ -48,15 +48,15 @@ impl Debts<'_> {
     }
 
     fn lacks(&self, what: Owed, peer: usize) -> bool {
-        let (signing, parts) = (self.votes.signing(), self.lanes.parts());
+        let (signing, parcels) = (self.votes.signing(), self.lanes.parcels());
         let next = self.executor.executed() + 1;
         match what {
             Owed::Hold => self.votes.is_hold_owed_by(peer),
             Owed::OneSeal => self.finding(peer) == Some(Finding::Guilty),
             Owed::Signature => signing.oldest().is_some_and(|it| !signing.has_signature(it, peer)),
-            Owed::Seal => parts.is_owed_by(next, peer),
+            Owed::Seal => parcels.is_owed_by(next, peer),
             // The round cannot run before the height that the seal names is final.
-            _ => parts.seal(next, peer).is_some_and(|seal| {
+            _ => parcels.seal(next, peer).is_some_and(|seal| {
                 let height = seal.final_height.saturating_sub(MAX_HEIGHT_LAG);
                 self.ledger.view().is_some_and(|view| height > view.last_final.height)
                     && self.ledger.is_leased(self.out)
@@ -84,9 +84,9 @@ impl Debts<'_> {
 
     /// What `peer` can go on owing while rounds are saved, and since when it has.
     pub fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
-        let parts = (self.lanes, self.duties, self.executor);
+        let modules = (self.lanes, self.duties, self.executor);
         let debts = [
-            self.stalls.proposals.owed_by(peer, parts, self.out.now_us()),
+            self.stalls.proposals.owed_by(peer, modules, self.out.now_us()),
             self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us)),
             self.unadmitted_since_us(peer).map(|since_us| (Owed::FinalHeight, since_us)),
             self.reads.owed_since_us(peer).map(|since_us| (Owed::Pong, since_us)),

@@ -1,4 +1,4 @@
-//! Whatever a member owes and withholds is a stall in its name. These parts find the debts, and keep
+//! Whatever a member owes and withholds is a stall in its name. These modules find the debts, and keep
 //! an honest member from being blamed for another's.
 
 mod debts;

@@ -5,7 +5,7 @@
 //! lanes have one salt for each round, and a run ends with its process, its term or a reload.
 
 use headwater_format::limits::MAX_MEMBERS;
-use headwater_format::{Hash, Part, Round, Seal, Signature};
+use headwater_format::{Hash, Parcel, Round, Seal, Signature};
 use headwater_mutants::mutant;
 
 use crate::config::{Identity, LinkId};
@@ -47,7 +47,7 @@ impl Versions {
         self.turn_to(round);
         let link = links.link_to(peer);
         if std::mem::replace(&mut self.shown_on[peer], link) != link && !mutant("hide-seals") {
-            let seals = round.inputs.parts.iter().map(|it| (it.seal.clone(), it.signature));
+            let seals = round.inputs.parcels.iter().map(|it| (it.seal.clone(), it.signature));
             links.send(peer, Message::Seals(seals.collect()), out);
         }
     }
@@ -67,7 +67,7 @@ impl Versions {
         {
             return;
         }
-        for (member, (own, other)) in round.inputs.parts.iter().zip(&shown).enumerate() {
+        for (member, (own, other)) in round.inputs.parcels.iter().zip(&shown).enumerate() {
             if member == identity.me || own.seal == other.0 {
                 continue;
             }
@@ -87,7 +87,7 @@ impl Versions {
 /// This member has its `own` copy from the author's link, so a false signature there is the author's.
 fn judge(
     author: usize,
-    own: &Part,
+    own: &Parcel,
     (other, signature): &(Seal, Signature),
     identity: &Identity,
 ) -> Option<Finding> {

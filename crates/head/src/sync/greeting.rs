@@ -1,6 +1,6 @@
 //! The first messages on a new link.
 
-use headwater_format::{Chunk, Part};
+use headwater_format::{Chunk, Parcel};
 use headwater_mutants::mutant;
 
 use crate::lanes::Lanes;
@@ -18,10 +18,10 @@ pub(crate) fn greet(
     out: &mut Outbox,
 ) {
     let sealed_by = |member: usize| {
-        let executed = votes.signing().rounds().map(|round| round.inputs.parts[member].clone());
-        part_messages(
+        let executed = votes.signing().rounds().map(|round| round.inputs.parcels[member].clone());
+        parcel_messages(
             member,
-            executed.chain(lanes.parts().parts_of(member)).collect(),
+            executed.chain(lanes.parcels().parcels_of(member)).collect(),
             votes,
             lanes,
         )
@@ -38,18 +38,18 @@ pub(crate) fn greet(
 }
 
 /// If they are heavy together, they travel as bulk data, and votes overtake them.
-pub(crate) fn part_messages(
+pub(crate) fn parcel_messages(
     member: usize,
-    parts: Vec<Part>,
+    parcels: Vec<Parcel>,
     votes: &Votes,
     lanes: &Lanes,
 ) -> Vec<Message> {
-    let bytes = parts.iter().flat_map(|part| &part.chunks).map(Chunk::byte_len).sum();
+    let bytes = parcels.iter().flat_map(|parcel| &parcel.chunks).map(Chunk::byte_len).sum();
     let is_heavy = lanes.is_heavy_greeting(bytes);
-    let message = |part: Part| {
-        let is_bulk = is_heavy && !part.chunks.is_empty();
+    let message = |parcel: Parcel| {
+        let is_bulk = is_heavy && !parcel.chunks.is_empty();
         let best = votes.certificates().best().filter(|_| is_bulk).cloned();
-        Message::Part { member: member as u8, part, is_bulk, best }
+        Message::Parcel { member: member as u8, parcel, is_bulk, best }
     };
-    parts.into_iter().map(message).collect()
+    parcels.into_iter().map(message).collect()
 }

@@ -10,7 +10,7 @@ mod sources;
 pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;
-pub(crate) use greeting::{greet, part_messages};
+pub(crate) use greeting::{greet, parcel_messages};
 pub(crate) use replay::{Conflict, replay};
 pub(crate) use serving::Serving;
 pub use sources::Mate;

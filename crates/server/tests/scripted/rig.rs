@@ -1,4 +1,4 @@
-//! A real server and db, and the member's end of the channels.
+//! A real server and database, and the member's end of the channels.
 
 use std::sync::Arc;
 
@@ -96,8 +96,8 @@ impl Rig {
     pub fn log_round(&mut self, with_certificate: bool) {
         let certificate = self.head.certify();
         let header = certificate.header.clone();
-        let (number, parts, events, forged) = (header.number, vec![], vec![], vec![]);
-        let inputs = RoundInputs { number, parts, events, forged };
+        let (number, parcels, events, forged) = (header.number, vec![], vec![], vec![]);
+        let inputs = RoundInputs { number, parcels, events, forged };
         let round = Round { header, inputs, results: RoundResults::default() };
         let mut records = vec![Record::Round(round.into())];
         records.extend(with_certificate.then(|| Record::Certified(certificate.into())));

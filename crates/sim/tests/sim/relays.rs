@@ -167,8 +167,8 @@ fn random_worlds_notice_bytes_that_were_not_announced() {
 }
 
 #[test]
-fn a_member_seals_nothing_before_the_heavy_parts_that_are_handed_back_have_come() {
-    assert_script_catches("sync-ahead-of-parts", || {
+fn a_member_seals_nothing_before_the_heavy_parcels_that_are_handed_back_have_come() {
+    assert_script_catches("sync-ahead-of-parcels", || {
         let (mut world, cut) = (relaying(2, 0)?, Fault::Cut { from: 1, to: 0 });
         // Whether bulk data is overtaken is a matter of chance.
         for _ in 0..20 {

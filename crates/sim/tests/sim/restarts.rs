@@ -120,7 +120,7 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     let (round, earlier_disk) = (world.saved() + 1, world.nodes[0].disk.copy());
 
     // Node 0 logs a version of the round with a transfer that its peer never hears of. The peer's
-    // part is large enough to make that round a checkpoint.
+    // parcel is large enough to make that round a checkpoint.
     world.inject(Fault::Cut { from: 0, to: 1 })?;
     let mut wallets = world.wallets(0);
     let smallest = wallets.snapshot.entries.iter().min_by_key(|(_, entry)| entry.amount);
@@ -228,7 +228,7 @@ fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
         // Rot at random seldom strikes a round that the restart needs.
         if lap % 10 == 0 {
             let needed = world.nodes[0].db().unwrap().round(checkpoint(&world) + 1).unwrap();
-            needed.inspect(|it| rot_every(&world.nodes[0].disk, &it.inputs.parts[0].signature.0));
+            needed.inspect(|it| rot_every(&world.nodes[0].disk, &it.inputs.parcels[0].signature.0));
         }
         world.inject_for(Fault::LoseData { node: 0, damage: Damage::Rot }, 1)?;
         world.run_blocks(3)?;

@@ -139,8 +139,8 @@ fn survives_damage(manifest: &Manifest, good: Vec<Vec<u8>>) {
 
 fn propose(state: &mut State, checkpoints: [Option<CheckpointRef>; MEMBERS]) -> CheckpointRef {
     let mut inputs = empty_round(state.header(), 0);
-    for (part, checkpoint) in inputs.parts.iter_mut().zip(checkpoints) {
-        part.seal.proposals.checkpoint = checkpoint;
+    for (parcel, checkpoint) in inputs.parcels.iter_mut().zip(checkpoints) {
+        parcel.seal.proposals.checkpoint = checkpoint;
     }
     state.replay(inputs).header.checkpoint
 }

@@ -51,20 +51,20 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
         final_height: height,
         proposals: Proposals::default(),
     };
-    let part = Part { seal, signature: Signature::default(), chunks: Vec::new() };
-    RoundInputs { number, parts: vec![part; MEMBERS], events: Vec::new(), forged: Vec::new() }
+    let parcel = Parcel { seal, signature: Signature::default(), chunks: Vec::new() };
+    RoundInputs { number, parcels: vec![parcel; MEMBERS], events: Vec::new(), forged: Vec::new() }
 }
 
 pub fn fill_lane(inputs: &mut RoundInputs, member: usize, transfers: &[Vec<u8>]) {
-    let part = &mut inputs.parts[member];
-    part.chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
-    part.seal.chunks = part.chunks.iter().map(Chunk::hash).collect();
+    let parcel = &mut inputs.parcels[member];
+    parcel.chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
+    parcel.seal.chunks = parcel.chunks.iter().map(Chunk::hash).collect();
 }
 
 /// As a member runs a new round: with every signature checked.
 pub fn execute(state: &mut State, inputs: RoundInputs) -> Round {
     let checked = check_transfers(inputs.transfers());
-    state.execute(inputs.parts, inputs.events, &checked.iter().collect::<Vec<_>>())
+    state.execute(inputs.parcels, inputs.events, &checked.iter().collect::<Vec<_>>())
 }
 
 /// Credits the entries as the next deposit, in a round of its own, and returns their ids.

@@ -32,7 +32,7 @@ impl Head {
         let header = self.state.header();
         let mut inputs = empty_round(header, header.ledger_height + blocks);
         if self.is_version_1 {
-            inputs.parts.iter_mut().for_each(|part| part.seal.salt = None);
+            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.salt = None);
         }
         fill(&mut inputs);
         self.state.replay(inputs)

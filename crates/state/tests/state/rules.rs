@@ -93,8 +93,8 @@ fn the_largest_amount_can_be_paid_to_its_own_address() {
 
 fn propose_deposits(state: &mut State, height: u64, lists: [&[u64]; MEMBERS]) {
     let mut inputs = empty_round(state.header(), height);
-    for (part, list) in inputs.parts.iter_mut().zip(lists) {
-        part.seal.proposals.deposits = list.iter().copied().map(deposit_id).collect();
+    for (parcel, list) in inputs.parcels.iter_mut().zip(lists) {
+        parcel.seal.proposals.deposits = list.iter().copied().map(deposit_id).collect();
     }
     state.replay(inputs);
 }
@@ -121,7 +121,10 @@ fn a_deposit_is_credited_once_in_its_turn_and_leaves_the_approved_list() {
     let event =
         |height, number| absorbed(height, number, vec![Entry { amount: 5, address: address(0) }]);
     inputs.events = vec![event(2, 0), event(2, 0), event(2, 2), event(3, 1)];
-    inputs.parts.iter_mut().for_each(|part| part.seal.proposals.deposits = vec![deposit_id(0)]);
+    inputs
+        .parcels
+        .iter_mut()
+        .for_each(|parcel| parcel.seal.proposals.deposits = vec![deposit_id(0)]);
     let deposits = state.replay(inputs).header.deposits;
     assert_eq!((deposits.count, deposits.total), (1, 5));
     assert_eq!(state.approved(), [deposit_id(1)]);
@@ -132,7 +135,7 @@ fn one_liar_moves_neither_time_nor_the_end() {
     let mut state = State::new(&manifest(100, 1_000), 0);
     let mut run = |seals: [(u64, bool); MEMBERS]| {
         let mut inputs = empty_round(state.header(), 0);
-        for (Part { seal, .. }, (value, end)) in inputs.parts.iter_mut().zip(seals) {
+        for (Parcel { seal, .. }, (value, end)) in inputs.parcels.iter_mut().zip(seals) {
             (seal.clock_ms, seal.proposals.end) = (value, end);
         }
         let header = state.replay(inputs).header;
@@ -145,7 +148,7 @@ fn one_liar_moves_neither_time_nor_the_end() {
 
 fn round_at(state: &State, heights: [u64; MEMBERS]) -> RoundInputs {
     let mut inputs = empty_round(state.header(), 0);
-    inputs.parts.iter_mut().zip(heights).for_each(|(part, it)| part.seal.final_height = it);
+    inputs.parcels.iter_mut().zip(heights).for_each(|(parcel, it)| parcel.seal.final_height = it);
     inputs
 }
 
@@ -162,5 +165,5 @@ fn a_round_that_was_stored_with_its_lowest_height_keeps_it() {
     let new = || State::new(&manifest(100, 1_000), 0);
     let inputs = round_at(&new(), [5, 100, 99]);
     let stored = Header { ledger_height: 5, ..new().replay(inputs.clone()).header };
-    assert_eq!(new().execute_again(inputs.parts, Vec::new(), &[], &stored).header, stored);
+    assert_eq!(new().execute_again(inputs.parcels, Vec::new(), &[], &stored).header, stored);
 }

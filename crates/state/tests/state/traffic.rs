@@ -47,7 +47,7 @@ impl Traffic {
         let height = header.ledger_height + self.rng.random_range(0..2);
         let mut inputs = empty_round(header, height);
         if inputs.number <= self.last_of_version_1 {
-            inputs.parts.iter_mut().for_each(|part| part.seal.salt = None);
+            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.salt = None);
         }
         if height > header.ledger_height {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());
@@ -67,7 +67,7 @@ impl Traffic {
             let count = self.rng.random_range(0..=self.size);
             let lane: Vec<_> = (0..count).map(|_| self.transfer(&mut coins, height)).collect();
             fill_lane(&mut inputs, member, &lane);
-            let seal = &mut inputs.parts[member].seal;
+            let seal = &mut inputs.parcels[member].seal;
             seal.clock_ms = self.rng.random_range(0..1000);
             seal.proposals.deposits = vec![deposit_id(header.deposits.count + 1)];
             seal.proposals.checkpoint = (state.pending_checkpoint())

@@ -199,7 +199,7 @@ fn every_transfer_of_a_round_of_many_chunks_is_found() {
     let certified = Record::Certified(certificate(round.header.clone()));
     log.append(&[Record::Round(round.clone())]).unwrap();
     log.append(&[certified]).unwrap();
-    assert!(round.inputs.parts[0].chunks.len() > 1);
+    assert!(round.inputs.parcels[0].chunks.len() > 1);
     for _from_memory_then_from_the_index_file in 0..2 {
         for id in &round.results.ids {
             assert_eq!(db.verdict(*id, None, None, saved(1)).unwrap(), Saved { snapshot: 1 });

@@ -6,7 +6,7 @@ use headwater_format::*;
 use headwater_state::{State, check_transfers};
 use headwater_store::{Backlog, Database, FakeDisk, Log, Record, StoreConfig};
 
-use crate::model::{MANIFEST, TINY, UNPRUNED, key, open_fake, part};
+use crate::model::{MANIFEST, TINY, UNPRUNED, key, open_fake, parcel};
 
 pub const ALICE: u8 = 40;
 pub const BOB: u8 = 41;
@@ -109,18 +109,18 @@ impl Head {
     pub fn sign(&mut self, transfers: &[&Transfer]) -> Arc<Round> {
         let number = self.state.header().number + 1;
         let bytes: Vec<_> = transfers.iter().map(encode).collect();
-        let mut parts = vec![part(number, &[]); 3];
+        let mut parcels = vec![parcel(number, &[]); 3];
         let mut lanes = bytes.chunks(bytes.len().div_ceil(3).max(1));
         for member in lane_order(number, 3) {
-            parts[member] = part(number, lanes.next().unwrap_or_default());
-            parts[member].seal.final_height = self.height;
-            parts[member].seal.clock_ms = self.kind.round_ms * number;
-            parts[member].seal.salt = self.kind.salt;
+            parcels[member] = parcel(number, lanes.next().unwrap_or_default());
+            parcels[member].seal.final_height = self.height;
+            parcels[member].seal.clock_ms = self.kind.round_ms * number;
+            parcels[member].seal.salt = self.kind.salt;
         }
         let checked = check_transfers(bytes.iter().map(Vec::as_slice));
         let events = std::mem::take(&mut self.events);
         let round =
-            Arc::new(self.state.execute(parts, events, &checked.iter().collect::<Vec<_>>()));
+            Arc::new(self.state.execute(parcels, events, &checked.iter().collect::<Vec<_>>()));
         self.log.append(&[Record::Round(round.clone())]).unwrap();
         round
     }

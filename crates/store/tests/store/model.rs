@@ -39,18 +39,18 @@ pub fn transfer(nonce: u64) -> Transfer {
     Transfer { body: Body::new(vec![input], vec![output]), witnesses: vec![witness] }
 }
 
-pub fn part(round: u64, transfers: &[Vec<u8>]) -> Part {
+pub fn parcel(round: u64, transfers: &[Vec<u8>]) -> Parcel {
     let chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
     let (hashes, proposals) = (chunks.iter().map(Chunk::hash).collect(), Proposals::default());
     let seal = Seal { round, salt: None, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
-    Part { seal, signature: Signature([5; 64]), chunks }
+    Parcel { seal, signature: Signature([5; 64]), chunks }
 }
 
 /// Applies them all, spread over three lanes.
 pub fn round_of(number: u64, transfers: &[Vec<u8>]) -> Arc<Round> {
     let mut lanes = transfers.chunks(transfers.len().div_ceil(3).max(1));
-    let parts = (0..3).map(|_| part(number, lanes.next().unwrap_or_default())).collect();
-    let inputs = RoundInputs { number, parts, events: Vec::new(), forged: Vec::new() };
+    let parcels = (0..3).map(|_| parcel(number, lanes.next().unwrap_or_default())).collect();
+    let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
     let id = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
     let results = RoundResults { ids: inputs.transfers().map(id).collect(), ..Default::default() };
     let header = Header { number, inputs: inputs.digest(), ..Header::first(&MANIFEST) };

@@ -23,8 +23,8 @@ fn run_round(state: &mut State, work: usize, events: Vec<HeadEvent>) {
     let chunks = Chunk::pack(std::iter::repeat_n(&[0][..], work));
     let (salt, clock_ms, proposals) = (Some(Default::default()), 0, Proposals::default());
     let seal = Seal { round: number, salt, chunks: vec![], clock_ms, final_height: 1, proposals };
-    let parts = vec![Part { seal, signature: Signature::default(), chunks }];
-    state.replay(RoundInputs { number, parts, events, forged: Vec::new() });
+    let parcels = vec![Parcel { seal, signature: Signature::default(), chunks }];
+    state.replay(RoundInputs { number, parcels, events, forged: Vec::new() });
 }
 
 /// The time, and the checkpoint's age.

@@ -40,9 +40,9 @@ fn rounds(head: &TestHead) -> Vec<Round> {
     let run = |number| {
         let (salt, chunks, clock_ms, proposals) = Default::default();
         let seal = Seal { round: number, salt, chunks, clock_ms, final_height: 1, proposals };
-        let mut parts = vec![Part { seal, signature: Signature::default(), chunks: vec![] }; 3];
-        parts[0].chunks = Chunk::pack((number == PAID_IN).then_some(&payment[..]));
-        state.replay(RoundInputs { number, parts, events: vec![deposit.clone()], forged: vec![] })
+        let mut parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
+        parcels[0].chunks = Chunk::pack((number == PAID_IN).then_some(&payment[..]));
+        state.replay(RoundInputs { number, parcels, events: vec![deposit.clone()], forged: vec![] })
     };
     (1..=LAST).map(run).collect()
 }

@@ -1,10 +1,10 @@
-//! Every member's transfers on their way into a round: unsealed tails, and sealed parts.
+//! Every member's transfers on their way into a round: unsealed tails, and sealed parcels.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::limits::MAX_PART_BYTES;
-use headwater_format::{Hash, Part, Seal, Signature};
+use headwater_format::limits::MAX_PARCEL_BYTES;
+use headwater_format::{Hash, Parcel, Seal, Signature};
 use headwater_mutants::mutant;
 
 use super::chunks::Chunks;
@@ -14,7 +14,7 @@ use crate::message::Offence;
 /// The most that a member lets its clients have waiting.
 pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
-const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PART_BYTES;
+const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PARCEL_BYTES;
 
 #[derive(Default)]
 struct Tail {
@@ -31,14 +31,14 @@ struct Sealed {
     chunks: Vec<ChunkId>,
 }
 
-pub(crate) struct Parts {
+pub(crate) struct Parcels {
     pub(super) chunks: Chunks,
     tails: Vec<Tail>,
     /// By round, then member. Only rounds that are not yet executed.
     rounds: BTreeMap<u64, Vec<Option<Sealed>>>,
 }
 
-impl Parts {
+impl Parcels {
     pub fn new(members: usize) -> Self {
         Self {
             chunks: Chunks::new(members),
@@ -100,33 +100,33 @@ impl Parts {
         self.tails[member].weight
     }
 
-    /// Drops what only `member`'s last link could complete: its tail, and its parts from the first
+    /// Drops what only `member`'s last link could complete: its tail, and its parcels from the first
     /// that lacks a chunk. Those are not handed back, so it may seal their rounds anew.
     pub fn drop_unfinished(&mut self, member: usize) {
         let tail = std::mem::take(&mut self.tails[member]);
         self.chunks.discard(tail.chunks);
         let mut is_void = false;
-        for place in self.rounds.values_mut().map(|parts| &mut parts[member]) {
+        for place in self.rounds.values_mut().map(|parcels| &mut parcels[member]) {
             let mut ids = place.iter().flat_map(|sealed| &sealed.chunks);
             is_void |= ids.any(|&id| self.chunks.vouched(id).is_none());
             if is_void && !mutant("keep-seals-that-lack-chunks") {
                 self.chunks.discard(place.take().into_iter().flat_map(|sealed| sealed.chunks));
             }
         }
-        self.rounds.retain(|_, parts| parts.iter().any(Option::is_some));
+        self.rounds.retain(|_, parcels| parcels.iter().any(Option::is_some));
     }
 
-    /// The hashes of as many chunks from the front of this member's tail as fit one part.
-    pub fn next_part_hashes(&self, me: usize) -> Vec<Hash> {
+    /// The hashes of as many chunks from the front of this member's tail as fit one parcel.
+    pub fn next_parcel_hashes(&self, me: usize) -> Vec<Hash> {
         let mut total = 0;
         let fitting = self.tails[me].chunks.iter().take_while(|&&id| {
             total += self.chunks.weight(id);
-            total <= MAX_PART_BYTES
+            total <= MAX_PARCEL_BYTES
         });
         fitting.map(|&id| self.chunks.own_hash(id)).collect()
     }
 
-    /// Makes a part of the front of `member`'s tail.
+    /// Makes a parcel of the front of `member`'s tail.
     pub fn seal_tail(
         &mut self,
         member: usize,
@@ -145,19 +145,19 @@ impl Parts {
         self.place(member, Sealed { seal, signature, chunks })
     }
 
-    pub fn add_part(&mut self, member: usize, part: Part) -> Result<(), Offence> {
-        if self.has_part(part.seal.round, member) {
+    pub fn add_parcel(&mut self, member: usize, parcel: Parcel) -> Result<(), Offence> {
+        if self.has_parcel(parcel.seal.round, member) {
             return Ok(());
         }
-        let Part { seal, signature, chunks } = part;
+        let Parcel { seal, signature, chunks } = parcel;
         if chunks.len() != seal.chunks.len() {
-            return Err("it sent a part that does not match its seal");
+            return Err("it sent a parcel that does not match its seal");
         }
         let chunks = chunks.into_iter().map(|chunk| self.chunks.add(member, chunk, None)).collect();
         self.place(member, Sealed { seal, signature, chunks })
     }
 
-    pub fn has_part(&self, round: u64, member: usize) -> bool {
+    pub fn has_parcel(&self, round: u64, member: usize) -> bool {
         self.sealed(round, member).is_some()
     }
 
@@ -168,8 +168,8 @@ impl Parts {
     }
 
     /// Only whole ones.
-    pub fn parts_of(&self, member: usize) -> impl Iterator<Item = Part> {
-        self.rounds.keys().filter_map(move |&round| self.part(round, member))
+    pub fn parcels_of(&self, member: usize) -> impl Iterator<Item = Parcel> {
+        self.rounds.keys().filter_map(move |&round| self.parcel(round, member))
     }
 
     pub fn lowest_round(&self) -> Option<u64> {
@@ -187,21 +187,22 @@ impl Parts {
 
     /// All the seals of `round`, once they are in.
     pub fn seals(&self, round: u64) -> Option<impl Iterator<Item = &Seal>> {
-        let parts = self.rounds.get(&round).filter(|parts| parts.iter().all(Option::is_some))?;
-        Some(parts.iter().flatten().map(|sealed| &sealed.seal))
+        let parcels =
+            self.rounds.get(&round).filter(|parcels| parcels.iter().all(Option::is_some))?;
+        Some(parcels.iter().flatten().map(|sealed| &sealed.seal))
     }
 
     /// Whether all of `round` is in and checked. The error names a member whose chunks are not
-    /// those that it sealed; that part is dropped.
+    /// those that it sealed; that parcel is dropped.
     pub fn is_whole(&mut self, round: u64) -> Result<bool, usize> {
-        let Some(parts) = self.rounds.get_mut(&round) else { return Ok(false) };
-        for (member, place) in parts.iter_mut().enumerate() {
+        let Some(parcels) = self.rounds.get_mut(&round) else { return Ok(false) };
+        for (member, place) in parcels.iter_mut().enumerate() {
             let Some(sealed) = place else { return Ok(false) };
             for (&id, hash) in sealed.chunks.iter().zip(&sealed.seal.chunks) {
                 let Some(checked) = self.chunks.checked(id) else { return Ok(false) };
                 if checked.hash != *hash {
-                    let false_part = place.take().map(|sealed| sealed.chunks);
-                    self.chunks.discard(false_part.into_iter().flatten());
+                    let false_parcel = place.take().map(|sealed| sealed.chunks);
+                    self.chunks.discard(false_parcel.into_iter().flatten());
                     return Err(member);
                 }
             }
@@ -210,10 +211,10 @@ impl Parts {
     }
 
     /// None unless it is whole.
-    pub fn part(&self, round: u64, member: usize) -> Option<Part> {
+    pub fn parcel(&self, round: u64, member: usize) -> Option<Parcel> {
         let Sealed { seal, signature, chunks } = self.sealed(round, member)?;
         let chunks = chunks.iter().map(|&id| self.chunks.vouched(id).cloned());
-        Some(Part {
+        Some(Parcel {
             chunks: chunks.collect::<Option<_>>()?,
             seal: seal.clone(),
             signature: *signature,
@@ -234,23 +235,27 @@ impl Parts {
 
     pub fn drop_rounds_through(&mut self, last: u64) {
         while let Some(entry) = self.rounds.first_entry().filter(|entry| *entry.key() <= last) {
-            let parts = entry.remove();
-            self.chunks.discard(parts.into_iter().flatten().flat_map(|sealed| sealed.chunks));
+            let parcels = entry.remove();
+            self.chunks.discard(parcels.into_iter().flatten().flat_map(|sealed| sealed.chunks));
         }
     }
 
-    /// The first version of a part stands.
+    /// The first version of a parcel stands.
     fn place(&mut self, member: usize, sealed: Sealed) -> Result<(), Offence> {
         let total: usize = sealed.chunks.iter().map(|&id| self.chunks.weight(id)).sum();
         let round = sealed.seal.round;
-        if total > MAX_PART_BYTES || self.has_part(round, member) {
+        if total > MAX_PARCEL_BYTES || self.has_parcel(round, member) {
             self.chunks.discard(sealed.chunks);
-            return if total > MAX_PART_BYTES { Err("it sealed too large a part") } else { Ok(()) };
+            return if total > MAX_PARCEL_BYTES {
+                Err("it sealed too large a parcel")
+            } else {
+                Ok(())
+            };
         }
         let members = self.tails.len();
-        let parts =
+        let parcels =
             self.rounds.entry(round).or_insert_with(|| (0..members).map(|_| None).collect());
-        parts[member] = Some(sealed);
+        parcels[member] = Some(sealed);
         Ok(())
     }
 }
