@@ -60,4 +60,4 @@ pub use message::*;
 pub use notice::*;
 pub use request::*;
 pub use sync::{Mate, Target};
-pub use timing::STUCK_US;
+pub use timing::{STUCK_US, backed_off_us};

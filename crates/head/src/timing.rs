@@ -1,6 +1,19 @@
 //! Every time that a member waits for, in one table. None bears on safety: the lease, which does,
 //! counts in blocks. Those that an operator can set are in [`Tuning`](crate::Tuning).
 
+use std::time::Duration;
+
+use backon::{BackoffBuilder, ExponentialBuilder};
+
+/// A wait that doubles with each failure, up to 32 times the first. It has no jitter, as the
+/// simulator must repeat a run.
+pub fn backed_off_us(first_us: u64, failures: usize) -> u64 {
+    // Counted in whole seconds, which `backon`'s floats keep exact.
+    let factors =
+        ExponentialBuilder::new().with_min_delay(Duration::from_secs(1)).with_max_times(6);
+    first_us * factors.build().take(failures + 1).last().map_or(1, |factor| factor.as_secs())
+}
+
 // Rounds
 
 /// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
@@ -87,3 +100,9 @@ const _: () = {
     assert!(PATIENCE_US < STALL_US, "a peer is reminded before it is named");
     assert!(SLOW_REPLY_US < FETCH_TIMEOUT_US, "a slow reply is still used");
 };
+
+#[test]
+fn a_wait_doubles_five_times() {
+    let waits = [0, 1, 2, 5, 6, 1_000].map(|failures| backed_off_us(150_001, failures));
+    assert_eq!(waits, [1, 2, 4, 32, 32, 32].map(|factor| factor * 150_001));
+}

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 
+use crate::retry::doubling;
+
 /// On top of any wait that the request asks for.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 /// What each of several servers gets in its place at first. It doubles with each round.
@@ -52,10 +54,10 @@ impl Failover {
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
         let (first, deadline) = (self.current(), Instant::now() + wait + REPLY_TIMEOUT);
-        let mut patience = if self.servers > 1 { FIRST_PATIENCE } else { REPLY_TIMEOUT };
+        let at_first = if self.servers > 1 { FIRST_PATIENCE } else { REPLY_TIMEOUT };
         let mut order: Vec<_> = (first..first + self.servers).map(|it| it % self.servers).collect();
         let mut failure = None;
-        loop {
+        for patience in doubling(at_first, Duration::MAX) {
             let mut slow = Vec::new();
             for &place in &order {
                 match timeout(wait + patience, attempt(place)).await {
@@ -73,11 +75,11 @@ impl Failover {
                 }
             }
             if slow.is_empty() || Instant::now() >= deadline {
-                return failure.map(Err);
+                break;
             }
             order.sort_by_key(|place| slow.contains(place));
-            patience *= 2;
         }
+        failure.map(Err)
     }
 }
 

@@ -40,6 +40,12 @@ impl Backoff {
     }
 }
 
+/// Waits or time-outs that double without end, and have no jitter.
+pub fn doubling(first: Duration, longest: Duration) -> impl Iterator<Item = Duration> {
+    let plan = ExponentialBuilder::new().with_min_delay(first).with_max_delay(longest);
+    plan.without_max_times().build()
+}
+
 /// From half of `duration` to all of it.
 pub fn jittered(duration: Duration) -> Duration {
     duration.mul_f64(rand::random_range(0.5..1.0))

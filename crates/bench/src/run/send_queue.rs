@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use headwater_format::{Answer, Refusal, Rejection};
+use headwater_http::retry::doubling;
 use rayon::prelude::*;
 
 use super::agenda::Agenda;
@@ -13,7 +15,7 @@ use super::board::Board;
 use crate::history::{Heard, NEVER, Verdict};
 use crate::plan::Kind;
 
-const MAX_RETRY_US: u64 = 5_000_000;
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A duplicate of a transfer that is still held is put off by this much.
 const DUPLICATE_DELAY_US: u64 = 500_000;
 const MAX_BATCH: usize = 512;
@@ -128,8 +130,9 @@ impl SendQueue {
                 Some(_) if at_us > now_us => break,
                 Some(open) if self.is_winding_up && open.stage == Stage::Sent => {}
                 Some(open) => {
-                    let longest_us = MAX_RETRY_US.max(self.first_retry_us);
-                    open.retry_us = (2 * open.retry_us).min(longest_us);
+                    let last = Duration::from_micros(open.retry_us);
+                    let next = doubling(last, LONGEST_RETRY.max(last)).nth(1).unwrap_or(last);
+                    open.retry_us = next.as_micros() as u64;
                     self.enqueue(step);
                 }
                 None => {}

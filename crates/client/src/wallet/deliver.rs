@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use headwater_format::Answer;
-use headwater_http::retry::Backoff;
+use headwater_http::retry::{Backoff, doubling};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{Client, Error};
@@ -21,10 +21,10 @@ impl Client {
     /// `deadline` passes. It rides out stalls and restarts. Returns the last answer that it got.
     pub async fn deliver(&self, transfer: &[u8], deadline: Instant) -> Result<Answer, Error> {
         let (mut answer, mut backoff) = (Answer::Unknown, Backoff::new(LONGEST_PAUSE));
-        let mut wait = if self.nodes.are_several() { FIRST_SHORT_WAIT } else { SUBMIT_WAIT };
-        loop {
+        let first_wait = if self.nodes.are_several() { FIRST_SHORT_WAIT } else { SUBMIT_WAIT };
+        for wait in doubling(first_wait, SUBMIT_WAIT) {
             let began = Instant::now();
-            wait = wait.min(SUBMIT_WAIT).min(deadline.saturating_duration_since(began));
+            let wait = wait.min(deadline.saturating_duration_since(began));
             let mut advice = Duration::ZERO;
             match timeout_at(deadline + GRACE, self.submit_with_advice(transfer, wait)).await {
                 Ok(Ok((Answer::Unknown, _))) | Err(_) => {}
@@ -36,14 +36,14 @@ impl Client {
                 || matches!(answer, Answer::Refused(why) if !why.can_retry());
             let resend_at = (Instant::now() + advice).max(began + backoff.next_wait());
             if answer.is_final() || is_hopeless || resend_at >= deadline {
-                return Ok(answer);
+                break;
             }
             if matches!(answer, Answer::Refused(_)) {
                 self.nodes.move_on();
             }
             sleep_until(resend_at).await;
-            wait *= 2;
         }
+        Ok(answer)
     }
 
     /// As [`Client::deliver`], for a transfer whose input `split` makes. It sends both at once,

@@ -1,11 +1,11 @@
 //! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
 
+use headwater_head::backed_off_us;
+
 use crate::timing::{
     ELECTION_US, LOOK_US, LOYALTY_US, OVERSLEPT_US, RELUCTANCE_US, SILENCE_US, STAND_AGAIN_US,
     TURN_US,
 };
-
-const MAX_DOUBLINGS: u32 = 5;
 
 pub(super) struct Timers {
     /// This node's place among the three.
@@ -14,8 +14,8 @@ pub(super) struct Timers {
     loyal_until_us: u64,
     stand_from_us: u64,
     /// Since it last had a leader.
-    tries: u32,
-    elections: u32,
+    tries: usize,
+    elections: usize,
 }
 
 impl Timers {
@@ -45,7 +45,7 @@ impl Timers {
 
     /// It asked whether it would get votes.
     pub fn on_tried(&mut self, now_us: u64) {
-        self.stand_from_us = now_us + (STAND_AGAIN_US << self.tries.min(MAX_DOUBLINGS));
+        self.stand_from_us = now_us + backed_off_us(STAND_AGAIN_US, self.tries);
         self.tries += 1;
     }
 
@@ -53,8 +53,8 @@ impl Timers {
     pub fn on_election(&mut self, now_us: u64, is_new_term: bool) {
         // Longer turns too, in case the network is slower than they are.
         let wait_us = ELECTION_US + self.rank * 4 * TURN_US;
-        self.stand_from_us = now_us + (wait_us << self.elections.min(MAX_DOUBLINGS));
-        self.elections += u32::from(is_new_term);
+        self.stand_from_us = now_us + backed_off_us(wait_us, self.elections);
+        self.elections += usize::from(is_new_term);
     }
 
     pub fn on_woken(&mut self, planned_us: u64, now_us: u64) -> bool {

@@ -21,11 +21,7 @@ use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
 use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::{LogPosition, Outbox};
-use crate::timing::{FETCH_TIMEOUT_US, NEXT_SOURCE_US};
-
-/// The time-out doubles once there have been as many time-outs as sources, this many times at most. With a
-/// fixed one, a slow disk or link would have every reply thrown away.
-const MAX_DOUBLINGS: usize = 5;
+use crate::timing::{FETCH_TIMEOUT_US, NEXT_SOURCE_US, backed_off_us};
 
 /// A certified round, and a checkpoint from which it can be reached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -191,8 +187,10 @@ impl CatchUp {
         }
     }
 
+    /// It doubles once there have been as many time-outs as sources. With a fixed one, a slow disk
+    /// or link would have every reply thrown away.
     fn time_out_us(&self, candidates: Candidates) -> u64 {
-        FETCH_TIMEOUT_US << MAX_DOUBLINGS.min(self.time_outs / candidates.all().count().max(1))
+        backed_off_us(FETCH_TIMEOUT_US, self.time_outs / candidates.all().count().max(1))
     }
 
     /// Starts or gives up a download of the certified `checkpoint`, as need be.

@@ -2,15 +2,21 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_mutants::mutant;
 
 use super::Engine;
 use crate::*;
 
-const FIRST_PAUSE_MS: u64 = 20;
 const LONGEST_PAUSE_MS: u64 = 1000;
+/// The bounds of the random pauses after each failed attempt.
+const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(30))
+    .with_max_delay(Duration::from_millis(LONGEST_PAUSE_MS))
+    .with_max_times(7);
 /// A service pays only this soon after a sweep. Commands know it by that memo, so the memo must
 /// stay in history about as long as what it paid from any account.
 pub const SWEEP_LASTS_MS: u64 = 3_600_000;
@@ -41,7 +47,7 @@ pub struct Attempts {
     /// Numbers the listings.
     sweeps: u64,
     /// Since an id last ended. Wallets that compete pause for longer and longer.
-    failed: u32,
+    failed: usize,
     not_before_ms: u64,
     swept_ms: u64,
     /// Since it last took over.
@@ -90,9 +96,9 @@ impl<R: Rows> Engine<R> {
     /// The one answer to every surprise. What is signed so far may yet be saved, until the next
     /// sweep kills it. History then tells.
     pub(super) fn start_again(&mut self) {
-        let longest_ms = FIRST_PAUSE_MS * ((1 << self.attempts.failed.min(8)) - 1);
-        let pause_ms = u64::from_le_bytes(self.draw()) % (longest_ms.min(LONGEST_PAUSE_MS) + 1);
-        self.attempts.failed = self.attempts.failed.saturating_add(1);
+        let longest = PAUSES.build().take(self.attempts.failed).last().unwrap_or_default();
+        let pause_ms = u64::from_le_bytes(self.draw()) % (longest.as_millis() as u64 + 1);
+        self.attempts.failed += 1;
         self.pause_for(pause_ms);
         let read = self.want_all_read();
         self.lay_down(Phase::Looking { read });
