@@ -254,9 +254,7 @@ impl World {
         let (gone, left): (Vec<_>, Vec<_>) =
             self.machines(node).into_iter().partition(|&it| self.nodes[it].is_gone);
         let &[gone] = &gone[..] else { return Ok(()) };
-        // Healing a fault may have restarted a node in the instant that the other went.
-        let has_restarted = left.iter().any(|&it| !self.takes_part(it));
-        if has_restarted || self.group_of(node).is_some_and(|group| group.had_two_down) {
+        if self.group_of(node).is_some_and(|group| group.had_two_down) {
             // The node that is left cannot know what the two others did, and no rule could tell it.
             self.paths.reach("group: a node was retired, as two had been down at once");
             let retire = || Request::Retire { node: name_of(gone) };
@@ -266,6 +264,16 @@ impl World {
         self.run_us(PAIRING_US)?;
         let restarted = self.dice.one_of(&left);
         self.restart(restarted)
+    }
+
+    /// Healing a fault may restart a node in the instant that another went.
+    pub(crate) fn spare_survivors(&mut self, survivors: &[usize]) -> Verdict {
+        let runs = |world: &Self| survivors.iter().map(|&it| world.nodes[it].run).sum::<u64>();
+        let before = runs(self);
+        self.spare(survivors[0])?;
+        let has_restarted = runs(self) > before;
+        self.group_mut(survivors[0]).into_iter().for_each(|it| it.had_two_down |= has_restarted);
+        Ok(())
     }
 
     fn takes_part(&self, node: usize) -> bool {
