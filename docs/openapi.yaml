@@ -914,13 +914,14 @@ components:
                 note: { type: string }
     GroupStatus:
       type: object
-      required: [node, role, term, has_slack, is_tower_out, nodes, retired]
+      required: [node, role, term, has_slack, is_tower_out, pair, nodes, retired]
       properties:
         node: { type: string }
         role: { $ref: "#/components/schemas/NodeRole" }
         term: { $ref: "#/components/schemas/Count" }
         has_slack: { type: boolean }
         is_tower_out: { type: boolean }
+        pair: { type: array, items: { type: string }, description: "The two nodes that have gone on without the third, if any." }
         nodes: { type: array, items: { $ref: "#/components/schemas/GroupNode" } }
         retired: { type: array, items: { type: string } }
     GroupNode:

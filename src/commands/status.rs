@@ -103,6 +103,7 @@ fn group_rows(group: &GroupStatus) -> Vec<Row> {
         let facts = [
             Some(role.name()),
             (*name == group.node).then(|| "this node".to_owned()),
+            group.pair.contains(name).then(|| "in a pair".to_owned()),
             lag_rounds.filter(|&lag| lag > 0).map(|lag| format!("{lag} rounds behind")),
             trouble.map(|trouble| trouble.to_string()),
         ];

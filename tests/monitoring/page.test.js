@@ -95,8 +95,9 @@ test("a group shows its nodes, and warns when it has no slack", async (context) 
     await sees(page, "#nodes li", "Node c · unreachable");
     await sees(page, "#explanation", "The group has no slack");
     await sees(page, "#headline", "Saving");
+    await sees(page, "#nodes li", /Node b · .* in a pair/);
     await looksWhole(page, "no-slack");
-    assert.match(await headwater("status"), /NO SLACK[^]*c: unreachable/);
+    assert.match(await headwater("status"), /NO SLACK[^]*in a pair[^]*c: unreachable/);
   });
   await sees(page, "#nodes li", /Node c · (follower|leader)/);
 });

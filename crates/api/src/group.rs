@@ -15,6 +15,9 @@ pub struct GroupStatus {
     /// Whether a node has had no sound reply from the member's watchtower for some seconds.
     #[serde(default)]
     pub is_tower_out: bool,
+    /// The two nodes that have gone on without the third, so that either can restart. Else empty.
+    #[serde(default)]
+    pub pair: Vec<String>,
     /// By name, with the one that answers.
     pub nodes: Vec<GroupNode>,
     pub retired: Vec<String>,

@@ -181,7 +181,7 @@ impl Calls {
     ) -> Option<(Route, Vec<Calling>)> {
         self.fail_overdue_barriers(out);
         let route = self.choose_route(leader, out);
-        if std::mem::replace(&mut self.route, route) != route {
+        if std::mem::replace(&mut self.route, route) != route && !mutant("never-pass-on-again") {
             self.unsent = self.open.keys().copied().collect();
             (self.retries, self.retry_gaps) = (Vec::new(), RETRY_GAPS.build());
             (self.answered_us, self.last_inherited) = (None, self.unsent.last().copied());

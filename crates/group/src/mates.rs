@@ -193,7 +193,7 @@ impl Mates {
     pub fn on_run(&mut self, seat: Seat, run: u64, out: &mut Dispatch) {
         let mate = self.seats[seat.index()].as_mut();
         let Some(mate) = mate.filter(|mate| mate.runs[0] != Some(run)) else { return };
-        if mate.runs[1] == Some(run) {
+        if mate.runs[1] == Some(run) && !mutant("hide-twins") {
             if mate.is_twin_until_us <= out.now_us() {
                 out.notify(Notice::Twins(mate.name.clone()));
             }
@@ -361,16 +361,37 @@ mod tests {
         mates.standings().iter().all(|(_, standing)| standing.is_some())
     }
 
-    #[test]
-    fn a_process_that_comes_back_after_another_is_a_twin_and_a_restart_is_not() {
+    /// What node a reports at once and much later, and how many notices it gives, after these
+    /// processes have greeted it as node c.
+    fn twins_after(runs: &[u64]) -> ([u8; 2], usize) {
         let out = &mut Dispatch::default();
         let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
         let (mut mates, [_, c]) = (Mates::new(config, 0, Roster::default(), out), Seat::BOTH);
-        [1, 1, 2, 2, 3].into_iter().for_each(|run| mates.on_run(c, run, out));
-        assert_eq!(mates.twins(0), 0);
-        [2, 3, 2].into_iter().for_each(|run| mates.on_run(c, run, out));
-        assert_eq!([0, TWIN_MEMORY_US].map(|at_us| mates.twins(at_us)), [0b100, 0]);
-        assert_eq!(out.take().len(), 1, "it says so once");
+        runs.iter().for_each(|&run| mates.on_run(c, run, out));
+        ([0, TWIN_MEMORY_US].map(|at_us| mates.twins(at_us)), out.take().len())
+    }
+
+    #[test]
+    fn a_process_that_comes_back_after_another_is_a_twin_and_a_restart_is_not() {
+        let runs = [1, 1, 2, 2, 3, 2, 3, 2];
+        assert_eq!(twins_after(&runs[..5]), ([0, 0], 0));
+        assert_eq!(twins_after(&runs), ([0b100, 0], 1));
+        assert_eq!(with_mutant("hide-twins", || twins_after(&runs)), Some(([0, 0], 0)));
+    }
+
+    /// Whether node a seats c again, which it has retired, as its file still lists it.
+    fn takes_back() -> bool {
+        let out = &mut Dispatch::default();
+        let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
+        let mut mates = Mates::new(config, 0, Roster::default(), out);
+        mates.retire("c", out);
+        Seat::BOTH.into_iter().any(|seat| mates.name(seat) == Some("c"))
+    }
+
+    #[test]
+    fn a_retired_name_is_never_taken_back() {
+        assert!(!takes_back());
+        assert_eq!(with_mutant("seat-a-retired-name", takes_back), Some(true));
     }
 
     #[test]

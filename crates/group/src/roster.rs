@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_mutants::mutant;
 
 pub const GROUP_SIZE: usize = 3;
 
@@ -41,7 +42,8 @@ impl Roster {
     /// Gives free seats to these. Only retiring frees one, so a slip in a file unseats nobody.
     pub fn fill<'a>(&mut self, candidates: impl IntoIterator<Item = &'a String>) {
         for name in candidates {
-            if self.seated.len() < GROUP_SIZE && !self.retired.contains(name) {
+            let is_barred = self.retired.contains(name) && !mutant("seat-a-retired-name");
+            if self.seated.len() < GROUP_SIZE && !is_barred {
                 self.seated.insert(name.clone());
             }
         }

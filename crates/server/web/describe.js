@@ -61,6 +61,7 @@ function member(status, index) {
 function node(group, { name, role, lag_rounds, trouble }) {
   const notes = [
     name === group.node && "this node",
+    group.pair.includes(name) && "in a pair",
     lag_rounds > 0 && `${counted(lag_rounds, "round")} behind`,
     trouble?.replaceAll("_", " "),
   ];

@@ -115,7 +115,8 @@ impl World {
             let (kept, member) = (self.nodes[other].durable_best, self.nodes[other].member);
             let is_kept = self.is_kept(other, |it| it.durable_best >= number);
             require!(P1, is_kept, "{number} was saved, but node {other} has only {kept}");
-            if let Some(tower) = head.towers.get(member).filter(|it| !it.has_lost_data()) {
+            let tower = head.towers.get(member).filter(|_| self.group_of(other).is_none());
+            if let Some(tower) = tower.filter(|it| !it.has_lost_data()) {
                 let kept = tower.number();
                 require!(
                     P1,

@@ -46,7 +46,7 @@ pub struct Setup {
     pub liars: usize,
     /// The first this many members of each head have a watchtower.
     pub towers: usize,
-    /// The last this many honest members of each head are groups. None of them has a watchtower.
+    /// The last this many honest members of each head are groups. Only scripts give one a watchtower.
     pub groups: usize,
     /// For every member but the first, whose fuel is as planned.
     pub fuel: Fuel,

@@ -110,6 +110,10 @@ impl World {
 
     pub(crate) fn run_tower(&mut self, node: usize) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
+        if self.nodes[node].listed.is_some() && self.tower_of(node).is_some() {
+            // No vote of a group's needs its tower, so its nodes ask by the clock.
+            self.schedule(node, 0, Task::CallTower);
+        }
         let is_honest = !self.nodes[node].lies && self.heads[head].seats[member] == node;
         let head = &mut self.heads[head];
         let Some(tower) = head.towers.get_mut(member).filter(|tower| is_honest && !tower.is_down)
@@ -139,12 +143,13 @@ impl World {
             .all(|node| this.towers.get(self.nodes[node].member).is_some_and(has_rival))
     }
 
-    /// An honest node has sent this signature, so its watchtower must know of the header.
+    /// An honest node has sent this signature, so a lone one's watchtower must know of the header.
     pub(crate) fn check_mark(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
         let (this, member) = (&self.nodes[node], self.nodes[node].member);
         let head = &mut self.heads[this.head];
         let is_new = number > 0 && this.signed.get(&number) != Some(&signature);
-        let Some(tower) = head.towers.get_mut(member).filter(|it| is_new && !it.has_lost_data)
+        let needs_mark = is_new && this.listed.is_none();
+        let Some(tower) = head.towers.get_mut(member).filter(|it| needs_mark && !it.has_lost_data)
         else {
             return Ok(());
         };

@@ -102,6 +102,7 @@ async fn with_one_machine_dead_the_others_restart_without_it() {
         let [dead, follower] = others(leader);
         entrance.set(leader);
         machine(net, dead).kill();
+        wait_for_machine(net, leader, |status| group_of(status).pair.len() == 2).await;
         wait_for_log(machine(net, leader), "is out").await;
         wait_for_progress(net, follower).await;
         for (restarted, other) in [(follower, leader), (leader, follower)] {

@@ -2,9 +2,11 @@
 
 use std::path::Path;
 
+use headwater_client::api::NodeTrouble;
 use headwater_devnet::{MACHINE_NAMES, Plan, Signal};
 
 use super::*;
+use crate::support::background;
 
 fn edit_config(folder: &Path, edit: impl FnOnce(&mut toml::Table)) {
     let file = folder.join("node.toml");
@@ -105,6 +107,28 @@ async fn a_machine_that_was_retired_in_its_absence_learns_of_it_though_nobody_di
     }
     machine(net, gone).start().unwrap();
     wait_for_machine(net, gone, |it| group_of(it).retired == [name]).await;
+}
+
+#[tokio::test]
+async fn two_nodes_under_one_name_show_at_the_others() {
+    let net = &Net::funded(group_spec()).await;
+    let has_slack = |status: &Status| group_of(status).has_slack;
+    wait_for_machine(net, 1, has_slack).await;
+    let folder = net.machine_folder(GROUP.machine(0));
+    edit_config(&folder, |config| {
+        config["data"] = "twin".into();
+        config["listen"] = "127.0.0.1:0".into();
+        config["api"]["listen"] = "127.0.0.1:0".into();
+        config["group"]["listen"] = "127.0.0.1:0".into();
+    });
+    let file = folder.join("node.toml");
+    let twin = background(&["node", file.to_str().unwrap()], &folder.join("twin.log"));
+    let shows_it = |it: &Status| group_of(it).nodes[0].trouble == Some(NodeTrouble::Twin);
+    for at in others(0) {
+        assert!(!has_slack(&wait_for_machine(net, at, shows_it).await));
+    }
+    twin.kill();
+    wait_for_machine(net, 1, has_slack).await;
 }
 
 #[tokio::test]

@@ -35,7 +35,8 @@ impl Consensus {
     /// The newest entry on a majority, once this leader's first is.
     pub fn committed(&self) -> Option<u64> {
         let (leading, log) = (self.leading.as_ref()?, &self.raft.raft_log);
-        (log.committed >= leading.first).then_some(log.committed)
+        (log.committed >= leading.first || mutant("commit-before-own-entry"))
+            .then_some(log.committed)
     }
 
     /// The newest entry on this node's own disk.
@@ -95,7 +96,8 @@ impl Consensus {
     }
 
     pub fn confirmed(&self) -> u64 {
-        self.leading.as_ref().map_or(0, |leading| leading.confirmed)
+        let is_assumed = mutant("echoes-confirm-the-term") && self.is_echoed();
+        self.leading.as_ref().map_or(0, |it| if is_assumed { it.wanted } else { it.confirmed })
     }
 
     /// It may still propose, until [`Self::tell_heir`].

@@ -14,6 +14,7 @@ mod wire;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use headwater_mutants::mutant;
 use raft::StateRole;
 
 use self::leading::Leading;
@@ -166,7 +167,8 @@ impl Consensus {
 
     fn is_leader_beating(&self) -> bool {
         let beat = self.leader().and_then(|seat| self.beats[seat.0]);
-        matches!(beat, Some(Beat::Leads { term, .. }) if term == self.term())
+        let is_current = |term| term == self.term() || mutant("heed-beats-of-any-term");
+        matches!(beat, Some(Beat::Leads { term, .. }) if is_current(term))
     }
 
     fn is_echoed(&self) -> bool {

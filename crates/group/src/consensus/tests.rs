@@ -93,16 +93,52 @@ fn a_follower_that_was_held_up_itself_reads_its_news_before_it_stands() {
     assert!(!follower.poll(follower.wake_at_us()).messages.is_empty());
 }
 
+/// Whether a follower stands, though it hears beats of its leader's term, or of an earlier one.
+fn stands_despite_beats(earlier_by: u64) -> bool {
+    let (leader, mut follower) = leader_and_follower();
+    let term = leader.term() - earlier_by;
+    follower.set_beats([Some(Beat::Leads { term, gap_us: LOOK_US }), None], START_US);
+    follower.poll(START_US);
+    let at_us = follower.wake_at_us().min(100 * START_US);
+    !follower.poll(at_us).messages.is_empty()
+}
+
 #[test]
 fn beats_postpone_an_election_only_in_the_leaders_own_term() {
-    for (earlier_by, stands) in [(0, false), (1, true)] {
-        let (leader, mut follower) = leader_and_follower();
-        let term = leader.term() - earlier_by;
-        follower.set_beats([Some(Beat::Leads { term, gap_us: LOOK_US }), None], START_US);
-        follower.poll(START_US);
-        let at_us = follower.wake_at_us().min(100 * START_US);
-        assert_eq!(!follower.poll(at_us).messages.is_empty(), stands);
-    }
+    assert_eq!([0, 1].map(stands_despite_beats), [false, true]);
+    assert_eq!(with_mutant("heed-beats-of-any-term", || stands_despite_beats(1)), Some(false));
+}
+
+/// Whether a leader takes its term as confirmed, while the follower that echoes it leads a later one.
+fn is_confirmed_when_deposed() -> bool {
+    let (mut old, mut new) = leader_and_follower();
+    new.on_link_lost(OTHER, START_US);
+    talk(&mut new, &mut fresh(), START_US);
+    assert!(new.is_leader() && new.term() > old.term());
+    let wanted = old.confirm();
+    old.set_beats([Some(Beat::Echo); 2], START_US);
+    old.poll(START_US);
+    old.confirmed() >= wanted
+}
+
+#[test]
+fn echoes_do_not_confirm_a_deposed_leader() {
+    assert!(!is_confirmed_when_deposed());
+    assert_eq!(with_mutant("echoes-confirm-the-term", is_confirmed_when_deposed), Some(true));
+}
+
+/// What a new leader calls committed, of five entries that its voter lacks.
+fn committed_on_election() -> Option<u64> {
+    let mut leader = Consensus::new(1, Position { term: 1, index: 5 }, Floor::default(), 0);
+    talk(&mut leader, &mut fresh(), START_US);
+    assert!(leader.is_leader());
+    leader.committed()
+}
+
+#[test]
+fn a_new_leader_counts_nothing_as_committed_before_an_entry_of_its_own() {
+    assert_eq!(committed_on_election(), None);
+    assert_eq!(with_mutant("commit-before-own-entry", committed_on_election), Some(Some(5)));
 }
 
 /// How long a leader stays that hears only echoes.

@@ -6,11 +6,13 @@ use headwater_head::{
     self as head, Condition, GroupLog, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble,
     Status,
 };
+use headwater_mutants::mutant;
 
 use super::Replica;
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
+use crate::pair::{NodeId, Step};
 use crate::timing::{STATUS_US, TOWER_SILENCE_US, TRAILING_US};
 
 #[derive(Default)]
@@ -192,12 +194,15 @@ impl Replica {
         let is_sound = |node: &&GroupNode| {
             matches!(node.role, NodeRole::Leader | NodeRole::Follower) && node.trouble.is_none()
         };
+        let pair = self.pair().filter(|pair| pair.step == Step::Formed);
+        let is_paired = |name: &String| pair.is_some_and(|it| it.nodes.contains(&NodeId::of(name)));
         GroupStatus {
             node: self.mates.me().to_owned(),
             role: own.role,
             term: own.term,
             has_slack: nodes.iter().filter(is_sound).count() == crate::GROUP_SIZE,
-            is_tower_out: heard().any(|health| health.is_tower_out),
+            is_tower_out: heard().any(|it| it.is_tower_out) && !mutant("hide-a-dead-tower"),
+            pair: nodes.iter().map(|it| it.name.clone()).filter(is_paired).collect(),
             nodes,
             retired: self.mates.roster().retired().iter().cloned().collect(),
         }

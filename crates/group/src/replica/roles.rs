@@ -126,7 +126,8 @@ impl Replica {
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
         if let Stage::Leading { outranked, .. } = &mut self.stage {
             let outlook = self.member.outlook();
-            if let Some(term) = outlook.outranked_by.filter(|&it| Some(it) > outranked.unzip().0) {
+            let higher = outlook.outranked_by.filter(|_| !mutant("stay-outranked"));
+            if let Some(term) = higher.filter(|&it| Some(it) > outranked.unzip().0) {
                 *outranked = Some((term, consensus.confirm()));
             }
             if let Some((term, _)) = outranked.take_if(|(_, it)| *it <= consensus.confirmed()) {

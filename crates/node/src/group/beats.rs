@@ -11,10 +11,11 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use headwater_format::{decode, encode};
 use headwater_group::{Beat, Event, Lead, Pulse};
 use headwater_head::LinkId;
+use headwater_mutants::mutant;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustls::Connection;
 use tokio::sync::watch;
@@ -75,11 +76,15 @@ impl Beats {
         let (heard, mut changes) = watch::channel(None);
         let _ = self.orders.send(Order::Serve(Box::new(Line::new(stream, heard)?)));
         self.ring();
+        if mutant("beat-without-the-link") {
+            std::mem::forget(changes.clone());
+        }
         while changes.changed().await.is_ok() {
             let room = inputs.reserve().await?;
             room.send(Input::Group(Event::Pulse { link, beat: *changes.borrow_and_update() }));
         }
-        Err(anyhow!("the link for its heartbeats has closed"))
+        ensure!(mutant("link-without-beats"), "the link for its heartbeats has closed");
+        Ok(())
     }
 }
 

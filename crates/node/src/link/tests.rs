@@ -6,6 +6,7 @@ use anyhow::Result;
 use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION, encode};
 use headwater_group::{Beat, Event, Lead};
 use headwater_head::Incarnation;
+use headwater_mutants::with_mutant;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -188,25 +189,34 @@ async fn strangers_cannot_keep_a_mate_from_the_group_port() {
     assert!(matches!(queue.recv().await, Some(Input::LinkUp { .. })));
 }
 
-#[tokio::test]
-async fn heartbeats_have_their_own_connection_which_fails_together_with_the_link() {
+/// Closes one of a mate's two connections. Returns whether the link and the other then end too.
+#[tokio::main(flavor = "current_thread")]
+async fn fail_together(failing: usize, patience: Duration) -> bool {
     let (port, mut queue, _tasks) = group_port().await;
-    for failing in 0..2 {
-        let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
-        let _link = queue.recv().await;
-        let beat = encode(&Beat::Leads { term: 7, gap_us: 20_000 });
-        let mut read = vec![0; 1 + beat.len()];
-        streams[1].read_exact(&mut read).await.unwrap();
-        assert_eq!(read[1..], beat);
-        streams[1].write_all(&read).await.unwrap();
-        for heard in [Some(Beat::Leads { term: 7, gap_us: 20_000 }), None] {
-            let input = queue.recv().await;
-            assert!(
-                matches!(input, Some(Input::Group(Event::Pulse { beat, .. })) if beat == heard)
-            );
-        }
-        streams.remove(failing);
+    let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
+    let _link = queue.recv().await;
+    let beat = encode(&Beat::Leads { term: 7, gap_us: 20_000 });
+    let mut read = vec![0; 1 + beat.len()];
+    streams[1].read_exact(&mut read).await.unwrap();
+    assert_eq!(read[1..], beat);
+    streams[1].write_all(&read).await.unwrap();
+    for heard in [Some(Beat::Leads { term: 7, gap_us: 20_000 }), None] {
+        let input = queue.recv().await;
+        assert!(matches!(input, Some(Input::Group(Event::Pulse { beat, .. })) if beat == heard));
+    }
+    streams.remove(failing);
+    let both_end = async {
         assert!(matches!(queue.recv().await, Some(Input::LinkDown { .. })));
         let _closed = streams[0].read_to_end(&mut read).await;
+    };
+    tokio::time::timeout(patience, both_end).await.is_ok()
+}
+
+#[test]
+fn heartbeats_have_their_own_connection_which_fails_together_with_the_link() {
+    for (failing, rule) in ["beat-without-the-link", "link-without-beats"].into_iter().enumerate() {
+        assert!(fail_together(failing, Duration::MAX));
+        let without = with_mutant(rule, || fail_together(failing, Duration::from_secs(1)));
+        assert_eq!(without, Some(false), "{rule}");
     }
 }

@@ -110,6 +110,7 @@ impl Gauges {
         self.labelled("group_role", "1 for this node's role", "role", roles);
         self.add("group_term", "Rises with each election", group.term);
         self.add("group_slack", "1 if the group would survive losing any node", group.has_slack);
+        self.add("group_pair", "1 while two nodes go on as a pair", !group.pair.is_empty());
         self.add("group_tower_out", "1 if its watchtower is silent or unready", group.is_tower_out);
         let lags =
             group.nodes.iter().filter_map(|it| Some((it.name.clone(), it.lag_rounds? as i64)));

@@ -207,6 +207,15 @@ fn a_new_leader_signs_what_its_log_holds_whatever_peers_offer_it() {
 }
 
 #[test]
+fn a_transfer_that_a_frozen_leader_was_given_goes_to_the_next() {
+    assert_script_catches("never-pass-on-again", || {
+        let (mut world, leader, [entrance, _]) = grouped(setup())?;
+        world.inject(Fault::Pause { node: leader })?;
+        wait_us(&mut world, entrance).map(drop)
+    });
+}
+
+#[test]
 fn a_transfer_that_a_dead_leader_took_is_not_refused_by_the_next() {
     assert_script_catches("refuse-a-resend", || {
         let tuning = Tuning { max_open_transfers: 1, ..Tuning::default() };
@@ -279,10 +288,13 @@ fn the_operator_closes_at_the_last_node() -> Verdict {
 
 #[test]
 fn a_group_that_was_rebuilt_from_nothing_stands_above_the_term_that_peers_remember() {
-    assert_script_catches("link-to-any-term", || {
-        let (mut world, leader, _) = grouped(setup())?;
-        world.ask(leader, Request::HandOver);
-        world.run_blocks(1)?;
+    let script = || {
+        let (mut world, ..) = grouped(setup())?;
+        // More terms than the new nodes would reach by handing over for their silent peers.
+        for _ in 0..8 {
+            world.ask(GROUP, Request::HandOver);
+            world.run_blocks(1)?;
+        }
         let term = |world: &mut World| Ok(world.status_of(GROUP)?.group.map(|group| group.term));
         let before = term(&mut world)?;
         world.rebuild_group(GROUP, &[Damage::Wipe; 3])?;
@@ -290,7 +302,9 @@ fn a_group_that_was_rebuilt_from_nothing_stands_above_the_term_that_peers_rememb
         wait_us(&mut world, 0)?;
         assert!(term(&mut world)? > before);
         world.heal_and_finish()
-    });
+    };
+    assert_script_catches("link-to-any-term", script);
+    assert_script_catches("stay-outranked", script);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use headwater_format::Answer;
 use headwater_head::{NodeRole, NodeTrouble, Reply, Request};
-use headwater_sim::{Damage, Fault, Verdict, World, name_of};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 use headwater_store::Disk;
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
@@ -96,6 +96,25 @@ fn a_group_whose_follower_cannot_keep_up_has_no_slack() {
     });
 }
 
+#[test]
+fn a_dead_watchtower_holds_up_no_vote_and_shows_at_every_node() {
+    assert_script_catches("hide-a-dead-tower", || {
+        let (mut world, leader, _) = grouped(Setup { towers: 3, ..setup() })?;
+        for is_down in [true, false] {
+            let fault = Fault::TowerDown { node: leader };
+            if is_down { world.inject(fault) } else { world.heal(fault) }?;
+            world.run_us(5_000_000)?;
+            for node in world.machines(GROUP) {
+                wait_us(&mut world, node)?;
+            }
+            for node in world.machines(GROUP) {
+                assert_eq!(world.status_of(node)?.group.map(|it| it.is_tower_out), Some(is_down));
+            }
+        }
+        Ok(())
+    });
+}
+
 /// One node has been down for long enough. Returns it, and the two others.
 fn paired(is_leader_down: bool) -> Verdict<(World, Fault, [usize; 3])> {
     let (mut world, leader, [one, other]) = grouped(setup())?;
@@ -105,6 +124,22 @@ fn paired(is_leader_down: bool) -> Verdict<(World, Fault, [usize; 3])> {
     world.inject(down)?;
     world.run_us(5_000_000)?;
     Ok((world, down, nodes))
+}
+
+#[test]
+fn both_nodes_of_a_pair_show_it_until_the_third_is_back() -> Verdict {
+    let (mut world, down, [third, one, other]) = paired(false)?;
+    let pair_at = |world: &mut World, node| Ok(world.status_of(node)?.group.map(|it| it.pair));
+    for node in [one, other] {
+        let both = [one.min(other), one.max(other)].map(name_of);
+        assert_eq!(pair_at(&mut world, node)?, Some(both.into()));
+    }
+    world.heal(down)?;
+    world.require_level_groups(0)?;
+    for node in [third, one, other] {
+        assert_eq!(pair_at(&mut world, node)?, Some(Vec::new()));
+    }
+    Ok(())
 }
 
 #[test]
