@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
-use headwater_client::Client;
-use headwater_client::api::{MAX_LIMIT, PageQuery, Unspent, explain};
+use headwater_client::api::{
+    ApiError, MAX_LIMIT, PageQuery, PaymentKind, PaymentsQuery, Unspent, explain,
+};
 use headwater_client::wallet::payment_body;
+use headwater_client::{Client, Error};
 use headwater_files::read_key;
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
@@ -42,6 +44,9 @@ pub struct Args {
         required_unless_present = "prepare"
     )]
     key: Option<PathBuf>,
+    /// Go on although --to has spent before. It then keeps the ids of --from only where that is listed as former.
+    #[arg(long)]
+    to_used: bool,
     /// Send nothing: write the transfers to this file, for `headwater sign`. It needs no key.
     #[arg(long, value_name = "FILE")]
     prepare: Option<PathBuf>,
@@ -90,6 +95,12 @@ async fn sweep(args: Args, out: Output) -> Result<()> {
     let to = args.to.in_head(head).context("--to")?;
     let stolen = from.account.unwrap_or(from.owner);
     ensure!(!to.is_spendable_by(&stolen), "the old key can spend from --to too: make a new one");
+    ensure!(
+        args.to_used || !is_used(&client, from, to).await,
+        "nothing was moved: --to has spent before, so history would not hand it the ids of --from, \
+         and it could pay them again. Sweep to a new address. Or add --to-used, and list {from} as \
+         `former` in wallet.toml, or with --former"
+    );
     if let Some(file) = &args.prepare {
         let transfers: Vec<_> = plan(&client, from, to).await?.map(|body| body.sign([])).collect();
         ensure!(!transfers.is_empty(), "{from} has nothing to move");
@@ -109,6 +120,41 @@ async fn sweep(args: Args, out: Output) -> Result<()> {
         deliver(&client, bodies.map(|body| body.sign([&key])), patience, &mut moved).await?;
         out.progress(format_args!("moved {moved}; looking for more"));
         deadline.get_or_insert(Instant::now() + patience);
+    }
+}
+
+/// Whether `to` spent before any sweep from `from`. False if the member does not say, as a thief
+/// would not wait.
+async fn is_used(client: &Client, from: Address, to: Address) -> bool {
+    let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
+    loop {
+        let page = match client.payments(&to, &query).await {
+            Err(Error::Api(ApiError { history_from: Some(first), .. })) if query.from.is_none() => {
+                query.from = Some(first.to_string());
+                continue;
+            }
+            Err(_) => return false,
+            Ok(page) => page,
+        };
+        for payment in page.payments {
+            match payment.kind {
+                PaymentKind::Spent { outputs, .. }
+                    if !outputs.iter().all(|it| Memo::is_loan(it.amount, &it.reference)) =>
+                {
+                    return true;
+                }
+                PaymentKind::Received { reference, from: payers, .. }
+                    if payers == [from] && Memo::in_reference(&reference) == Some(Memo::Moved) =>
+                {
+                    return false;
+                }
+                _ => {}
+            }
+        }
+        if page.caught_up || query.from.as_ref() == Some(&page.next) {
+            return false;
+        }
+        query.from = Some(page.next);
     }
 }
 

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, HeadId, Output, SecretKey, Transfer, TransferId};
 
-use crate::{Ending, IdHash, Order, Task};
+use crate::memo::LOAN;
+use crate::{Ending, IdHash, Memo, Order, Task};
 
 /// With this many ids pending, a new one is refused.
 pub const MAX_PENDING: usize = 65_536;
@@ -203,13 +204,11 @@ pub enum Event {
         account: usize,
         page: Page,
     },
-    /// History starts at the snapshot `first`, and no header before it is later than `until_ms`,
-    /// which is `ago_ms` ago.
+    /// History starts at the snapshot `first`, and no header before it is later than `until_ms`.
     Gone {
         account: usize,
         first: u64,
         until_ms: u64,
-        ago_ms: u64,
     },
     /// The highest time of a saved header.
     Clock {
@@ -255,11 +254,23 @@ pub enum ItemKind {
     },
     /// A new entry: a deposit, a payment or change.
     Entry(Coin),
-    /// A new entry with [`Memo::Moved`](crate::Memo::Moved), and its one payer.
+    /// A new entry with [`Memo::Moved`], and its one payer.
     MovedIn(Coin, Address),
+    /// The same with [`Memo::Lent`].
+    Borrowed(Coin, Address),
     Withdrawal {
         number: u64,
     },
+}
+
+impl ItemKind {
+    pub fn received(coin: Coin, reference: &[u8], payers: &[Address]) -> Self {
+        match (Memo::in_reference(reference), payers) {
+            (Some(Memo::Moved), &[payer]) => Self::MovedIn(coin, payer),
+            (Some(Memo::Lent), &[payer]) if coin.amount == LOAN => Self::Borrowed(coin, payer),
+            _ => Self::Entry(coin),
+        }
+    }
 }
 
 /// `tasks` must be durable before anything else here, or any [`Reply`], leaves.

@@ -14,6 +14,9 @@ use crate::{Ending, Order, Record, Unpaid};
 /// Not UTF-8, so no caller's reference passes for a memo.
 const MAGIC: &[u8] = b"\xffw";
 
+/// What a service lends to an empty account.
+pub(crate) const LOAN: u64 = 1;
+
 /// Keeps apart the transfers of two wallets that list the same entries.
 type Nonce = [u8; 7];
 
@@ -49,6 +52,9 @@ pub enum Memo {
     Stopped(IdHash),
     /// On what leaves for the account's new address, at a change of key.
     Moved,
+    /// On a unit that a service sends to an empty account of its own, and on its way back.
+    Lent,
+    Repaid,
 }
 
 impl Memo {
@@ -73,6 +79,11 @@ impl Memo {
         Self::in_reference(&output.reference).filter(|_| returns_to(account, output))
     }
 
+    /// Whether this is a loan within a wallet or its return, and so no new money.
+    pub fn is_loan(amount: u64, reference: &[u8]) -> bool {
+        amount == LOAN && matches!(Self::in_reference(reference), Some(Self::Lent | Self::Repaid))
+    }
+
     pub fn in_reference(reference: &[u8]) -> Option<Self> {
         decode::<(Self, Nonce)>(reference.strip_prefix(MAGIC)?).ok().map(|(memo, _)| memo)
     }
@@ -93,10 +104,10 @@ pub(crate) struct Spend<'a> {
 }
 
 impl Spend<'_> {
-    /// The account's new address, if this is part of a change of key.
-    pub fn moves_to(&self) -> Option<Address> {
+    /// The payee, if this has one output, with that memo.
+    pub fn sends(&self, memo: Memo) -> Option<Address> {
         let [only] = self.outputs else { return None };
-        (Memo::in_reference(&only.reference) == Some(Memo::Moved)).then_some(only.address)
+        (Memo::in_reference(&only.reference) == Some(memo)).then_some(only.address)
     }
 }
 
@@ -135,7 +146,7 @@ impl Earmarks {
                     self.0.insert(EntryId::of_output(transfer, index), (id, output));
                     None
                 }
-                Some(Memo::Sweep { .. } | Memo::Moved) | None => None,
+                Some(Memo::Sweep { .. } | Memo::Moved | Memo::Lent | Memo::Repaid) | None => None,
             });
         }
         ended

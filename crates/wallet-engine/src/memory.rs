@@ -38,9 +38,10 @@ impl Memory {
         }
     }
 
-    /// For a service that history may not show.
-    pub fn note_service(&mut self, address: Address) {
-        self.lineages.entry(address).or_default().is_served = true;
+    /// Has every feed read again.
+    pub(crate) fn rewind(&mut self) {
+        self.bookmarks.values_mut().for_each(Bookmark::rewind);
+        self.lineages.values_mut().for_each(|lineage| lineage.lenders.clear());
     }
 
     /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
@@ -61,11 +62,12 @@ pub struct Bookmark {
     pub known_through: u64,
     /// All the entries that the wallet could spend, noted for all accounts at one quiet moment.
     /// While they are all unspent, no wallet has swept or paid since. That needs no history to see.
+    /// An account that was empty has none.
     pub held: Option<Vec<EntryId>>,
 }
 
 impl Bookmark {
-    pub(crate) fn rewind(&mut self) {
+    fn rewind(&mut self) {
         (self.cursor, self.known_through, self.held) = (None, 0, None);
     }
 
@@ -84,8 +86,10 @@ pub struct Lineage {
     pub(crate) has_spent: bool,
     /// The addresses that replace this one.
     pub(crate) moved_to: BTreeSet<Address>,
-    /// A wallet service has swept it.
+    /// A wallet service has left a memo in it.
     pub(crate) is_served: bool,
+    /// One for each loan that it has not repaid, as of its bookmark's cursor.
+    pub(crate) lenders: Vec<Address>,
 }
 
 /// How far the main ledger has paid the head's withdrawals for good. It pays them in order.

@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
-use crate::served::is_noted;
 use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -34,7 +33,6 @@ pub struct Command {
     client: Client,
     head: HeadId,
     signer: Signer,
-    is_served: bool,
     folder: PathBuf,
     claims: Claims,
     say: Say,
@@ -46,7 +44,7 @@ impl Command {
     pub async fn open(
         client: Client,
         head: HeadId,
-        (signer, key_file): (Signer, &Path),
+        signer: Signer,
         journal: &Path,
         deadline: Instant,
         say: Say,
@@ -65,8 +63,8 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        let (claims, is_served) = (Claims::open(journal, scope)?, is_noted(key_file, scope));
-        Ok(Self { client, head, signer, is_served, folder, claims, say, _lock })
+        let claims = Claims::open(journal, scope)?;
+        Ok(Self { client, head, signer, folder, claims, say, _lock })
     }
 
     fn open_cache(
@@ -79,9 +77,6 @@ impl Command {
             (self.say)(format!("the journal was damaged: {what}"));
         }
         contents.memory.rewind_for_lineages();
-        if self.is_served {
-            contents.memory.note_service(self.signer.address);
-        }
         let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
         self.claims.formers = known.chain(self.signer.formers.iter().flatten()).copied().collect();
         Ok(contents)

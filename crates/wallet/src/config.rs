@@ -73,7 +73,6 @@ pub struct Setup {
     pub(crate) api: ServerConfig,
     pub(crate) members: Vec<Client>,
     pub(crate) signers: BTreeMap<String, Signer>,
-    pub(crate) key_files: BTreeMap<Address, PathBuf>,
     pub(crate) partner: Option<RemoteWallet>,
     pub(crate) webhook: Option<Webhook>,
 }
@@ -101,10 +100,8 @@ impl Setup {
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        let mut key_files = BTreeMap::new();
         for (name, AccountFiles { key, owner, former }) in file.accounts {
-            let key_file = folder.join(key);
-            let key = read_key(&key_file).with_context(|| format!("`accounts.{name}`"))?;
+            let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
                 Some(owner) => Address { owner, account: Some(key.public()) },
                 None => Address::owner_only(key.public()),
@@ -123,7 +120,6 @@ impl Setup {
             for former in formers.iter().flatten() {
                 ensure!(addresses.insert(*former), "`accounts.{name}.former` repeats {former}");
             }
-            key_files.insert(address, key_file);
             signers.insert(name, Signer { key, address, formers });
         }
         let within = |file: Option<PathBuf>| file.map(|file| folder.join(file));
@@ -137,17 +133,7 @@ impl Setup {
         });
         let (journal, partner, webhook) =
             (folder.join(file.journal), partner.transpose()?, webhook.transpose()?);
-        Ok(Self {
-            path: path.into(),
-            journal,
-            head,
-            api,
-            members,
-            signers,
-            key_files,
-            partner,
-            webhook,
-        })
+        Ok(Self { path: path.into(), journal, head, api, members, signers, partner, webhook })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.

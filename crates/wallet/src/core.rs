@@ -1,7 +1,7 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use crate::Time;
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
 use crate::questions::Members;
+use crate::time::Uptime;
 
 const QUEUED_MESSAGES: usize = 4096;
 const BATCH_MESSAGES: usize = 1024;
@@ -135,9 +136,9 @@ impl Core {
     }
 
     fn work(mut self, mut inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
-        let (began, mut batch) = (Instant::now(), Vec::new());
+        let (mut uptime, mut batch) = (Uptime::new(), Vec::new());
         while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
-            let now_ms = began.elapsed().as_millis() as u64;
+            let now_ms = uptime.ms();
             let (mut replies, mut looks) = (Vec::new(), Vec::new());
             for message in batch.drain(..) {
                 match message {

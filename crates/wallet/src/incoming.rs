@@ -47,7 +47,7 @@ pub struct IncomingPage {
     pub caught_up: bool,
 }
 
-/// Reads past the account's own payments and change, until it has something or `wait` is over.
+/// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
 pub async fn read(
     members: &Members,
     (name, address): (&str, Address),
@@ -74,6 +74,9 @@ fn incoming(account: &str, payment: Payment) -> Option<Incoming> {
     let Payment { cursor, snapshot, time_ms, id: transfer, amount, kind, .. } = payment;
     let (kind, entry, reference_hex, from) = match kind {
         PaymentKind::Deposit { entry, .. } => ("deposit", entry, Vec::new(), Vec::new()),
+        PaymentKind::Received { reference, .. } if Memo::is_loan(amount, &reference) => {
+            return None;
+        }
         PaymentKind::Received { entry, reference, from } => ("received", entry, reference, from),
         PaymentKind::Change { .. } | PaymentKind::Spent { .. } | PaymentKind::Withdrawal { .. } => {
             return None;

@@ -16,7 +16,6 @@ mod questions;
 mod remote;
 mod report;
 mod routes;
-mod served;
 mod service;
 mod state;
 mod time;

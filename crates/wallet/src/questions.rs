@@ -8,12 +8,11 @@ use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Memo, Page, Question, read_through};
+use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question, read_through};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::Time;
 use crate::core::Handle;
 use crate::link::LinkState;
 
@@ -136,8 +135,7 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
             };
             let until_ms = history_from_ms
                 .context("the member does not say how late the history that is gone reaches")?;
-            let ago_ms = Time::now().0.saturating_sub(until_ms);
-            Ok(Event::Gone { account, first, until_ms, ago_ms })
+            Ok(Event::Gone { account, first, until_ms })
         }
         Question::Clock => Ok(Event::Clock { time_ms: members.ask(clock).await? }),
         Question::Payouts => members.ask(payouts).await,
@@ -162,14 +160,12 @@ fn page(Payments { payments, next, caught_up }: Payments) -> Result<Page> {
         let kind = match kind {
             PaymentKind::Spent { inputs, outputs } => ItemKind::Spent { inputs, outputs },
             PaymentKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
-            PaymentKind::Received { entry, reference, from }
-                if from.len() == 1 && Memo::in_reference(&reference) == Some(Memo::Moved) =>
-            {
-                ItemKind::MovedIn(Coin { id: entry, amount }, from[0])
+            PaymentKind::Received { entry, reference, from } => {
+                ItemKind::received(Coin { id: entry, amount }, &reference, &from)
             }
-            PaymentKind::Deposit { entry, .. }
-            | PaymentKind::Received { entry, .. }
-            | PaymentKind::Change { entry, .. } => ItemKind::Entry(Coin { id: entry, amount }),
+            PaymentKind::Deposit { entry, .. } | PaymentKind::Change { entry, .. } => {
+                ItemKind::Entry(Coin { id: entry, amount })
+            }
         };
         Item { snapshot, transfer: id, kind }
     };

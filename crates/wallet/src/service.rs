@@ -7,15 +7,15 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use headwater_format::Address;
 use headwater_http::Server;
-use headwater_wallet_engine::{Effects, Role, Scope};
-use tracing::{error, info};
+use headwater_wallet_engine::{Effects, Role};
+use tracing::error;
 
 use crate::core::{Core, Wallet};
 use crate::partner::{learn_ids, stand_by};
 use crate::routes::router;
 use crate::state::ServiceState;
 use crate::webhook::Delivered;
-use crate::{Journal, Setup, served};
+use crate::{Journal, Setup};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
@@ -56,12 +56,6 @@ impl Service {
         let core = Core::new(role, signers, contents, keeper)?;
         let server = Server::bind(&setup.api).await.context("`api`")?;
         server.reload_tokens_from(&setup.path)?;
-        for (&account, key_file) in &setup.key_files {
-            if let Err(error) = served::note(key_file, Scope { head: setup.head, account }) {
-                let why = format!("{error:#}");
-                info!(%account, why, "`pay --id` will see this service only in the account's history");
-            }
-        }
         Ok(Self { setup, server, core, damage, delivered })
     }
 

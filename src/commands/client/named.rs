@@ -25,7 +25,7 @@ impl PayerArgs {
         let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
         let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
         let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
-        let signer = (Signer { key, address, formers }, self.key_file()?);
+        let signer = Signer { key, address, formers };
         let say = Box::new(move |line| out.progress(line));
         Command::open(client.clone(), head, signer, &folder, deadline, say).await
     }
@@ -103,8 +103,15 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
             "there is no outcome yet: the head is not saving, or the history of this account or of a \
              former one cannot be read. {RUN_AGAIN}"
         ),
+        Err(Refusal::HistoryGone { until_ms }) if *until_ms >= Time::now().0 => format!(
+            "nothing was paid: this member has under an hour of history, too little to show whether \
+             a wallet service has paid {id}. Use a member that keeps more, or a wallet service. \
+             If it keeps all from now on, a payment that is first tried after {} can say so with \
+             --created-at",
+            Time(*until_ms)
+        ),
         Err(Refusal::HistoryGone { until_ms }) => format!(
-            "history from the head's start until {} is gone, and may have paid {id}. If this payment \
+            "history is gone that could show whether {id} was paid by {}. If this payment \
              was first tried after that, say when with --created-at, and keep that for every try",
             Time(*until_ms)
         ),

@@ -90,7 +90,7 @@ impl PayerArgs {
         self.key.is_some()
     }
 
-    pub(super) fn key_file(&self) -> Result<&Path> {
+    fn key_file(&self) -> Result<&Path> {
         self.key.as_deref().context("this needs a key: set --key or HEADWATER_KEY_FILE")
     }
 

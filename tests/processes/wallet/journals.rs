@@ -204,6 +204,8 @@ async fn a_command_pays_an_id_once_with_any_journal() {
 
     lose_history(&net).await;
     assert_fails(&folder, &pay("10 --id rent --journal f"), "--created-at");
-    run(&folder, &pay(&format!("7 --id water --journal f --created-at {}", Time::now())));
-    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 17);
+    // A service whose sweep is gone could still be paying.
+    let water = pay(&format!("7 --id water --journal f --created-at {}", Time::now()));
+    assert_fails(&folder, &water, "under an hour of history");
+    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 10);
 }

@@ -112,8 +112,15 @@ async fn a_file_is_paid_once_across_changes_of_key() {
     desk.run(&format!("pay {payee} 3 --id first --key newest.key")).unwrap();
     let stranger = desk.account("stranger", 10).await;
     desk.run(&format!("pay {stranger} 1 --id april --key stranger.key")).unwrap();
-    desk.run(&format!("sweep --from {stranger} --to {newest} --key stranger.key")).unwrap();
+    let sweep = format!("sweep --from {stranger} --to {newest} --key stranger.key");
+    desk.fails(&sweep, "could pay them again");
+    desk.run(&format!("{sweep} --to-used")).unwrap();
     desk.run(&format!("pay {payee} 7 --id april --key newest.key")).unwrap();
+
+    // What still reaches the old address can follow at any time.
+    net.pay(member(0), Output::new(3, new)).await.unwrap();
+    let again = desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
+    assert_eq!(again["amount"], "3");
 }
 
 #[tokio::test]
@@ -167,15 +174,26 @@ async fn a_command_leaves_a_service_an_account_that_was_always_empty() {
     let side = Desk::new(&firm.net, firm.folder.path()).account("side", 0).await;
     firm.config["accounts"]["side"] = json!({ "key": "../side.key" });
     let firm = firm.started().await;
-    let mut order = firm.order("invoice", 5);
+    let mut order = firm.order("invoice", FUNDS);
     order["account"] = json!("desk");
     firm.until(reqwest::Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
+    for (account, count) in [("desk", 1), ("side", 0)] {
+        let path = format!("/v1/incoming?account={account}");
+        let page = firm.call(reqwest::Method::GET, &path, &Value::Null).await;
+        assert_eq!(page["payments"].as_array().unwrap().len(), count, "a loan is no new money");
+    }
     firm.process.stop().await.unwrap();
     firm.net.pay(member(0), Output::new(100, side)).await.unwrap();
 
-    let desk = Desk::new(&firm.net, firm.folder.path());
-    desk.fails(&format!("pay {} 5 --id invoice --key side.key", firm.payee), "through the service");
-    assert_eq!(desk.paid().await, 5);
+    let elsewhere = tempfile::tempdir().unwrap();
+    std::fs::copy(firm.folder.path().join("side.key"), elsewhere.path().join("side.key")).unwrap();
+    let desk = Desk::new(&firm.net, elsewhere.path());
+    desk.sheet(&[("invoice", 5)]);
+    let pay = format!("pay {} 5 --id invoice", firm.payee);
+    for command in [&pay, "withdraw 5 --id invoice", "pay --csv wages.csv"] {
+        desk.fails(&format!("{command} --key side.key"), "through the service");
+    }
+    assert_eq!(desk.paid().await, FUNDS, "it has paid all that it had, once");
 }
 
 #[tokio::test]

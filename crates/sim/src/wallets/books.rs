@@ -5,10 +5,13 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{Address, Output, TransferId};
-use headwater_wallet_engine::{Ending, Order, Refusal, Reply, Report, State, Unpaid};
+use headwater_wallet_engine::{Ending, Memo, Order, Refusal, Reply, Report, State, Unpaid};
 
 use super::head::Head;
 use crate::{Paths, Verdict};
+
+/// How far past history that is gone a command may doubt an id.
+const COMMAND_MARGIN_MS: u64 = 3_600_000;
 
 pub struct Invoice {
     /// A caller may send an id again with another account. Each is from its account's first address.
@@ -30,8 +33,8 @@ pub struct Books {
     pub invoices: BTreeMap<String, Invoice>,
     /// For each later address of an account, its first.
     pub origins: BTreeMap<Address, Address>,
-    /// How far past history that is gone an id may be doubted. Seeds are too short for any.
-    pub margin_ms: u64,
+    /// The borrower and the lender of each loan that is not repaid.
+    pub debts: Vec<(Address, Address)>,
 }
 
 impl Books {
@@ -55,16 +58,32 @@ impl Books {
         self.invoices.insert(id, invoice);
     }
 
+    fn note_loan(&mut self, from: Address, outputs: &[Output]) -> Verdict {
+        let Some(loan) = outputs.iter().find(|it| Memo::is_loan(it.amount, &it.reference)) else {
+            return Ok(());
+        };
+        require!(W6, outputs.len() == 1, "the receipt for a loan shows other money");
+        if Memo::in_reference(&loan.reference) == Some(Memo::Lent) {
+            self.debts.push((loan.address, from));
+            return Ok(());
+        }
+        let debt = self.debts.iter().position(|it| *it == (from, loan.address));
+        require!(W1, debt.map(|at| self.debts.remove(at)).is_some(), "a loan is repaid twice");
+        Ok(())
+    }
+
+    /// Whether it pays an invoice.
     pub fn on_transfer(
         &mut self,
         transfer: TransferId,
         from: Address,
         outputs: &[Output],
         withdrawal: Option<u64>,
-    ) -> Verdict {
+    ) -> Verdict<bool> {
+        self.note_loan(from, outputs)?;
         let named = |it: &Output| String::from_utf8_lossy(&it.reference).into_owned();
         let Some(output) = outputs.iter().find(|it| self.invoices.contains_key(&named(it))) else {
-            return Ok(());
+            return Ok(false);
         };
         let (id, order) = (named(output), Order { from, output: output.clone() });
         require!(W1, self.was_ordered(&id, &order), "{id} is paid as nobody ordered it");
@@ -74,10 +93,16 @@ impl Books {
         require!(W2, !invoice.is_stopped, "{id} is paid after it was stopped");
         require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
         invoice.paid = Some(Paid { transfer, order, withdrawal });
-        Ok(())
+        Ok(true)
     }
 
-    pub fn on_reply(&mut self, id: &str, reply: &Reply, head: &Head, paths: &mut Paths) -> Verdict {
+    pub fn on_reply(
+        &mut self,
+        (id, reply): (&str, &Reply),
+        is_command: bool,
+        head: &Head,
+        paths: &mut Paths,
+    ) -> Verdict {
         let is_known =
             !matches!(reply, Err(Refusal::Conflict(first)) if !self.was_ordered(id, first));
         let invoice = self.invoices.get_mut(id).expect("callers ask about their own ids");
@@ -99,8 +124,9 @@ impl Books {
             }
             Err(Refusal::HistoryGone { until_ms }) => {
                 paths.reach("wallet: an order is refused, as history is gone");
+                let margin_ms = if is_command { COMMAND_MARGIN_MS } else { 0 };
                 let is_due = invoice.created_at_ms <= Some(*until_ms)
-                    && head.gone().is_some_and(|it| it.1 + self.margin_ms >= *until_ms);
+                    && head.gone().is_some_and(|it| it.1 + margin_ms >= *until_ms);
                 require!(W3, is_due, "{id} is refused for history that cannot hold it");
                 return Ok(());
             }

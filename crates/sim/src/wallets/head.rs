@@ -19,7 +19,7 @@ pub struct Head {
     feeds: BTreeMap<Address, Vec<Item>>,
     /// The last snapshot whose history is gone.
     gone_through: u64,
-    /// What a wallet service has swept.
+    /// What a wallet service has swept, or listed as it paid.
     pub served: BTreeSet<Address>,
     pub height: u64,
     pub withdrawals: u64,
@@ -44,7 +44,7 @@ impl Head {
     pub fn deposit(&mut self, entry: Entry) {
         let id =
             TransferId(hash_of("simulated deposit", &(self.saved(), self.entries.len() as u64)).0);
-        self.create(id, 0, entry, None);
+        self.create(id, 0, entry, ItemKind::Entry);
     }
 
     fn create(
@@ -52,13 +52,11 @@ impl Head {
         transfer: TransferId,
         index: usize,
         entry: Entry,
-        moved_from: Option<Address>,
+        kind: impl FnOnce(Coin) -> ItemKind,
     ) {
         let id = EntryId::of_output(transfer, index);
         self.entries.insert(id, entry);
-        let coin = Coin { id, amount: entry.amount };
-        let kind = moved_from.map_or(ItemKind::Entry(coin), |from| ItemKind::MovedIn(coin, from));
-        self.note(entry.address, transfer, kind);
+        self.note(entry.address, transfer, kind(Coin { id, amount: entry.amount }));
     }
 
     fn note(&mut self, address: Address, transfer: TransferId, kind: ItemKind) {
@@ -116,12 +114,8 @@ impl Head {
                 if let Some(Memo::Sweep { is_service: true, .. }) = memo {
                     self.served.insert(payer);
                 }
-                self.create(
-                    id,
-                    index,
-                    output.entry(),
-                    (memo == Some(Memo::Moved)).then_some(payer),
-                );
+                let kind = |coin| ItemKind::received(coin, &output.reference, &[payer]);
+                self.create(id, index, output.entry(), kind);
             }
         }
         (payer, withdrawal)

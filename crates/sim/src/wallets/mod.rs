@@ -6,6 +6,8 @@ mod books;
 mod disk;
 mod head;
 mod keys;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use headwater_format::{Address, Body, Entry, Output};
@@ -267,6 +269,12 @@ impl World {
         let saved = self.head.saved();
         self.run_us(2 * SECOND_US)?;
         require!(W3, self.head.saved() == saved, "idle wallets go on sweeping");
+        let is_listed = |address| self.signers.iter().any(|it| it.address == address);
+        for &(borrower, lender) in self.books.debts.iter().filter(|_| !self.loses_history) {
+            let can_repay =
+                is_listed(borrower) && is_listed(lender) && self.head.balance(borrower) > 0;
+            require!(W2, !can_repay, "an account keeps a unit that it was lent");
+        }
         let summaries = self.wallets.iter().flat_map(|it| &it.engine).map(|it| it.summary());
         for summary in summaries.filter(|it| it.standing == Standing::Current) {
             for (account, signer) in summary.accounts.iter().zip(&self.signers) {

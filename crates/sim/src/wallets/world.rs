@@ -1,6 +1,6 @@
 //! Wallets that share their accounts, their shells, and the loop that moves them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use headwater_format::{Address, Answer, Entry, HeadId, Refusal, SecretKey, Transfer, decode};
 use headwater_wallet_engine::{
@@ -23,7 +23,7 @@ pub const VALID_BLOCKS: u64 = 180;
 const ENGINE_WORKS: &str = "a cache that has opened can be read";
 
 /// One run of one wallet's process.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run {
     wallet: usize,
     number: u64,
@@ -78,6 +78,8 @@ pub struct World {
     /// Of the members' clocks, against the callers'.
     pub skew_ms: i64,
     pub is_calm: bool,
+    /// The accounts of each run that is a service's.
+    served_by: BTreeMap<Run, Vec<Address>>,
     agenda: Agenda<Action>,
     offered: Vec<(Option<(Run, u64)>, Transfer)>,
     deposits: Vec<Entry>,
@@ -114,6 +116,7 @@ impl World {
             stalled_until_us: 0,
             filling_until_us: 0,
             is_calm: false,
+            served_by: BTreeMap::new(),
             agenda: Agenda::new(),
             offered: Vec::new(),
             deposits: Vec::new(),
@@ -175,7 +178,11 @@ impl World {
         wallet.engine = Some(Engine::new(config, cache, memory, tasks).expect(ENGINE_WORKS));
         (wallet.runs, wallet.commits, wallet.is_frozen) = (wallet.runs + 1, 1, false);
         wallet.role = Some(role);
-        self.agenda.after(0, Action::Tick(Run { wallet: index, number: wallet.runs }));
+        let run = Run { wallet: index, number: wallet.runs };
+        if role != Role::Command {
+            self.served_by.insert(run, wallet.accounts.clone());
+        }
+        self.agenda.after(0, Action::Tick(run));
     }
 
     pub fn thaw(&mut self, index: usize) {
@@ -198,6 +205,11 @@ impl World {
             order.from = *from;
         }
         let wallet = &mut self.wallets[index];
+        // No real command cancels. One that reads all accounts can still do so truthfully.
+        let is_blind = wallet.accounts.len() < self.signers.len() && self.loses_history;
+        if is_blind && request.action == headwater_wallet_engine::Action::Cancel {
+            return Ok(None);
+        }
         let Some(engine) = wallet.engine.as_mut().filter(|_| !wallet.is_frozen) else {
             return Ok(None);
         };
@@ -219,7 +231,8 @@ impl World {
             }
             Err(_) => {}
         }
-        self.books.on_reply(id, reply, &self.head, &mut self.paths)
+        let is_command = self.wallets[index].role == Some(Role::Command);
+        self.books.on_reply((id, reply), is_command, &self.head, &mut self.paths)
     }
 
     pub fn deposit(&mut self, entry: Entry) {
@@ -308,7 +321,13 @@ impl World {
                 let (id, (from, withdrawal)) = (transfer.id(), self.head.apply(&transfer));
                 self.fingerprint.mix((self.now_us(), id));
                 self.paths.reach_if(transfer.body.inputs.len() == 128, "wallet: a merge is full");
-                self.books.on_transfer(id, from, &transfer.body.outputs, withdrawal)?;
+                let is_payment =
+                    self.books.on_transfer(id, from, &transfer.body.outputs, withdrawal)?;
+                if let Some(accounts) = sender.and_then(|(run, _)| self.served_by.get(&run))
+                    && is_payment
+                {
+                    self.head.served.extend(accounts);
+                }
             }
             self.answer(sender, judged.unwrap_or(Answer::Saved { snapshot: self.head.saved() }));
         }
@@ -342,11 +361,10 @@ impl World {
                         page.is_last &= self.now_us() >= self.stalled_until_us;
                         Event::Feed { account, page }
                     }
-                    None => head.gone().map(|(first, ms)| Event::Gone {
+                    None => head.gone().map(|(first, until_ms)| Event::Gone {
                         account,
                         first,
-                        until_ms: ms,
-                        ago_ms: self.wall_ms().saturating_sub(ms.max(START_MS)),
+                        until_ms,
                     })?,
                 }
             }

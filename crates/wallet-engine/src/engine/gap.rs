@@ -1,9 +1,6 @@
 //! History that was gone may turn up, or a member that has it may be listed. So each start asks.
 
-use headwater_mutants::mutant;
-
 use super::Engine;
-use super::sweeping::SWEEP_LASTS_MS;
 use crate::*;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,22 +26,13 @@ impl<R: Rows> Engine<R> {
         self.gap_check == GapCheck::Asked
     }
 
-    /// A service may have paid from another account for a while after a sweep that is gone. Where
-    /// so little is kept that this would leave a command no new id, it is not allowed for.
-    pub(super) fn in_doubt_until(&self, gone_until_ms: u64, ago_ms: u64) -> u64 {
-        let may_miss_a_service = self.role == Role::Command
-            && ago_ms > 2 * SWEEP_LASTS_MS
-            && !mutant("wallet-command-trusts-the-edge");
-        gone_until_ms + if may_miss_a_service { SWEEP_LASTS_MS } else { 0 }
-    }
-
     /// `until_ms` is how late the history reaches that is gone now.
     pub(super) fn on_gap_checked(&mut self, until_ms: Option<u64>) {
         self.gap_check = GapCheck::Done;
         if until_ms < self.memory.gone_until_ms {
             self.memory.gone_until_ms = None;
             // They showed only that the cache lacked nothing beside the gap.
-            self.memory.bookmarks.values_mut().for_each(Bookmark::rewind);
+            self.memory.rewind();
         }
     }
 }

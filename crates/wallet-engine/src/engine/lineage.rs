@@ -4,7 +4,7 @@ use headwater_format::Address;
 use headwater_mutants::mutant;
 
 use super::{Account, Engine};
-use crate::memo::Spend;
+use crate::memo::{LOAN, Spend};
 use crate::*;
 
 /// Bounds what strangers and thieves can have a wallet read and keep.
@@ -28,7 +28,7 @@ impl<R: Rows> Engine<R> {
         self.memory.lineages.entry(address).or_insert(Lineage { has_spent, ..Lineage::default() });
         let (purse, queue, feed) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
-        self.accounts.push(Account { address, heir, purse, queue, feed, swept_at });
+        self.accounts.push(Account { address, heir, purse, queue, feed, swept_at, memo_ms: None });
     }
 
     fn add_formers(&mut self, address: Address, heir: usize) {
@@ -40,7 +40,7 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    fn lineage(&mut self, address: Address) -> &mut Lineage {
+    pub(super) fn lineage(&mut self, address: Address) -> &mut Lineage {
         self.memory.lineages.get_mut(&address).expect("every account has a lineage")
     }
 
@@ -79,13 +79,28 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    pub(super) fn on_borrowed(&mut self, index: usize, lender: Address) {
+        let lenders = &mut self.lineage(self.accounts[index].address).lenders;
+        if lenders.len() < MAX_FORMERS {
+            lenders.push(lender);
+        }
+    }
+
     pub(super) fn note_lineage(&mut self, spend: Spend) {
         let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
         let lineage = self.lineage(spend.from);
-        lineage.has_spent = true;
-        lineage.is_served |= matches!(memo, Some(Memo::Sweep { is_service: true, .. }));
+        let spent: u128 = spend.outputs.iter().map(|it| u128::from(it.amount)).sum();
+        // An address that has only passed loans on is still new.
+        lineage.has_spent |= spent > u128::from(LOAN) * lineage.lenders.len() as u128
+            || mutant("wallet-counts-loans-as-use");
+        let repaid = spend.sends(Memo::Repaid);
+        if let Some(at) = lineage.lenders.iter().position(|lender| Some(*lender) == repaid) {
+            lineage.lenders.remove(at);
+        }
+        lineage.is_served |=
+            repaid.is_some() || matches!(memo, Some(Memo::Sweep { is_service: true, .. }));
         if lineage.moved_to.len() < MAX_FORMERS {
-            lineage.moved_to.extend(spend.moves_to());
+            lineage.moved_to.extend(spend.sends(Memo::Moved));
         }
     }
 

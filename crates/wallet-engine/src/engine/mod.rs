@@ -2,6 +2,7 @@
 
 mod gap;
 mod lineage;
+mod presence;
 mod reading;
 mod signing;
 mod sweeping;
@@ -35,6 +36,8 @@ struct Account {
     feed: Feed,
     /// The snapshot whose entries the last sweep took.
     swept_at: u64,
+    /// When this wallet last signed a memo here that has been saved.
+    memo_ms: Option<u64>,
 }
 
 struct Open {
@@ -164,13 +167,10 @@ impl<R: Rows> Engine<R> {
             }
             Event::Feed { .. } if self.gap_check == GapCheck::Asked => self.on_gap_checked(None),
             Event::Feed { account, page } => self.on_page(account, page)?,
-            Event::Gone { account, first, until_ms, ago_ms } => {
-                let until_ms = self.in_doubt_until(until_ms, ago_ms);
-                match self.gap_check {
-                    GapCheck::Asked => self.on_gap_checked(Some(until_ms)),
-                    _ => self.on_gone(account, first, until_ms),
-                }
-            }
+            Event::Gone { account, first, until_ms } => match self.gap_check {
+                GapCheck::Asked => self.on_gap_checked(Some(until_ms)),
+                _ => self.on_gone(account, first, until_ms),
+            },
             Event::Clock { time_ms } => self.on_clock(time_ms),
             Event::Payouts { snapshot, count, final_below } => {
                 self.memory.payouts.advance(snapshot, count, final_below);

@@ -150,7 +150,13 @@ impl<R: Rows> Engine<R> {
                 self.on_moved_in(index, from);
                 self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
             }
+            ItemKind::Borrowed(coin, lender) => {
+                self.on_borrowed(index, lender);
+                self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
+            }
             ItemKind::Entry(_) if self.is_former(index) => {}
+            // Another sweep follows.
+            ItemKind::Entry(_) if matches!(self.phase, Phase::Lending { .. }) => {}
             ItemKind::Entry(_) if last.is_some_and(|last| last.is_own) => {}
             ItemKind::Entry(_) if !self.has_swept() || snapshot <= account.swept_at => {}
             // Another wallet may have swept it, and there is no entry of ours that it had to spend.
@@ -233,6 +239,8 @@ impl<R: Rows> Engine<R> {
             }
         }
         self.bookmark(address).cursor = Some(first.to_string());
+        // What is gone may have repaid them.
+        self.lineage(address).lenders.clear();
         self.accounts[index].feed.due_ms = 0;
         if !self.has_swept() {
             self.accounts[index].feed.unread.clear();

@@ -3,7 +3,7 @@
 use std::io;
 
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Answer, Body, EntryId, Output, Rejection, Transfer, Witness};
+use headwater_format::{Answer, Body, EntryId, Output, Rejection, Transfer, TransferId, Witness};
 
 use super::{Engine, Open, Phase, Recurring};
 use crate::flights::{Pays, Signed};
@@ -109,11 +109,10 @@ impl<R: Rows> Engine<R> {
             let pieces = self.accounts[index].purse.pieces(change, sum) as usize;
             outputs.extend(self.split(index, change, &vec![None; pieces]));
         }
-        let split = self.launch(index, coins, outputs, None);
-        let made_by = self.flights.get(split).expect("it has just been launched").first.id;
+        let (split, made_by) = self.launch(index, coins, outputs, None);
         for (at, (key, output)) in batch.into_iter().enumerate() {
             let coin = Coin { id: EntryId::of_output(made_by, at), amount: output.amount };
-            let flight = self.launch(index, &[coin], vec![output], Some(Pays { key, split }));
+            let (flight, _) = self.launch(index, &[coin], vec![output], Some(Pays { key, split }));
             self.open.entry(key).and_modify(|open| open.flight = Some(flight));
         }
     }
@@ -167,7 +166,7 @@ impl<R: Rows> Engine<R> {
         }
         if !keys.is_empty() {
             let outputs = self.split(index, coin.amount, &memos);
-            let flight = self.launch(index, &[coin], outputs, None);
+            let (flight, _) = self.launch(index, &[coin], outputs, None);
             for key in keys {
                 self.open.entry(key).and_modify(|open| open.flight = Some(flight));
             }
@@ -230,14 +229,14 @@ impl<R: Rows> Engine<R> {
         memos.iter().zip(0..).map(piece).collect()
     }
 
-    /// Returns the flight's number.
-    fn launch(
+    /// Returns the flight's number, and its transfer's id.
+    pub(super) fn launch(
         &mut self,
         index: usize,
         coins: &[Coin],
         outputs: Vec<Output>,
         pays: Option<Pays>,
-    ) -> u64 {
+    ) -> (u64, TransferId) {
         assert!(pays.is_none() || matches!(self.phase, Phase::Paying), "paying before catching up");
         let status = self.status.expect("a sweep waits for the head's status");
         let body = Body {
@@ -251,7 +250,8 @@ impl<R: Rows> Engine<R> {
         }
         let account = &mut self.accounts[index];
         account.purse.reserve(coins, &signed.change(account.address));
-        self.flights.launch(index, signed, pays)
+        let id = signed.id;
+        (self.flights.launch(index, signed, pays), id)
     }
 
     fn sign(&self, index: usize, body: Body) -> Signed {

@@ -8,7 +8,7 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_mutants::mutant;
 
-use super::Engine;
+use super::{Account, Engine};
 use crate::*;
 
 const LONGEST_PAUSE_MS: u64 = 1000;
@@ -17,9 +17,6 @@ const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(30))
     .with_max_delay(Duration::from_millis(LONGEST_PAUSE_MS))
     .with_max_times(7);
-/// A service pays only this soon after a sweep. Commands know it by that memo, so the memo must
-/// stay in history about as long as what it paid from any account.
-pub const SWEEP_LASTS_MS: u64 = 3_600_000;
 
 pub enum Phase {
     StandingBy {
@@ -36,6 +33,11 @@ pub enum Phase {
     /// Only reads that began after the last account was swept count: until then, others could pay.
     Reading {
         read: u64,
+    },
+    /// Leaves a memo in the accounts that had nothing to sweep. It then sweeps again, as a command may have
+    /// found money there before the memo.
+    Lending {
+        borrowers: Vec<usize>,
     },
     Paying,
     /// The head has settled, and all of history is read.
@@ -71,7 +73,10 @@ impl<R: Rows> Engine<R> {
 
     /// Whether the purses hold what a sweep took.
     pub(super) fn has_swept(&self) -> bool {
-        matches!(self.phase, Phase::Sweeping | Phase::Reading { .. } | Phase::Paying)
+        matches!(
+            self.phase,
+            Phase::Sweeping | Phase::Reading { .. } | Phase::Lending { .. } | Phase::Paying
+        )
     }
 
     pub(super) fn take_over(&mut self) {
@@ -100,6 +105,10 @@ impl<R: Rows> Engine<R> {
         let pause_ms = u64::from_le_bytes(self.draw()) % (longest.as_millis() as u64 + 1);
         self.attempts.failed += 1;
         self.pause_for(pause_ms);
+        self.look();
+    }
+
+    fn look(&mut self) {
         let read = self.want_all_read();
         self.lay_down(Phase::Looking { read });
     }
@@ -161,10 +170,16 @@ impl<R: Rows> Engine<R> {
 
     /// Moves on to the next phase, if this one is done.
     pub(super) fn advance(&mut self) -> io::Result<()> {
-        if matches!(self.phase, Phase::Paying)
-            && (self.has_stranded_money() || self.must_sweep_anew())
-        {
+        if matches!(self.phase, Phase::Paying) && self.has_stranded_money() {
             self.start_again();
+        }
+        if let Phase::Lending { borrowers } = &self.phase
+            && self.flights.is_empty()
+        {
+            for index in borrowers {
+                self.accounts[*index].memo_ms = Some(self.attempts.swept_ms);
+            }
+            self.look();
         }
         if let Phase::Looking { read } = self.phase
             && self.accounts.iter().all(|account| account.feed.has_tried(read))
@@ -188,6 +203,8 @@ impl<R: Rows> Engine<R> {
             self.sweep(listings);
         }
         if matches!(self.phase, Phase::Sweeping) && self.flights.is_empty() {
+            let swept = self.accounts.iter_mut().filter(|it| !it.purse.own().is_empty());
+            swept.for_each(|account| account.memo_ms = Some(self.attempts.swept_ms));
             let read =
                 if mutant("wallet-reads-only-before-sweep") { 0 } else { self.want_all_read() };
             self.phase = Phase::Reading { read };
@@ -196,11 +213,16 @@ impl<R: Rows> Engine<R> {
             && self.accounts.iter().all(|account| account.feed.has_read(read))
             && !self.stop_if_barred()
         {
-            self.may_have_forgotten = false;
-            self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
-            self.attempts.has_caught_up = true;
-            self.effects.notices.push(Notice::CaughtUp);
-            self.take_up_tasks()?;
+            let borrowers = self.move_loans();
+            if self.flights.is_empty() {
+                self.catch_up()?;
+            } else {
+                self.phase = Phase::Lending { borrowers };
+            }
+        }
+        // Last, as the steps above may have taken any time.
+        if matches!(self.phase, Phase::Paying) && self.needs_new_memos() {
+            self.start_again();
         }
         // Only a wallet that has swept can end the ids that no history shows.
         if matches!(self.phase, Phase::StandingBy { .. })
@@ -211,6 +233,14 @@ impl<R: Rows> Engine<R> {
             self.may_have_forgotten = false;
         }
         Ok(())
+    }
+
+    fn catch_up(&mut self) -> io::Result<()> {
+        self.may_have_forgotten = false;
+        self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
+        self.attempts.has_caught_up = true;
+        self.effects.notices.push(Notice::CaughtUp);
+        self.take_up_tasks()
     }
 
     /// A service keeps what is pending, which its successor's memos or its partner may yet end.
@@ -229,12 +259,6 @@ impl<R: Rows> Engine<R> {
     /// Whether an account has paid out its last own entry, and has new money that only a sweep can take in.
     fn has_stranded_money(&self) -> bool {
         self.accounts.iter().any(|it| it.purse.own().is_empty() && it.purse.has_arrivals())
-    }
-
-    fn must_sweep_anew(&self) -> bool {
-        self.role != Role::Command
-            && !self.open.is_empty()
-            && self.now_ms >= self.attempts.swept_ms + SWEEP_LASTS_MS
     }
 
     fn sweep(&mut self, listings: Vec<(u64, Vec<Coin>)>) {
@@ -257,7 +281,14 @@ impl<R: Rows> Engine<R> {
     pub(super) fn note_held_entries(&mut self) {
         if matches!(self.phase, Phase::Paying) && self.flights.is_empty() {
             for (address, bookmark) in &mut self.memory.bookmarks {
-                let account = self.accounts.iter().find(|it| it.address == *address);
+                // A command could pay from an empty account, and spend none of these entries.
+                let shows_use = |(index, it): &(usize, &Account)| {
+                    *index >= self.signers.len()
+                        || !it.purse.own().is_empty()
+                        || mutant("wallet-vouches-for-empty-accounts")
+                };
+                let account = self.accounts.iter().enumerate().find(|it| it.1.address == *address);
+                let account = account.filter(shows_use).map(|it| it.1);
                 bookmark.held = account.map(|it| it.purse.own().iter().copied().collect());
             }
         }

@@ -103,6 +103,7 @@ impl<R: Rows> Engine<R> {
     fn doubt(&self, task: &Task) -> Option<Refusal> {
         let until_ms =
             self.memory.gone_until_ms.filter(|_| !mutant("wallet-ignores-gone-history"))?;
+        let until_ms = until_ms + if task.verdict.is_none() { self.unseen_service_ms() } else { 0 };
         (task.created_at_ms <= Some(until_ms)).then_some(Refusal::HistoryGone { until_ms })
     }
 
