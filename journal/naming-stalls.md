@@ -61,6 +61,12 @@ their author is named beside the member that does not sign: a liar can feign a r
 Now the later process signs the earlier one's start time and random nonce, so both were alive at once. Signing the nonce alone would not do:
 a liar could show a process its own nonce with an earlier time. The proof waits at the peer until the earlier process dials again.
 
+**Two processes that take turns.** One seed in 100,000 had two live processes with one key, and the one with the later clock came back on a
+new link after the other had sealed a round. Only a starting process took back its parts, so this one sealed that round again and the head
+stalled. Now any process takes back a part of a round that it has not sealed, and a greeting hands those back first. A liar can use this to
+bring in a seal that it had hidden, which it could already do at each start. Starting a whole recovery on word of another process was the
+other option; a liar could replay that word for ever. Two processes that seal one round to different peers at the same moment remain two versions.
+
 **Reports.** Any report of trouble made the condition `stalled`, and so `/readyz` 503, while the head saved. Ignoring reports would hide a peer
 that has lost its ledger from an idle head. Testing each with a round would close that head, as the round would stall. So a peer is believed
 about itself, and two about their link, under their own names and until a round sealed since is saved.

@@ -316,13 +316,12 @@ impl Lanes {
         self.parcels.seal_tail(peer, seal, signature)
     }
 
-    /// Takes a parcel that `peer` sends again: its own, or one of this member's that it `takes_back`.
-    /// Returns the round of one that was taken back.
+    /// Takes a parcel that `peer` sends again: its own, or one that another process sealed with this
+    /// member's key. Returns the round of one that was taken back.
     pub fn on_parcel(
         &mut self,
         (peer, author): (usize, usize),
         parcel: Parcel,
-        takes_back: bool,
         executed: u64,
         votes: &Votes,
     ) -> Result<Option<u64>, Offence> {
@@ -334,7 +333,8 @@ impl Lanes {
         if !is_own {
             self.note_seal(peer, &parcel.seal);
         }
-        if round <= executed || self.parcels.has_parcel(round, author) || (is_own && !takes_back) {
+        let is_sealed = self.parcels.has_parcel(round, author) || (is_own && round <= self.sealed);
+        if round <= executed || is_sealed {
             return Ok(None);
         }
         if is_own
@@ -436,10 +436,9 @@ impl Lanes {
         self.stream(links, out);
         let Identity { head, me, key, incarnation, .. } = &*self.identity;
         let run = (incarnation.nonce, *self.run_began_us.get_or_insert(out.now_us()));
-        let salt = hash_of("run", &(key.seal_salt(*head, round), run)).0.first_chunk().copied();
         let seal = Seal {
             round,
-            salt: salt.map(Salt),
+            salt: Some(Salt::bounding(hash_of("run", &(key.seal_salt(*head, round), run)))),
             chunks: self.parcels.next_parcel_hashes(*me),
             clock_ms: out.now().wall_ms,
             final_height: statement.final_height,

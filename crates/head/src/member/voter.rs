@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::Proposals;
+use headwater_format::{Parcel, Proposals};
 use headwater_mutants::mutant;
 
 use super::keeper::Keeper;
@@ -85,12 +85,19 @@ impl Voter {
                 if !best.is_none_or(|best| votes.learn(best, life, links, out)) {
                     return Err("it sent a false certificate");
                 }
-                let (from, executed) = ((peer, member.into()), keeper.executor.executed());
-                let taken_back =
-                    lanes.on_parcel(from, parcel, !life.is_caught_up(), executed, votes)?;
-                taken_back.into_iter().for_each(|round| keeper.reads.raise_floor(round));
                 if is_bulk && usize::from(member) == identity.me {
                     links.on_handed_back_in_bulk(peer);
+                }
+                if life.is_caught_up() && member as usize == identity.me && mutant("reseal-later") {
+                    return Ok(());
+                }
+                let (from, executed) = ((peer, member.into()), keeper.executor.executed());
+                if let Some(round) = lanes.on_parcel(from, parcel, executed, votes)? {
+                    keeper.reads.raise_floor(round);
+                    if life.is_caught_up() {
+                        let parcel = lanes.parcels().parcel(round, identity.me);
+                        self.share_taken_back(parcel.into_iter().collect(), keeper);
+                    }
                 }
             }
             Message::Synced { in_bulk } => links.on_synced(peer, in_bulk),
@@ -185,11 +192,13 @@ impl Voter {
         }
     }
 
-    /// Only one peer may have had each parcel that was taken back.
     pub fn on_caught_up(&self, keeper: &mut Keeper) {
-        let me = keeper.identity.me;
-        let parcels = self.lanes.parcels().parcels_of(me).collect();
-        for message in parcel_messages(me, parcels, &keeper.votes, &self.lanes) {
+        self.share_taken_back(self.lanes.parcels().parcels_of(keeper.identity.me).collect(), keeper);
+    }
+
+    /// Only one peer may have had each of them.
+    fn share_taken_back(&self, parcels: Vec<Parcel>, keeper: &mut Keeper) {
+        for message in parcel_messages(keeper.identity.me, parcels, &keeper.votes, &self.lanes) {
             keeper.links.broadcast(message, &mut keeper.out);
         }
     }

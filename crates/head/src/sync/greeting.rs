@@ -29,7 +29,8 @@ pub(crate) fn greet(
     let handed_back = if mutant("no-taking-back") { Vec::new() } else { sealed_by(peer) };
     let in_bulk = handed_back.iter().filter(|it| it.is_bulk()).count() as u32;
     let mut messages = vec![Message::Certificates(votes.certificates().recent())];
-    messages.extend(sealed_by(me).into_iter().chain(handed_back));
+    // This member's seal for a round would have a running peer seal it too, so its own come first.
+    messages.extend(handed_back.into_iter().chain(sealed_by(me)));
     let signatures = votes.signing().own_signatures();
     messages.extend(signatures.map(|(number, signature)| Message::Signature { number, signature }));
     messages.push(Message::Synced { in_bulk });

@@ -150,6 +150,26 @@ fn of_two_live_processes_the_one_that_started_earlier_by_its_clock_is_fenced_off
 }
 
 #[test]
+fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
+    assert_script_catches("reseal-later", || {
+        let mut world = funded()?;
+        world.inject(Fault::ClockJump { node: 0, by_ms: YEAR_MS })?;
+        world.restart(0)?;
+        world.run_blocks(2)?;
+        world.inject(Fault::Pause { node: 0 })?;
+        world.start_twin(0, true)?;
+        world.run_blocks(2)?;
+        world.inject(Fault::Pause { node: 2 })?;
+        assert_eq!(world.pay(world.heads[0].seats[0], 1)?, None);
+        world.heal(Fault::Pause { node: 0 })?;
+        world.run_blocks(2)?;
+        world.heal(Fault::Pause { node: 2 })?;
+        assert!(matches!(world.pay(1, 8)?, Some(Answer::Saved { .. })));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_false_report_about_another_member_makes_nobody_unready() {
     assert_script_catches("believe-reports", || {
         let mut world = with_liar()?;
