@@ -25,6 +25,16 @@ that is truly over 10 blocks behind no longer signs. With a stuck URL it had no 
 A liar can let honest members seal a round and keep its own seal back. The round keeps the height at which they sealed. That wait is a
 stall in the liar's name, and nothing is saved during it.
 
-Stored and fetched rounds keep their header's height, so the format's version stays. One case differs across the upgrade: a round whose
-seals are over 10 blocks apart, which one member ran before the upgrade and another only after it. The head would then close, with
-nothing lost. It takes a long stall that ends just as the members stop.
+## Across the upgrade
+
+Stored and fetched rounds keep their header's height, so the format's version stays. That left one case: a round whose seals are over 10
+blocks apart, which one member ran before the upgrade and another only after it. They would sign different headers, and the head would close.
+We first only warned of it in the changelog, which is no fix.
+
+| Option | |
+|---|---|
+| A member notices that its own seal is from 0.5.0, as it can work out that salt | It cannot tell the same of the others' seals, so members would still differ. |
+| Version 3 of the seal | A migration and new vectors, for one bit. |
+| **A new seal's salt ends in four fixed bytes, and only such a seal lifts the height** | Chosen. A round of old seals comes out as 0.5.0 ran it. One with a new seal never ran there. |
+
+A liar gains nothing by an old salt, as one honest seal sets the bound. Each salt keeps 96 secret bits, and a round has at least two.

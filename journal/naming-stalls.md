@@ -62,8 +62,8 @@ Now the later process signs the earlier one's start time and random nonce, so bo
 a liar could show a process its own nonce with an earlier time. The proof waits at the peer until the earlier process dials again.
 
 **Two processes that take turns.** One seed in 100,000 had two live processes with one key, and the one with the later clock came back on a
-new link after the other had sealed a round. Only a starting process took back its parts, so this one sealed that round again and the head
-stalled. Now any process takes back a part of a round that it has not sealed, and a greeting hands those back first. A liar can use this to
+new link after the other had sealed a round. Only a starting process took back its parcels, so this one sealed that round again and the head
+stalled. Now any process takes back a parcel of a round that it has not sealed, and a greeting hands those back first. A liar can use this to
 bring in a seal that it had hidden, which it could already do at each start. Starting a whole recovery on word of another process was the
 other option; a liar could replay that word for ever. Two processes that seal one round to different peers at the same moment remain two versions.
 

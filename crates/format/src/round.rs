@@ -125,6 +125,27 @@ impl Seal {
     pub fn digest(&self, head: HeadId) -> Hash {
         hash_of("seal", &(head, self))
     }
+
+    /// The height that its round reaches at least, whatever the other seals say.
+    pub fn least_height(&self) -> u64 {
+        let is_bounding = self.salt.is_some_and(|salt| salt.0.ends_with(&Salt::BOUNDING));
+        if is_bounding { self.final_height.saturating_sub(MAX_HEIGHT_LAG) } else { 0 }
+    }
+}
+
+impl Salt {
+    /// Seals of release 0.5 lack this ending. A round of only those may have been signed at its
+    /// lowest height before an upgrade, and must come out the same after it.
+    const BOUNDING: [u8; 4] = *b"lag1";
+
+    /// For a seal that has a [least height](Seal::least_height).
+    pub fn bounding(secret: Hash) -> Self {
+        let mut salt = [0; size_of::<Self>()];
+        let (random, ending) = salt.split_at_mut(size_of::<Self>() - Self::BOUNDING.len());
+        random.copy_from_slice(&secret.0[..random.len()]);
+        ending.copy_from_slice(&Self::BOUNDING);
+        Self(salt)
+    }
 }
 
 impl BorshSerialize for Seal {
@@ -180,9 +201,9 @@ pub fn lane_order(number: u64, members: usize) -> impl Iterator<Item = usize> {
 ///
 /// A seal may name any height, so a member runs the round only once this one is final for it too.
 pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Seal>) -> u64 {
-    let heights = seals.map(|seal| (seal.final_height, seal.final_height));
-    let (lowest, highest) = heights.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
-    lowest.max(highest.saturating_sub(MAX_HEIGHT_LAG)).max(previous)
+    let heights = seals.map(|seal| (seal.final_height, seal.least_height()));
+    let (lowest, least) = heights.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
+    lowest.max(least).max(previous)
 }
 
 impl RoundInputs {

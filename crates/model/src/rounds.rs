@@ -58,11 +58,11 @@ impl Model {
         inputs: &RoundInputs,
         is_forged: impl Fn(u32, &Transfer) -> bool,
     ) -> RoundResults {
-        let seals = inputs.parcels.iter().map(|part| &part.seal);
-        let heights = seals.clone().map(|seal| seal.final_height);
-        self.height = heights.clone().min().unwrap_or(0).max(self.height);
-        for height in heights {
-            self.height = self.height.max(height.saturating_sub(MAX_HEIGHT_LAG));
+        let seals = inputs.parcels.iter().map(|parcel| &parcel.seal);
+        let lowest = seals.clone().map(|seal| seal.final_height).min();
+        self.height = lowest.unwrap_or(0).max(self.height);
+        for seal in seals.clone().filter(|it| it.salt.is_some_and(|it| it.0.ends_with(b"lag1"))) {
+            self.height = self.height.max(seal.final_height.saturating_sub(MAX_HEIGHT_LAG));
         }
         self.is_version_1 &= seals.clone().all(|seal| seal.salt.is_none());
         inputs.events.iter().for_each(|event| self.take_in(event));

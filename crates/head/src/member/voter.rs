@@ -193,7 +193,10 @@ impl Voter {
     }
 
     pub fn on_caught_up(&self, keeper: &mut Keeper) {
-        self.share_taken_back(self.lanes.parcels().parcels_of(keeper.identity.me).collect(), keeper);
+        self.share_taken_back(
+            self.lanes.parcels().parcels_of(keeper.identity.me).collect(),
+            keeper,
+        );
     }
 
     /// Only one peer may have had each of them.

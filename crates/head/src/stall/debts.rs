@@ -1,7 +1,6 @@
 //! What each peer owes this member, and since when. Every debt has its own age.
 
 use headwater_api::{Debt, Owed};
-use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_mutants::mutant;
 
 use super::{Finding, Stalls};
@@ -57,8 +56,7 @@ impl Debts<'_> {
             Owed::Seal => parcels.is_owed_by(next, peer),
             // The round cannot run before the height that the seal names is final.
             _ => parcels.seal(next, peer).is_some_and(|seal| {
-                let height = seal.final_height.saturating_sub(MAX_HEIGHT_LAG);
-                self.ledger.view().is_some_and(|view| height > view.last_final.height)
+                self.ledger.view().is_some_and(|view| seal.least_height() > view.last_final.height)
                     && self.ledger.is_leased(self.out)
             }),
         }

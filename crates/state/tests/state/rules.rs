@@ -148,7 +148,9 @@ fn one_liar_moves_neither_time_nor_the_end() {
 
 fn round_at(state: &State, heights: [u64; MEMBERS]) -> RoundInputs {
     let mut inputs = empty_round(state.header(), 0);
-    inputs.parcels.iter_mut().zip(heights).for_each(|(parcel, it)| parcel.seal.final_height = it);
+    for (Parcel { seal, .. }, height) in inputs.parcels.iter_mut().zip(heights) {
+        (seal.final_height, seal.salt) = (height, Some(Salt::bounding(Hash::default())));
+    }
     inputs
 }
 
@@ -166,4 +168,18 @@ fn a_round_that_was_stored_with_its_lowest_height_keeps_it() {
     let inputs = round_at(&new(), [5, 100, 99]);
     let stored = Header { ledger_height: 5, ..new().replay(inputs.clone()).header };
     assert_eq!(new().execute_again(inputs.parcels, Vec::new(), &[], &stored).header, stored);
+}
+
+#[test]
+fn a_round_that_all_sealed_before_an_upgrade_takes_its_lowest_height() {
+    let height_with_old_seals = |count: usize| {
+        let mut state = State::new(&manifest(100, 1_000), 0);
+        let mut inputs = round_at(&state, [5, 100, 99]);
+        for (place, parcel) in inputs.parcels.iter_mut().enumerate().take(count) {
+            let key = SecretKey::from_seed([place as u8; 32]);
+            parcel.seal.salt = Some(key.seal_salt(state.header().head, 1));
+        }
+        state.replay(inputs).header.ledger_height
+    };
+    assert_eq!([0, 1, 2, MEMBERS].map(height_with_old_seals), [90, 90, 89, 5]);
 }
