@@ -67,3 +67,8 @@ the disk was lost, so the member replayed all the traffic. With 400,000 entries 
 
 Reading is within 25% of the calm spans' mean each time, and filling in twice. In the first run the host withheld the most, 141 core-seconds against 12 and 39.
 In the second, the three seconds after the backlog had p99s of 39 to 58, which the last column leaves out.
+
+That pace was too slow. Under the independent checker, a wiped node filled in 600 to 950 snapshots a second, 1.5 MB/s, and missed its 90 s once history had 85,000.
+We first blamed the loaded machine. A trace of 770 offers of 256 KiB showed a 52 ms round trip, 12 ms of work and 24 ms of rest, one after the other. Over any
+50 ms link that is less than a head makes at 20,000/s. Offers are now 1 MiB, as votes no longer wait behind them between peers, and the wait for one counts as rest.
+The table above is from before that change.

@@ -1,4 +1,4 @@
-//! Fills in history behind the running head, one small offer at a time.
+//! Fills in history behind the running head, one offer at a time.
 //!
 //! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
@@ -69,6 +69,8 @@ pub(crate) struct Filling {
     /// Since all sources were last given another chance.
     has_progressed: bool,
     job_began_us: u64,
+    /// How long the last offer took to come.
+    reply_us: u64,
     next_ask_us: u64,
     rests: ExponentialBackoff,
 }
@@ -87,6 +89,7 @@ impl Filling {
             lacks: BTreeMap::new(),
             has_progressed: false,
             job_began_us: 0,
+            reply_us: 0,
             next_ask_us: 0,
             rests: RESTS.build(),
         }
@@ -229,6 +232,7 @@ impl Filling {
             return;
         }
         self.lacks.remove(&asked.source);
+        self.reply_us = out.now_us() - asked.at_us;
         if asked.is_slow(out) {
             self.chooser.pass_over();
         }
@@ -265,7 +269,8 @@ impl Filling {
             }
             Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rests) = (true, RESTS.build());
-                let gap_us = 2 * (out.now_us() - self.job_began_us);
+                // It works about a third of the time, and waiting for an offer is rest too.
+                let gap_us = (2 * (out.now_us() - self.job_began_us)).saturating_sub(self.reply_us);
                 self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, SHORTEST_REST_US);
             }
             Ok(Some(Taking::Done(Filled::Later))) => {

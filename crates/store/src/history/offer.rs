@@ -14,8 +14,8 @@ use super::part::read_slices;
 use super::{HistoryError, Thinning, encode_part};
 use crate::{Database, damaged};
 
-/// Before compression. Votes wait behind an offer on their link.
-const OFFER_BYTES: usize = 256 << 10;
+/// Before compression. Each offer costs a round trip, and is worked through in one go.
+const OFFER_BYTES: usize = 1 << 20;
 
 /// What a member has of the rounds that another lacks.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

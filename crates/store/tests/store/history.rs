@@ -219,7 +219,7 @@ fn a_round_of_many_slices_reads_the_same_from_the_log_and_from_a_part() {
 #[test]
 fn a_new_disk_says_not_here_yet_until_it_is_filled_in() {
     for head in [Head::busy(), Head::of_version_1()] {
-        let past = Past::new(head, 400);
+        let past = Past::new(head, 1_600);
         let mut new = past.newcomer();
         assert_eq!(past.answer(&new.db, &past.paid[0].0), NOT_HERE_YET);
         assert!(matches!(past.feed(&new.db, Party::Everyone), Err(HistoryError::NotHereYet)));
@@ -283,7 +283,7 @@ fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
         |round| repeat(&mut round.transfers[0].debits),
         |round| repeat(&mut round.transfers[0].transfer.witnesses),
         |round| repeat(&mut round.transfers[0].transfer.body.outputs),
-        |round| repeat(&mut round.certificate.as_mut().unwrap().signatures),
+        |round| round.certificate.as_mut().unwrap().signatures.resize(40_000, Signature::default()),
         |round| round.header.time_ms += 1,
     ];
     let past = Past::new(Head::busy(), 100);
