@@ -13,3 +13,8 @@ pub use folders::{create_folder, remove};
 pub use keys::*;
 pub use payout::*;
 pub use text::*;
+
+/// Changes when the machine restarts, and so when unsynced writes may have been lost.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}

@@ -51,10 +51,17 @@ pub enum Refusal {
     NotHereYet,
 }
 
+impl Invalid {
+    /// Anyone can make a copy with other witnesses, so these say nothing about the id.
+    pub fn blames_witnesses(self) -> bool {
+        matches!(self, Self::BadWitness | Self::TooLarge)
+    }
+}
+
 impl Refusal {
     /// Whether sending the same bytes again can help.
     pub fn can_retry(self) -> bool {
-        !matches!(self, Self::Invalid(Invalid::BadWitness | Invalid::TooLarge))
+        !matches!(self, Self::Invalid(reason) if reason.blames_witnesses())
     }
 }
 

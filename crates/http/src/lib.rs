@@ -23,7 +23,7 @@ pub use connection::Connection;
 pub use dial::client_builder;
 pub use doorway::{Doorway, Visit};
 pub use expiry::{Dependency, Expiries, Expiry};
-pub use listener::Listener;
+pub use listener::{Listener, next_connection};
 pub use pool::{Pool, Share};
 pub use server::{Server, raise_open_file_limit};
 pub use supervisor::on_hangup;

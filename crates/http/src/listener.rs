@@ -100,7 +100,7 @@ impl Listener {
         let (tasks, (stop, stopping)) = (TaskTracker::new(), watch::channel(()));
         let accept = async {
             loop {
-                let (socket, from) = self.accept().await;
+                let (socket, from) = next_connection(&self.socket).await;
                 let Some(visit) = pools.doorway.enter(from.ip(), self.grace).await else {
                     continue;
                 };
@@ -116,15 +116,17 @@ impl Listener {
         tasks.close();
         let _ = timeout(DRAIN_TIMEOUT, tasks.wait()).await;
     }
+}
 
-    async fn accept(&self) -> (TcpStream, SocketAddr) {
-        loop {
-            match self.socket.accept().await {
-                Ok(accepted) => return accepted,
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection on {}: {error}", self.address);
-                    sleep(ACCEPT_RETRY).await;
-                }
+/// Waits out failures, such as a lack of file descriptors.
+pub async fn next_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                let on = listener.local_addr().map_or_else(|_| "?".into(), |it| it.to_string());
+                tracing::warn!("cannot accept a connection on {on}: {error}");
+                sleep(ACCEPT_RETRY).await;
             }
         }
     }

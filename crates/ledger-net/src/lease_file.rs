@@ -10,7 +10,6 @@ use headwater_lookout::{Lookout, Renewal, Sighting, Stamp};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 const FILE: &str = "lease";
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct LeaseFile {
     path: PathBuf,
@@ -23,7 +22,7 @@ pub struct LeaseFile {
 
 impl LeaseFile {
     pub fn open(folder: &Path, least: Stamp) -> Self {
-        let (path, boot) = (folder.join(FILE), std::fs::read_to_string(BOOT_ID).ok());
+        let (path, boot) = (folder.join(FILE), headwater_files::boot_id());
         let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
         Self { path, boot, inherited, lookout: Lookout::new(least), unwritten: None }
     }
@@ -68,7 +67,7 @@ mod tests {
         };
         let renewal = Renewal { sent: Now { mono_us: 1, wall_ms: 2 }, final_height: 3 };
         let of = |boot: String| borsh::to_vec(&(boot, renewal)).unwrap();
-        let whole = of(std::fs::read_to_string(BOOT_ID).unwrap());
+        let whole = of(headwater_files::boot_id().unwrap());
         assert_eq!(inherited_from(&whole), Some(renewal));
         assert_eq!(inherited_from(&whole[..whole.len() - 1]), None);
         assert_eq!(inherited_from(&of("another boot".into())), None);

@@ -20,11 +20,6 @@ pub struct Horizon {
     pub settled: bool,
 }
 
-/// Anyone can make a copy with other witnesses, so these say nothing about the id.
-fn blames_witnesses(reason: Invalid) -> bool {
-    matches!(reason, Invalid::BadWitness | Invalid::TooLarge)
-}
-
 impl Database {
     /// The answer for a transfer: `Saved` first, then `Rejected` if history proves it, then
     /// `Refused` for the reason that this submission was `skipped`, or else `Unknown`. Where a hole
@@ -76,7 +71,7 @@ impl Database {
             return Ok(Answer::Saved { snapshot });
         }
         let logged_reasons = copies.iter().filter_map(|copy| copy.skipped);
-        let logged_reasons = logged_reasons.filter(|reason| !blames_witnesses(*reason));
+        let logged_reasons = logged_reasons.filter(|reason| !reason.blames_witnesses());
         let mut answers =
             skipped.into_iter().chain(logged_reasons.clone()).map(Answer::for_invalid);
         if let Some(rejected) = answers.find(|answer| answer.is_final()) {

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::future::{BoxFuture, OptionFuture};
 use headwater_head::LinkId;
-use headwater_http::Doorway;
 use headwater_http::retry::{Backoff, jittered};
+use headwater_http::{Doorway, next_connection};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -32,7 +32,6 @@ const LATE_TURN_DELAY: Duration = Duration::from_secs(2);
 /// A link that ends sooner counts as a failed dial.
 const STEADY_LINK: Duration = Duration::from_secs(1);
 const FAILURES_UNTIL_GONE: u32 = 60;
-const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 const LONGEST_LOOKUP_RETRY: Duration = Duration::from_secs(6);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -171,18 +170,11 @@ async fn listen(
     knocks: Arc<Notify>,
 ) {
     loop {
-        match listener.accept().await {
-            Ok(arrival) => {
-                let taker = taker.borrow().clone();
-                match taker.filter(|taker| !taker.is_closed()) {
-                    Some(taker) => _ = taker.send(arrival).await,
-                    None => knocks.notify_one(),
-                }
-            }
-            Err(error) => {
-                warn!(%error, "cannot accept links");
-                sleep(ACCEPT_RETRY).await;
-            }
+        let arrival = next_connection(&listener).await;
+        let taker = taker.borrow().clone();
+        match taker.filter(|taker| !taker.is_closed()) {
+            Some(taker) => _ = taker.send(arrival).await,
+            None => knocks.notify_one(),
         }
     }
 }

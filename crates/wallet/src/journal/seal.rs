@@ -8,10 +8,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use headwater_files::boot_id;
 use headwater_format::{Hash, hash_of};
 
 const FILE: &str = "seal";
-const BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct Seal {
     file: File,
@@ -23,7 +23,7 @@ impl Seal {
     /// `sum` is None for a cache that is known to have lost something. A journal with no seal has
     /// never run under this release.
     pub fn open(folder: &Path, sum: Option<u128>) -> Result<Self> {
-        let (path, boot) = (folder.join(FILE), fs::read(BOOT_FILE).unwrap_or_default());
+        let (path, boot) = (folder.join(FILE), boot_id().unwrap_or_default().into_bytes());
         let is_intact = !path.exists() || fs::read(&path).is_ok_and(|it| it == stamp(&boot, sum).0);
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
