@@ -1,8 +1,11 @@
 //! Background work: the next segment, index files, and pruning.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering};
+
+use headwater_mutants::mutant;
 
 use crate::database::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
@@ -44,6 +47,8 @@ pub(crate) struct Stock {
     write_bytes: u32,
     /// How many segments the last cut freed. The log needs about as many until the next.
     last_cut: u64,
+    /// By checkpoint, how much of the log led up to it from the one before. The newest three.
+    stretches: BTreeMap<u64, u64>,
 }
 
 /// The next spare, while it is being filled with zeros.
@@ -67,6 +72,7 @@ impl Stock {
             filled_bytes: 0,
             write_bytes: 0,
             last_cut: 0,
+            stretches: BTreeMap::new(),
         }
     }
 
@@ -74,6 +80,19 @@ impl Stock {
     pub fn opened(&mut self, id: SegmentId) {
         self.pinned.truncate(1);
         self.pinned.insert(0, id);
+    }
+
+    /// The usual length of the log between two checkpoints, which one burst does not move.
+    fn usual_stretch(&mut self, checkpoint: u64, bytes: u64) -> Option<u64> {
+        if bytes > 0 {
+            self.stretches.entry(checkpoint).or_insert(bytes);
+        }
+        if self.stretches.len() > 3 {
+            self.stretches.pop_first();
+        }
+        let mut lengths: Vec<_> = self.stretches.values().copied().collect();
+        lengths.sort_unstable();
+        lengths.get(lengths.len().checked_sub(1)? / 2).copied()
     }
 
     fn is_pinned(&self, id: SegmentId) -> bool {
@@ -89,6 +108,16 @@ impl Catalog {
 
     fn log_bytes(&self) -> u64 {
         self.logged.spans.iter().map(|span| self.span_bytes(span)).sum()
+    }
+
+    /// As if the rounds of one segment were all of a size.
+    fn bytes_of(&self, rounds: Range<u64>) -> u64 {
+        let share = |span: &Span| {
+            let Range { start, end } = span.rounds;
+            let shared = end.min(rounds.end).saturating_sub(start.max(rounds.start));
+            self.span_bytes(span) * shared / end.saturating_sub(start).max(1)
+        };
+        self.logged.spans.iter().map(share).sum()
     }
 
     /// How much of the next spare should be zeros in the end, and by now. It keeps pace with the
@@ -264,9 +293,9 @@ impl Database {
     }
 
     fn prune(&self, checkpoint: u64) {
-        let config = &self.shared.config;
+        let segment_bytes = self.shared.config.largest_segment_bytes();
         // Leaves room for what the log writes before the next upkeep.
-        let target = config.history_bytes.saturating_sub(2 * config.largest_segment_bytes());
+        let limit = self.shared.config.history_bytes.saturating_sub(2 * segment_bytes);
         // The way back if the certified checkpoint rots. Skipped transfers are found that long, too.
         let older = self.checkpoints().into_iter().map(|older| older.number);
         let fallback = older.filter(|number| *number < checkpoint).max().unwrap_or(0);
@@ -276,6 +305,11 @@ impl Database {
         if catalog.logged.rounds.start < first {
             return;
         }
+        // A burst takes the room of that way back, and does not come on top of it.
+        let stretch = catalog.bytes_of(fallback + 1..checkpoint.saturating_add(1));
+        let usual = catalog.stock.usual_stretch(checkpoint, stretch);
+        let usual = usual.filter(|_| !mutant("keep-the-way-back-in-a-burst"));
+        let target = usual.map_or(limit, |it| limit.min(2 * it.max(segment_bytes) + segment_bytes));
         let (mut bytes, mut count) = (catalog.log_bytes(), 0);
         // The newest may still grow.
         for span in catalog.logged.spans.split_last().map_or(&[][..], |(_, older)| older) {

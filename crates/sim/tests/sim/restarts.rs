@@ -5,6 +5,7 @@ use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
 use headwater_store::{Disk, FakeDisk, StoreConfig};
 
+use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded, with_liar};
 
 fn log_start(world: &World, node: usize) -> u64 {
@@ -297,20 +298,13 @@ fn a_second_process_with_the_same_key_fences_off_the_first() -> Verdict {
 #[test]
 fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -> Verdict {
     let mut world = funded()?;
-    let sent_bytes = |world: &World| -> u64 {
-        world.heads[0].history.submissions.values().map(|it| it.bytes.len() as u64).sum()
-    };
     let mut peaks = Vec::new();
     for _ in 0..5 {
-        let (mut in_use, mut on_disk, mut rounds_to_replay, mut burst) = (0, 0, 0, 0);
+        let (mut in_use, mut on_disk, mut rounds_to_replay) = (0, 0, 0);
         for _ in 0..300 {
-            let before = sent_bytes(&world);
             world.use_head(0);
             world.run_errand(0, Errand::Pay);
             world.run_us(60_000)?;
-            // Now and then a client sends one chain that fills several segments at once.
-            let sent = sent_bytes(&world) - before;
-            burst = burst.max(sent.saturating_sub(world.setup.store.segment_bytes));
             let disk = &world.nodes[0].disk;
             let checkpoints = bytes_of(disk, |name| name.starts_with("checkpoint-"));
             in_use = in_use.max(log_bytes(&world, 0) + checkpoints);
@@ -319,13 +313,37 @@ fn disk_use_and_restart_work_stay_flat_through_a_soak_with_replaying_clients() -
         }
         assert_eq!(world.status_of(0)?.open_transfers, 0);
         world.restart(0)?;
-        peaks.push((in_use - burst, rounds_to_replay, on_disk - burst));
+        peaks.push((in_use, rounds_to_replay, on_disk));
     }
     assert!(log_start(&world, 0) > world.saved() * 3 / 4);
     let ((in_use, rounds, _), on_disk) = (peaks[0], world.setup.store.history_bytes * 3 / 4);
     let is_flat = |it: &(u64, u64, u64)| it.0 <= in_use * 5 / 4 && it.1 <= 2 * rounds;
     assert!(peaks.iter().all(|peak| is_flat(peak) && peak.2 <= on_disk), "{peaks:?}");
     world.exit(0)
+}
+
+#[test]
+fn a_burst_takes_the_place_of_older_rounds_in_the_log() {
+    assert_script_catches("keep-the-way-back-in-a-burst", || {
+        let mut world = funded()?;
+        let peak_of = |world: &mut World, payments: usize| {
+            (0..payments).try_fold(0, |most, _| {
+                world.trade(1)?;
+                world.run_us(60_000)?;
+                Ok(log_bytes(world, 0).max(most))
+            })
+        };
+        let usual = peak_of(&mut world, 100)?;
+        // It comes at another point between two checkpoints each time.
+        for payments in 30..38 {
+            let burst = bulky_chain(&mut world)[..4].to_vec();
+            let ticket = world.submit(0, burst).pop().expect("there are four");
+            world.await_outcome(ticket)?;
+            let most = peak_of(&mut world, payments)?;
+            assert!(most <= usual * 5 / 4, "{most} bytes, against {usual}");
+        }
+        Ok(())
+    });
 }
 
 /// A state that grows as fast as the log puts checkpoints off, and the log cannot be cut without one.
