@@ -21,4 +21,11 @@ small ones, and one stall can end with 65,536. A test with 800 large ones lost m
 | Files of about 1 MiB, written by the log's thread just before it drops any | Chosen. Nothing is written until the window overflows. Memory has 8 bytes of each id and its file's number. |
 
 They are kept for good. Only a member's own clients can add to them, only in a stall, and valid transfers would fill history as fast.
-A group's node writes its own, so one that was away has only the window. There an older id is `unknown`, for which the advice is to send the bytes again.
+
+A group's node writes its own, so one that was away had only the window, and said `unknown` once it led.
+
+| For a node that was away | Verdict |
+|---|---|
+| Put them all in its image | The image would have no bound, and is made on the voting thread. |
+| Ask the mates at each look-up that finds nothing | Nodes that are replaced one by one would lose them all in the end. |
+| Copy the mates' files, one at a time, and keep what is new | Chosen. No mate is asked until the window has overflowed. Each new link then reads them all again, and meanwhile `unknown` becomes `not_here_yet`. |

@@ -8,7 +8,7 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Certificate, Chunk, Hash, Header, Hold, Parcel, RoundInputs, Seal, Signature,
 };
-use headwater_store::Offer;
+use headwater_store::{Offer, SkippedTransfer};
 
 use crate::incarnation::{Incarnation, Succession};
 
@@ -136,6 +136,10 @@ pub enum Fetch {
         from: u64,
         until: u64,
     },
+    /// The next file of skipped transfers. Only mates ask for it.
+    Skipped {
+        from_file: u32,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,6 +152,10 @@ pub enum Found {
     Nothing,
     /// The index that was asked for is missing. This names an older checkpoint that is not.
     EarlierCheckpoint(Arc<Certificate>),
+    Skipped {
+        file: u32,
+        transfers: Vec<SkippedTransfer>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Hold, Rejection, TransferId};
+use headwater_format::{Answer, Hold, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
 
 use crate::barrier::Barrier;
@@ -33,6 +33,8 @@ struct Read {
     /// The round on which it was evaluated, and what it found.
     value: Option<(u64, ReadValue)>,
     has_passed_barrier: bool,
+    /// As it was when history was last asked.
+    may_lack_skipped: bool,
 }
 
 impl Read {
@@ -52,6 +54,8 @@ pub(crate) struct Sources<'a> {
     pub executed: u64,
     pub holds: &'a [Hold],
     pub promised: &'a Promised,
+    /// Its group may have called a transfer `pending` that this node has yet to hear of.
+    pub may_lack_skipped: bool,
 }
 
 pub(crate) struct Reads {
@@ -155,7 +159,14 @@ impl Reads {
             return out.reply(ticket, Reply::Failed(Failure::Busy));
         }
         let (arrived_us, value) = (out.now_us(), None);
-        let read = Read { ticket, request, arrived_us, value, has_passed_barrier: false };
+        let read = Read {
+            ticket,
+            request,
+            arrived_us,
+            value,
+            has_passed_barrier: false,
+            may_lack_skipped: false,
+        };
         // A final answer needs no barrier, so history is asked first.
         match read.transfer() {
             Some(id) => self.look_up(read, id, from, out),
@@ -237,7 +248,8 @@ impl Reads {
         }
     }
 
-    fn look_up(&mut self, read: Read, id: TransferId, from: Sources, out: &mut Outbox) {
+    fn look_up(&mut self, mut read: Read, id: TransferId, from: Sources, out: &mut Outbox) {
+        read.may_lack_skipped = from.may_lack_skipped;
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
         let (bytes, skipped) = from.promised.find(&id).unzip();
         let skipped = skipped.flatten();
@@ -270,6 +282,9 @@ impl Reads {
                 && pending.is_some_and(|bytes| from.evidence.is_left_out(&bytes)) =>
             {
                 Answer::Rejected(Rejection::Settled)
+            }
+            Answer::Unknown if read.has_passed_barrier && read.may_lack_skipped => {
+                Answer::Refused(Refusal::NotHereYet)
             }
             _ if read.has_passed_barrier => answer,
             _ => return self.waiting.push_back(read),

@@ -87,6 +87,8 @@ pub const SHORTEST_REST_US: u64 = 200_000;
 pub const LONGEST_REST_US: u64 = 60_000_000;
 /// Readers find damage without telling the member, so it looks this often while it is awake.
 pub const LOOK_GAP_US: u64 = 1_000_000;
+/// A mate may have filed more skipped transfers, or its reply may have been lost.
+pub const SKIPPED_GAP_US: u64 = 3_000_000;
 
 // The disk
 

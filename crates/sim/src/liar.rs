@@ -383,7 +383,10 @@ impl World {
                 pieces[piece][at] ^= 1;
             }
             Found::Pieces(pieces) => pieces.truncate(1),
-            Found::Index(_) | Found::EarlierCheckpoint(_) | Found::Nothing => {}
+            Found::Index(_)
+            | Found::EarlierCheckpoint(_)
+            | Found::Skipped { .. }
+            | Found::Nothing => {}
         }
         Some(found)
     }

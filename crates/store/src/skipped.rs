@@ -6,12 +6,15 @@
 mod filed;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Invalid, TransferId};
 
 pub(crate) use filed::Filed;
+
+use crate::Database;
 
 /// Every segment of the log starts with a copy of them all.
 const MAX_BYTES: usize = 1 << 20;
@@ -30,6 +33,11 @@ pub struct Skipped(Arc<VecDeque<SkippedTransfer>>);
 impl Skipped {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// If not, none has ever been dropped from it.
+    pub fn may_have_overflowed(&self) -> bool {
+        self.0.iter().map(|it| it.bytes.len()).sum::<usize>() + MAX_TRANSFER_BYTES > MAX_BYTES
     }
 
     pub fn get(&self, id: &TransferId) -> Option<&SkippedTransfer> {
@@ -52,6 +60,18 @@ impl Extend<SkippedTransfer> for Skipped {
         };
         let oldest_kept = all.iter().rposition(is_too_much).map_or(0, |at| at + 1);
         all.drain(..oldest_kept);
+    }
+}
+
+impl Database {
+    /// The first file of skipped transfers from that number on, with its own number.
+    pub fn skipped_file(&self, from: u32) -> io::Result<Option<(u32, Vec<SkippedTransfer>)>> {
+        self.shared.skipped.file_from(from)
+    }
+
+    /// Keeps those that no file has yet.
+    pub fn file_skipped(&self, transfers: &[SkippedTransfer]) -> io::Result<()> {
+        self.shared.skipped.file(transfers.iter(), &Skipped::default())
     }
 }
 

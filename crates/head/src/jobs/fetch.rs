@@ -17,6 +17,10 @@ pub(crate) fn find(db: &Database, asked: Fetch) -> io::Result<Found> {
     match asked {
         Fetch::Rounds { from } => find_rounds(db, from),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
+        Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
+            Some((file, transfers)) => Found::Skipped { file, transfers },
+            None => Found::Nothing,
+        }),
         Fetch::Index { checkpoint } => match db.checkpoint_index(checkpoint)? {
             Some(index) => Ok(Found::Index(index)),
             None => find_earlier_checkpoint(db, checkpoint),

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, check_transfers};
-use headwater_store::{Database, Horizon};
+use headwater_store::{Database, Horizon, SkippedTransfer};
 
 use self::checkpoint::Downloaded;
 use self::checks::{CheckedChunk, ChunkId, Unchecked};
@@ -133,6 +133,11 @@ pub(crate) enum Task {
     },
     Upkeep,
     Fill(FillStep),
+    FileSkipped {
+        link: LinkId,
+        file: u32,
+        transfers: Vec<SkippedTransfer>,
+    },
 }
 
 pub(crate) enum Finished {
@@ -190,6 +195,8 @@ pub(crate) enum Finished {
     Downloaded(io::Result<Downloaded>),
     Upkeep(io::Result<Upkeep>),
     Filled(FillProgress),
+    /// The mate's file that this node now has all of.
+    SkippedFiled(io::Result<(LinkId, u32)>),
 }
 
 impl Finished {
@@ -230,7 +237,7 @@ impl Job {
             | Task::StoreDownload { .. }
             | Task::Upkeep => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
-            Task::Serve { .. } | Task::Fill(_) => JobKind::PeerDisk,
+            Task::Serve { .. } | Task::Fill(_) | Task::FileSkipped { .. } => JobKind::PeerDisk,
         }
     }
 
@@ -288,6 +295,9 @@ impl Job {
                 checkpoint::store_download(db, number, stored, &wanted, pieces),
             ),
             Task::Fill(step) => Finished::Filled(step.run(db)),
+            Task::FileSkipped { link, file, transfers } => {
+                Finished::SkippedFiled(db.file_skipped(&transfers).map(|()| (link, file)))
+            }
             Task::Upkeep => Finished::Upkeep(upkeep::run(db)),
         };
         Done(finished, self.1)

@@ -11,7 +11,7 @@ use crate::intake::Mail;
 use crate::interface::{Effect, Event};
 use crate::jobs::Finished;
 use crate::jobs::checkpoint::Downloaded;
-use crate::notice::{CloseReason, Halt};
+use crate::notice::{CloseReason, Halt, Notice};
 use crate::request::{Failure, Reply, Request, Ticket};
 
 impl Member {
@@ -201,6 +201,10 @@ impl Member {
                 }
             }
             Finished::Filled(progress) => keeper.filling.on_progress(progress, out),
+            Finished::SkippedFiled(Ok((link, file))) => keeper.skipped.on_filed(link, file),
+            Finished::SkippedFiled(Err(error)) => {
+                out.notify(Notice::CannotFillIn(error.to_string()))
+            }
             Finished::Upkeep(upkeep) => {
                 keeper.upkeep.on_done(upkeep.as_ref().ok());
                 match upkeep {

@@ -185,6 +185,9 @@ impl Keeper {
         }
         self.take_best(facts);
         self.votes.copy_from_leader(facts);
+        if self.intake.promised().skipped() != facts.skipped {
+            self.skipped.on_changed();
+        }
         self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
         if facts.closing {

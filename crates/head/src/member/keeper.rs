@@ -26,7 +26,7 @@ use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
-use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, Source, Target};
+use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
 pub(super) struct Keeper {
@@ -42,6 +42,7 @@ pub(super) struct Keeper {
     pub votes: Votes,
     pub catch_up: CatchUp,
     pub filling: Filling,
+    pub skipped: SkippedCopying,
     pub serving: Serving,
     pub ledger: LedgerView,
     pub duties: Duties,
@@ -67,6 +68,7 @@ impl Keeper {
             votes: Votes::new(identity.clone(), &summary, config.has_tower),
             catch_up: CatchUp::new(identity.clone()),
             filling: Filling::new(identity.clone()),
+            skipped: SkippedCopying::default(),
             serving: Serving::default(),
             ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
             duties: Duties::new(guard, life.is_closing()),
@@ -167,6 +169,7 @@ impl Keeper {
     }
 
     pub fn fill_history(&mut self, voter: Option<&Voter>) {
+        self.skipped.advance(&self.mates, self.intake.promised(), &mut self.out);
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let ends_at_us = self.ledger.history_ends_at_us();
             let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
@@ -186,6 +189,9 @@ impl Keeper {
     pub fn on_fetched(&mut self, link: LinkId, asked: Fetch, found: Found) {
         match asked {
             Fetch::History { .. } => self.filling.on_fetched(link, asked, found, &mut self.out),
+            Fetch::Skipped { from_file } => {
+                self.skipped.on_fetched(link, from_file, found, &mut self.out);
+            }
             _ => self.catch_up.on_fetched(link, asked, found, &self.out),
         }
     }
@@ -208,6 +214,7 @@ impl Keeper {
             executed: if is_stale { self.votes.holds().saved() } else { self.executor.executed() },
             holds: self.votes.holds().full_set(),
             promised: self.intake.promised(),
+            may_lack_skipped: self.skipped.may_lack(),
         };
         (&mut self.reads, sources, &mut self.out)
     }

@@ -5,6 +5,7 @@ mod filling;
 mod greeting;
 mod replay;
 mod serving;
+mod skipped;
 mod sources;
 
 pub use catch_up::Target;
@@ -13,5 +14,6 @@ pub(crate) use filling::Filling;
 pub(crate) use greeting::{greet, parcel_messages};
 pub(crate) use replay::{Conflict, replay};
 pub(crate) use serving::Serving;
+pub(crate) use skipped::SkippedCopying;
 pub use sources::Mate;
 pub(crate) use sources::{Candidates, Source};

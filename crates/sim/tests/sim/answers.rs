@@ -1,6 +1,10 @@
 //! Every call gets a true answer in time, whatever befalls the node that took it.
 
-use headwater_format::{Answer, Refusal, Rejection, Terms, TransferId};
+use std::collections::BTreeMap;
+
+use headwater_format::{
+    Answer, Body, EntryId, Output, Refusal, Rejection, Terms, TransferId, encode,
+};
 use headwater_head::{Condition, Reply, Request, Ticket};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
@@ -58,15 +62,102 @@ fn so_it_is_by_a_leader_that_has_had_an_empty_disk_since() -> Verdict {
     world.inject(Fault::LoseData { node: wiped, damage: Damage::Wipe })?;
     world.heal_all()?;
     world.run_blocks(20)?;
-    while world.leader_of(GROUP) != Some(wiped) {
-        let crash = Fault::Crash { node: roles(&world).0, loses_power: false };
+    make_leader(&mut world, wiped)?;
+    assert_eq!(world.reply_to(wiped, Request::Lookup { id })?, Some(Reply::Lookup(answer)));
+    Ok(())
+}
+
+fn make_leader(world: &mut World, node: usize) -> Verdict {
+    while world.leader_of(GROUP) != Some(node) {
+        let crash = Fault::Crash { node: roles(world).0, loses_power: false };
         world.inject(crash)?;
         world.run_blocks(2)?;
         world.heal(crash)?;
         world.run_blocks(10)?;
     }
-    assert_eq!(world.reply_to(wiped, Request::Lookup { id })?, Some(Reply::Lookup(answer)));
     Ok(())
+}
+
+/// A follower is down while three times what the log carries is `pending` and then skipped.
+/// Returns it, with each id's verdict, once no log has their rounds.
+fn away_from_many_skipped() -> Verdict<(World, usize, BTreeMap<TransferId, Answer>)> {
+    let terms = Terms { max_entries: 100_000, ..setup().terms };
+    let (mut world, _, [away, _]) = grouped(Setup { terms, ..setup() })?;
+    world.inject(Fault::Crash { node: away, loses_power: false })?;
+    let mut verdicts = BTreeMap::new();
+    while verdicts.len() < 300 {
+        world.pay(0, 100)?;
+        world.run_blocks(1)?;
+        let stall = Fault::Pause { node: 0 };
+        world.inject(stall)?;
+        let crumb = Output { reference: vec![0; 36], ..Output::new(1, world.address(1)) };
+        let (crumbs, rival) = (vec![crumb; 100], world.withdrawal(&[3]));
+        let mut chain = vec![world.spend(crumbs.clone())];
+        let mut wallets = world.wallets(0);
+        while chain.len() < 50 {
+            let last = chain.last().expect("it has a first");
+            let coin = (EntryId::of_output(last.id(), 100), last.body.outputs[100].entry());
+            let change = Output::new(coin.1.amount - 100, coin.1.address);
+            let body = Body::new(vec![coin.0], [&crumbs[..], &[change]].concat());
+            chain.push(wallets.sign(body, &[coin]));
+        }
+        let mut tickets = world.submit(roles(&world).0, chain.iter().map(encode).collect());
+        tickets.push(world.send_transfer(1, &rival));
+        tickets.iter().try_for_each(|ticket| await_pending(&mut world, *ticket))?;
+        world.heal(stall)?;
+        for (transfer, ticket) in chain.iter().zip(tickets) {
+            let answer = world.await_outcome(ticket)?;
+            verdicts
+                .extend((!matches!(answer, Answer::Saved { .. })).then(|| (transfer.id(), answer)));
+        }
+    }
+    let skipped_by = world.saved();
+    while world.nodes.iter().filter_map(|it| it.db()).any(|it| it.rounds().start <= skipped_by) {
+        world.pay(0, 100)?;
+    }
+    Ok((world, away, verdicts))
+}
+
+#[test]
+fn a_node_that_was_away_gets_more_skipped_transfers_than_the_log_carries() {
+    assert_script_catches("copy-no-skipped", || {
+        let (mut world, away, verdicts) = away_from_many_skipped()?;
+        world.heal_all()?;
+        world.run_blocks(20)?;
+        make_leader(&mut world, away)?;
+        for (id, answer) in verdicts {
+            assert_eq!(world.reply_to(away, Request::Lookup { id })?, Some(Reply::Lookup(answer)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn until_each_linked_mate_has_no_more_it_calls_no_id_unknown() {
+    assert_script_catches("say-unknown-while-copying", || {
+        let (mut world, away, _) = away_from_many_skipped()?;
+        let (leader, followers) = roles(&world);
+        world.heal_all()?;
+        world.wait_for("its first file", |world| {
+            world.nodes[away].db().is_some_and(|it| it.skipped_file(0).unwrap().is_some())
+        })?;
+        let other = followers.into_iter().find(|it| *it != away).expect("there are two");
+        world.inject(Fault::Pause { node: other })?;
+        // The paused one is then behind, and so is not the heir.
+        world.pay(0, 1)?;
+        while world.leader_of(GROUP) != Some(away) {
+            world.ask(leader, Request::HandOver);
+            world.run_us(5_000)?;
+        }
+        let id = world.payment().id();
+        let reply = world.reply_to(away, Request::Lookup { id })?;
+        assert_eq!(reply, Some(Reply::Lookup(Answer::Refused(Refusal::NotHereYet))));
+        world.heal_all()?;
+        world.run_blocks(20)?;
+        let reply = world.reply_to(away, Request::Lookup { id })?;
+        assert_eq!(reply, Some(Reply::Lookup(Answer::Unknown)));
+        Ok(())
+    });
 }
 
 #[test]

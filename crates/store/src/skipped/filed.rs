@@ -3,7 +3,7 @@
 //! A file has a list of each id's first bytes, then a checksum, and then the transfers. Damage only
 //! turns a verdict into `unknown`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::{io, sync::Arc};
 
 use headwater_format::{TransferId, decode, encode};
@@ -22,12 +22,14 @@ type ShortId = [u8; 8];
 pub struct Filed {
     disk: Arc<dyn Disk>,
     index: Mutex<Index>,
+    /// The log's thread writes files, and so does a job that copies them from a mate.
+    writing: Mutex<()>,
 }
 
 #[derive(Default)]
 struct Index {
     file_of: HashMap<ShortId, u32>,
-    next_file: u32,
+    files: BTreeSet<u32>,
 }
 
 fn short(id: &TransferId) -> ShortId {
@@ -41,16 +43,26 @@ impl Filed {
             let ids = disk.open(&name_of(number)).and_then(|file| read_ids(&*file));
             index.add(number, if_sound(ids)?.unwrap_or_default());
         }
-        Ok(Self { disk, index: Mutex::new(index) })
+        Ok(Self { disk, index: Mutex::new(index), writing: Mutex::new(()) })
     }
 
     /// Call it before the log goes from carrying `old` to carrying `new`, by a record with `added`.
     pub fn keep(&self, old: &Skipped, added: &Skipped, new: &Skipped) -> io::Result<()> {
-        let carried: HashSet<_> = new.0.iter().map(|it| it.id).collect();
+        self.file(old.0.iter().chain(&*added.0), new)
+    }
+
+    /// Writes all that are in no file, unless the log has `carried` each of those along.
+    pub(super) fn file<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a SkippedTransfer>,
+        carried: &Skipped,
+    ) -> io::Result<()> {
+        let _alone = self.writing.lock();
+        let carried: HashSet<_> = carried.0.iter().map(|it| it.id).collect();
         let index = self.index.lock();
         let is_unfiled = |it: &&SkippedTransfer| !index.file_of.contains_key(&short(&it.id));
-        let unfiled: Vec<_> = old.0.iter().chain(&*added.0).filter(is_unfiled).collect();
-        let number = index.next_file;
+        let unfiled: Vec<_> = transfers.filter(is_unfiled).collect();
+        let number = index.files.last().map_or(0, |last| last.saturating_add(1));
         drop(index);
         if unfiled.iter().all(|it| carried.contains(&it.id)) {
             return Ok(());
@@ -70,21 +82,30 @@ impl Filed {
         let Some(number) = self.index.lock().file_of.get(&short(id)).copied() else {
             return Ok(None);
         };
+        Ok(self.read(number)?.into_iter().rfind(|it| it.id == *id))
+    }
+
+    pub(super) fn file_from(&self, from: u32) -> io::Result<Option<(u32, Vec<SkippedTransfer>)>> {
+        let number = self.index.lock().files.range(from..).next().copied();
+        number.map(|number| Ok((number, self.read(number)?))).transpose()
+    }
+
+    /// Nothing, if it is damaged.
+    fn read(&self, number: u32) -> io::Result<Vec<SkippedTransfer>> {
         let file = self.disk.open(&name_of(number));
         let bytes = if_sound(file.and_then(|file| file.read_vec(0, file.size()? as usize)))?;
-        let find = |bytes: Vec<u8>| {
+        let unpack = |bytes: Vec<u8>| {
             let (_, check, body): (Vec<ShortId>, u64, Vec<u8>) = decode(&bytes).ok()?;
-            let all: Vec<SkippedTransfer> = decode(&body).ok()?;
-            all.into_iter().rfind(|it| it.id == *id).filter(|_| checksum(0, 0, &body) == check)
+            decode(&body).ok().filter(|_| checksum(0, 0, &body) == check)
         };
-        Ok(bytes.and_then(find))
+        Ok(bytes.and_then(unpack).unwrap_or_default())
     }
 }
 
 impl Index {
     fn add(&mut self, number: u32, ids: Vec<ShortId>) {
         self.file_of.extend(ids.into_iter().map(|id| (id, number)));
-        self.next_file = self.next_file.max(number.saturating_add(1));
+        self.files.insert(number);
     }
 }
 
