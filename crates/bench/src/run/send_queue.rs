@@ -44,6 +44,8 @@ struct Open {
     stage: Stage,
     retry_us: u64,
     resend_us: u64,
+    /// The member has said `pending`, and so owes an outcome. A later copy's refusal is none.
+    is_owed: bool,
 }
 
 #[derive(PartialEq)]
@@ -103,7 +105,7 @@ impl SendQueue {
     /// finish what it owes.
     pub fn wind_up(&mut self) {
         if !std::mem::replace(&mut self.is_winding_up, true) {
-            self.open.retain(|_, open| open.stage != Stage::Refused);
+            self.open.retain(|_, open| open.stage != Stage::Refused || open.is_owed);
             self.duplicates = Agenda::default();
             self.held = 0;
         }
@@ -169,7 +171,8 @@ impl SendQueue {
     }
 
     fn open_step(&mut self, step: u32) -> &mut Open {
-        let fresh = Open { stage: Stage::Sent, retry_us: self.first_retry_us, resend_us: NEVER };
+        let retry_us = self.first_retry_us;
+        let fresh = Open { stage: Stage::Sent, retry_us, resend_us: NEVER, is_owed: false };
         self.open.entry(step).or_insert(fresh)
     }
 
@@ -240,7 +243,9 @@ impl SendQueue {
         advice_us: impl Fn() -> Option<u64>,
         now_us: u64,
     ) -> Verdict {
-        let is_last_try = self.is_winding_up && kind != Kind::Farewell;
+        let is_last_try = self.is_winding_up
+            && kind != Kind::Farewell
+            && !self.open.get(&step).is_some_and(|open| open.is_owed);
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
@@ -262,7 +267,7 @@ impl SendQueue {
             }
             Answer::Pending => {
                 let open = self.open_step(step);
-                (open.stage, open.resend_us) = (Stage::Pending, NEVER);
+                (open.stage, open.resend_us, open.is_owed) = (Stage::Pending, NEVER, true);
                 return Verdict::Pending;
             }
         };
@@ -294,5 +299,44 @@ impl SendQueue {
 
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::SecretKey;
+
+    use super::*;
+    use crate::plan::Plan;
+    use crate::run::senders::GRACE_US;
+    use crate::signing::{KeyRing, Signed, Terms};
+    use crate::workload::Workload;
+
+    /// Whether a transfer is sent again after these answers, with the wind-up between them.
+    fn asks_again(before: &[Answer], after: &[Answer]) -> bool {
+        let workload = Workload::parse(include_str!("../../../../workloads/smoke.toml"), 0.01);
+        let plan = Plan::new(&workload.unwrap(), 0).unwrap();
+        let step = plan.steps_of(Kind::Payment).next().unwrap() as u32;
+        let keys = KeyRing::new(&plan, &[(); 16].map(|()| SecretKey::generate()));
+        let board = Arc::new(Board::new(Signed::new(plan, keys, Terms::default(), |_, _| true)));
+        let mut queue = SendQueue::for_lines(&board, |_| true, |_| false, 1, usize::MAX).remove(0);
+        queue.enqueue(step);
+        assert_eq!(queue.take_batch(0), [step]);
+        for answers in [before, after] {
+            queue.take_answers(answers.iter().map(|it| (step.into(), *it)).collect(), || None, 0);
+            queue.wind_up();
+        }
+        queue.advance(GRACE_US, Vec::new());
+        queue.take_batch(GRACE_US) == [step]
+    }
+
+    #[test]
+    fn in_the_wind_up_it_goes_on_asking_only_for_what_was_pending() {
+        for answer in [Answer::Unknown, Answer::Refused(Refusal::Busy)] {
+            assert!(asks_again(&[Answer::Pending], &[answer]));
+            assert!(asks_again(&[Answer::Pending, answer], &[]));
+            assert!(!asks_again(&[], &[answer]) && !asks_again(&[answer], &[]));
+        }
+        assert!(!asks_again(&[Answer::Pending], &[Answer::Saved { snapshot: 1 }]));
     }
 }
