@@ -44,7 +44,7 @@ struct Open {
     stage: Stage,
     retry_us: u64,
     resend_us: u64,
-    /// The member has said `pending`, and so owes an outcome. A later copy's refusal is none.
+    /// The member has said `pending`, and so owes an outcome. Turning a later copy away is none.
     is_owed: bool,
 }
 
@@ -243,9 +243,11 @@ impl SendQueue {
         advice_us: impl Fn() -> Option<u64>,
         now_us: u64,
     ) -> Verdict {
+        let is_judged = matches!(answer, Answer::Refused(Refusal::Invalid(_)));
+        let is_owed = |open: &Open| open.is_owed && !is_judged;
         let is_last_try = self.is_winding_up
             && kind != Kind::Farewell
-            && !self.open.get(&step).is_some_and(|open| open.is_owed);
+            && !self.open.get(&step).is_some_and(is_owed);
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
