@@ -8,6 +8,7 @@ use super::streams::Stream;
 use super::{Consensus, Position, Progress, RaftMessage, Seat};
 use crate::timing::{HAND_OVER_US, LONELY_US, LOOK_US, PING_US};
 
+#[derive(Debug)]
 pub(super) struct Leading {
     term: u64,
     /// The index of this term's first entry.

@@ -1,18 +1,17 @@
 //! The only place that can change the `raft` library's state. Others may read it.
 //!
-//! The first `impl` follows the library's contract. The second has every departure from it, each
-//! with the reason that it is safe.
+//! The first `impl` follows the library's contract. The second, and [`Terms`], have every departure
+//! from it, each with the reason that it is safe. `model.rs` checks them all.
 
 use std::ops::Deref;
 
 use headwater_mutants::mutant;
-use raft::eraftpb::Message;
-use raft::{INVALID_ID, RawNode, ReadState};
+use raft::eraftpb::{ConfState, Entry, HardState, Message, Snapshot};
+use raft::{GetEntriesContext, INVALID_ID, RaftState, RawNode, ReadState, Storage, StorageError};
 
 use super::streams::MAX_UNACKNOWLEDGED_ENTRIES;
-use super::terms::{Position, Terms};
 use super::wire::{Kind, RaftMessage};
-use super::{ME, Seat};
+use super::{ME, Position, Seat, VOTERS};
 
 pub(super) struct Library(RawNode<Terms>);
 
@@ -150,5 +149,79 @@ impl Library {
                 follower.matched = 0;
             }
         }
+    }
+}
+
+/// The library's storage, which departs in three ways.
+///
+/// - It has each entry's term, and no data. Data is sent once, as it is proposed, and is
+///   `Compacted` after that, so a follower that missed any gets an image.
+/// - It calls all that a node starts with committed, for the reason at [`Library::step`].
+/// - No vote goes to the disk, only its term. A node that starts counts its vote as cast.
+pub(super) struct Terms {
+    hard: HardState,
+    /// Where each term starts. The first is where this run of the log began.
+    starts: Vec<Position>,
+    last: Position,
+}
+
+impl Terms {
+    fn new(term: u64, vote: u64, base: Position) -> Self {
+        let hard = HardState { term, vote, commit: base.index, ..HardState::default() };
+        Self { hard, starts: vec![base], last: base }
+    }
+
+    fn extend(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            assert_eq!(entry.index, self.last.index + 1, "entries are only ever added at the end");
+            let position = Position { term: entry.term, index: entry.index };
+            if position.term != self.last.term {
+                self.starts.push(position);
+            }
+            self.last = position;
+        }
+    }
+}
+
+impl Storage for Terms {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let voters = ConfState { voters: VOTERS.to_vec(), ..ConfState::default() };
+        Ok(RaftState::new(self.hard.clone(), voters))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        _max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        // That marks entries which are to be sent.
+        if context.can_async() {
+            return Err(StorageError::Compacted.into());
+        }
+        (low..high)
+            .map(|index| Ok(Entry { term: self.term(index)?, index, ..Entry::default() }))
+            .collect()
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index > self.last.index {
+            return Err(StorageError::Unavailable.into());
+        }
+        let start = self.starts.iter().rfind(|start| start.index <= index);
+        Ok(start.ok_or(StorageError::Compacted)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.starts[0].index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last.index)
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

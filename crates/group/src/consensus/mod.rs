@@ -4,8 +4,10 @@
 
 mod leading;
 mod library;
+#[cfg(test)]
+mod model;
+mod position;
 mod streams;
-mod terms;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -19,7 +21,7 @@ use raft::StateRole;
 
 use self::leading::Leading;
 use self::library::{Decided, Library};
-pub use self::terms::Position;
+pub use self::position::Position;
 use self::timers::Timers;
 use self::wire::Kind;
 pub use self::wire::RaftMessage;

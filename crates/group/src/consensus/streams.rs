@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 pub(super) const MAX_UNACKNOWLEDGED_ENTRIES: usize = 4_096;
 const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Stream {
     /// Each entry's index and size.
     sent: VecDeque<(u64, usize)>,
