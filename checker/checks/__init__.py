@@ -9,6 +9,7 @@ from .replay import Truth
 CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     chain.chain_is_signed,
     chain.chain_obeys_rules,
+    chain.height_keeps_up,
     chain.one_chain,
     chain.each_member_can_enforce,
     chain.receipts_verify,
@@ -16,6 +17,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     answers.saved_is_true,
     answers.rejected_is_proven,
     answers.refused_has_no_effect,
+    answers.refusals_are_true,
     answers.refusals_say_when,
     answers.bad_witness_harms_no_other,
     answers.pending_comes_true,
@@ -49,6 +51,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     wallet.commands_keep_to_their_scope,
     wallet.commands_report_truly,
     wallet.wallet_reports_are_true,
+    wallet.withdrawals_end_on_the_ledger,
     wallet.wallet_finishes,
     wallet.wallet_remembers,
 ]

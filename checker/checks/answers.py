@@ -1,7 +1,7 @@
 """The five answers, held against the chain."""
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
@@ -45,13 +45,6 @@ def _told(truth: Truth, outcome: str) -> Iterator[Told]:
     return (told for told in all_told(truth) if told.answer["outcome"] == outcome)
 
 
-def _submissions(truth: Truth) -> dict[str, list[Json]]:
-    by_id = defaultdict(list)
-    for sent in truth.record["sent"]:
-        by_id[sent["id"]].append(sent)
-    return by_id
-
-
 def saved_is_true(truth: Truth) -> Iterator[str]:
     for told in _told(truth, "saved"):
         # A run that was cut short has no record of its last snapshots.
@@ -85,9 +78,28 @@ def rejected_is_proven(truth: Truth) -> Iterator[str]:
 
 def refused_has_no_effect(truth: Truth) -> Iterator[str]:
     refused = {told.sent["tag"]: told for told in _told(truth, "refused") if told.sent}
-    for transfer, sends in _submissions(truth).items():
+    for transfer, sends in truth.submissions.items():
         if transfer in truth.saved_in and all(sent["tag"] in refused for sent in sends):
             yield f"{refused[sends[0]['tag']]}; every copy was refused, yet it is saved in {truth.saved_in[transfer]}"
+
+
+def refusals_are_true(truth: Truth) -> Iterator[str]:
+    """Those that rest on the state, held against what clients knew when they asked."""
+    spenders = Counter(entry for body in truth.bodies.values() for entry in set(body["inputs"]))
+    for told in _told(truth, "refused"):
+        body, known = truth.bodies.get(told.id), min(truth.told.before(told.asked), truth.last)
+        if not body or not known:
+            continue
+        if (
+            told.answer["code"] == "not_yet_valid"
+            and (body["valid_from"] or 0) <= truth.headers[known]["ledger_height"]
+        ):
+            yield f"{told}, though snapshot {known} had reached its height"
+        if told.answer["code"] == "input_missing" and all(
+            spenders[each] == 1 and each in truth.entries and truth.entries[each].made_in <= known
+            for each in body["inputs"]
+        ):
+            yield f"{told}, though snapshot {known} had made its inputs, and nothing else spends them"
 
 
 def refusals_say_when(truth: Truth) -> Iterator[str]:
@@ -185,7 +197,7 @@ def left_out_is_rejected(truth: Truth) -> Iterator[str]:
 
 
 def chains_need_no_wait(truth: Truth) -> Iterator[str]:
-    submissions = _submissions(truth)
+    submissions = truth.submissions
     outcomes = {told.sent["tag"]: told.answer["outcome"] for told in all_told(truth) if told.sent}
     for told in _told(truth, "refused"):
         if not told.sent or told.sent["stream"] is None or told.answer["code"] != "input_missing":
@@ -201,7 +213,7 @@ def chains_need_no_wait(truth: Truth) -> Iterator[str]:
 
 
 def _saved_within(truth: Truth, spans: list[tuple[float, float, Json]]) -> Iterator[str]:
-    submissions = _submissions(truth)
+    submissions = truth.submissions
     saved = sorted((submissions[t.id][0]["t"], t.answered, t.id) for t in _told(truth, "saved") if t.id in submissions)
     for start, end, spell in spans:
         for first_sent, answered, transfer in saved[bisect_left(saved, (start,)) : bisect_left(saved, (end,))]:

@@ -1,12 +1,13 @@
 """The chain of snapshots: one, signed by all, obeying the rules, and enforceable by each member."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from ..client.codec import Json
 from ..client.headers import header_hash, transfers_root
 from ..client.proofs import certificate_flaw
 from ..client.receipts import chain_of, receipt_flaw, receipt_header
-from .replay import Truth
+from .replay import FINAL_DEPTH, Highest, Truth
 
 TOWER = -1
 
@@ -35,6 +36,23 @@ def chain_obeys_rules(truth: Truth) -> Iterator[str]:
     authorised = {event["id"] for event in truth.record["sent"] if event["good_witness"]}
     for transfer in (truth.built & truth.saved_in.keys()) - authorised:
         yield f"{transfer} was saved, though it was never sent with its owner's signature"
+
+
+def height_keeps_up(truth: Truth) -> Iterator[str]:
+    """A transfer is sealed by a member that it was sent to, at no lower a height than that member had shown."""
+    shown: dict[int, list[Highest]] = defaultdict(list)
+    twin = len(truth.funds_keys)
+    members = {event["node"]: event["reply"]["member"] for event in truth.record["status"] if event["node"] != twin}
+    for node, member in members.items():
+        shown[member].append(Highest(truth.final_heights[node]))
+    # Older releases let one member hold the height back.
+    upgraded = max((event["t"] for event in truth.record["upgrade"]), default=0)
+    for transfer, sends in truth.submissions.items():
+        if (number := truth.saved_in.get(transfer)) and sends[0]["t"] > upgraded:
+            nodes = (node for sent in sends for node in shown.get(members.get(sent["node"], -1), [Highest([])]))
+            final = min(node.before(sends[0]["t"]) for node in nodes)
+            if (height := truth.headers[number]["ledger_height"]) < final - FINAL_DEPTH:
+                yield f"snapshot {number} has the height {height}, but {transfer} was sent at final height {final}"
 
 
 def one_chain(truth: Truth) -> Iterator[str]:

@@ -7,12 +7,11 @@ from ..client.codec import Json, address_of
 from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id
 from .chain import where
-from .replay import Truth
+from .replay import FINAL_DEPTH, Truth
 
 BLOCKS_PER_ROLLBACK = 11
 UNBROKEN_RUN = 13
 DEPOSIT_FEE = 1
-FINAL_DEPTH = 10
 
 
 def settles_on_all_told(truth: Truth) -> Iterator[str]:

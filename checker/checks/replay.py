@@ -10,6 +10,8 @@ from ..client.codec import Json, owner_of
 from ..client.transfers import MadeBy, entry_id
 from ..record import Record
 
+FINAL_DEPTH = 10
+
 
 class Movement(NamedTuple):
     snapshot: int
@@ -70,6 +72,13 @@ class Truth:
         self.headers: dict[int, Json] = {round_["header"]["number"]: round_["header"] for round_ in record["round"]}
         self.last = max(self.headers, default=0)
         self.sent = {event["tag"]: event for event in record["sent"]}
+        self.submissions: dict[str, list[Json]] = {}
+        for sent in record["sent"]:
+            self.submissions.setdefault(sent["id"], []).append(sent)
+        self.final_heights: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        for status in record["status"]:
+            if ledger := status["reply"].get("ledger"):
+                self.final_heights[status["node"]].append((status["t"], ledger["final_height"]))
         self.deposits = {event["id"]: event for event in record["deposit"]}
         self._like_deposits = {each: event for event in record["like_deposits"] for each in event["ids"]}
         self.bodies: dict[str, Json] = {event["id"]: event["body"] for event in record["built"]}

@@ -1,9 +1,13 @@
 """The wallet service and `pay --id`. Each payment's reference is its id, so the chain shows how often it was made."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from ..client.codec import Json
+from ..client.proofs import head_id
+from ..client.transfers import MadeBy, entry_id
 from .replay import Movement, Truth
 
 
@@ -71,6 +75,28 @@ def wallet_reports_are_true(truth: Truth) -> Iterator[str]:
         is_elsewhere = claimed and reply.get("snapshot") not in (None, truth.saved_in.get(claimed[0]))
         if (truth.ledger or made[payment]) and (claimed != [move.id for move in made[payment]] or is_elsewhere):
             yield f"{_said(event)}, but the chain has {made[payment]}"
+
+
+def withdrawals_end_on_the_ledger(truth: Truth) -> Iterator[str]:
+    """A wallet learns of a final payout from some node, whose next status must then show that block as final."""
+    if not truth.ledger:
+        return
+    numbers = {move.id: at for at, move in enumerate(each for each in truth.movements if each.kind == "withdrawal")}
+    for event in truth.record["wallet"]:
+        payout, number = event["reply"].get("payout", {}), numbers.get(event["reply"].get("transfer"))
+        if not payout.get("final") or number is None:
+            continue
+        true = {"number": number, "entry": entry_id(MadeBy.WITHDRAWAL, head_id(truth.manifest), number), "final": True}
+        if not payout.items() <= true.items():
+            yield f"{_said(event)}, but its payout is {true}"
+        shown = min(
+            (each["height"] for each in truth.ledger["operations"] if each["withdrawals"] > number), default=inf
+        )
+        later = ((timed, bisect_right(timed, (event["t"],))) for timed in truth.final_heights.values())
+        # The first may have been under way.
+        heights = [height for timed, at in later for _, height in timed[at : at + 2]]
+        if heights and max(heights) < shown:
+            yield f"{_said(event)}, when block {max(heights)} was final, and none before {shown} knew of it"
 
 
 def wallet_remembers(truth: Truth) -> Iterator[str]:

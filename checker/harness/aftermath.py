@@ -76,8 +76,11 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
             if int(block["clearing_fee"]) >= DISPUTE_FEE:
                 congested.append(block["height"])
             for transaction in block["transactions"]:
-                for name in transaction["transfer"]["body"]["operation"] or []:
-                    operations.append({"height": block["height"], "name": name})
+                operation = transaction["transfer"]["body"]["operation"] or {}
+                for name in operation:
+                    certificate = operation[name].get("certificate")
+                    withdrawals = certificate["header"]["withdrawals"]["count"] if certificate else 0
+                    operations.append({"height": block["height"], "name": name, "withdrawals": withdrawals})
         height = blocks[-1]["height"] + 1
     owners = {address_of(owner_of(address)) for address in traders.paid}
     addresses = [*owners, *(key.address for key in cluster.deposits.values())]

@@ -152,7 +152,7 @@ def sample() -> Record:
     submit(2, RIVAL, {"outcome": "rejected", "code": "input_spent", "spent_by": PAYMENT})
     submit(2, REFUSED, {"outcome": "refused", "code": "busy", "retry_after_ms": 50}, stream=None)
     for t in (4, 6):
-        add("status", t, reply={"signed": 2, "saved": 2})
+        add("status", t, reply={"member": 0, "signed": 2, "saved": 2, "ledger": {"final_height": 15}})
     add("lookup", 5, subject=PAYMENT, reply={"outcome": "saved", "snapshot": 2})
     add("balance", 5, subject=BOLT, reply={"snapshot": 2, "amount": "70", "entries": 1})
     add(
@@ -214,7 +214,10 @@ def sample() -> Record:
         12,
         head={"certificate": final, "settled_height": 146},
         congested=[],
-        operations=[{"height": 101, "name": "close"}, {"height": 156, "name": "fanout"}],
+        operations=[
+            {"height": 101, "name": "close", "withdrawals": 1},
+            {"height": 156, "name": "fanout", "withdrawals": 0},
+        ],
         supply={"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"},
         entries={
             ACME: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 0): "100"},

@@ -34,6 +34,7 @@ ANY_FEED = {"kind": "feed", "t0": 0, "t": 8, "node": 0, "scope": "all", "subject
 EMPTY_PAGE = {"payments": [], "next": "1.0", "caught_up": False}
 NOT_FOUND = {"error": {"code": "not_found"}}
 PENDING = {"status": "pending", "final": False, "amount": "100"}
+PAID_OUT = {"status": "saved", "final": True, "transfer": WITHDRAWAL, "payout": {"number": 0, "final": True}}
 JOURNAL_LOST = {"t": 7.5, "wallet": "wallet-0"}
 
 # The check, the lie, and the edits that tell it. A path ends in `+` to append.
@@ -50,6 +51,11 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("chain_obeys_rules", "the wrong member's total", {"round/2/header/member_totals": ["170", "100"]}),
     ("chain_obeys_rules", "expired", {"built/0/body/valid_until": 4}),
     ("chain_obeys_rules", "forged", {"sent/0/good_witness": False}),
+    (
+        "height_keeps_up",
+        "held back",
+        {"upgrade": [], "status/0/t": 1, "status/0/reply/ledger/final_height": 16},
+    ),
     ("one_chain", "a fork", {"followed/0/snapshots/1/1": "11" * 32}),
     ("one_chain", "a false exit kit", {"exit_kit/0/reply/certificate/unpaid": []}),
     ("each_member_can_enforce", "a lost certificate", {"exit_kit/0/reply/certificate": OLD_CERTIFICATE}),
@@ -69,6 +75,10 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         for code in ("expired", "unbalanced", "head_settled", "zero_amount")
     ),
     ("refused_has_no_effect", "saved after all", {"answer/0/answer": {"outcome": "refused", "code": "busy"}}),
+    *(
+        ("refusals_are_true", f"an outdated {code}", {"answer/3/answer/code": code})
+        for code in ("input_missing", "not_yet_valid")
+    ),
     ("refusals_say_when", "no advice", {"upgrade": [], "answer/3/answer/retry_after_ms": REMOVE}),
     ("refusals_say_when", "at once", {"upgrade": [], "answer/3/answer/retry_after_ms": 0}),
     (
@@ -173,6 +183,12 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         {"journal_lost/+": JOURNAL_LOST, "wallet/1/reply": {"status": "cancelled", "final": True}},
     ),
     ("wallet_reports_are_true", "other details taken", {"wallet/1/action": "alter"}),
+    ("withdrawals_end_on_the_ledger", "too early", {"wallet/0/t": 5, "wallet/0/reply": PAID_OUT}),
+    (
+        "withdrawals_end_on_the_ledger",
+        "another's",
+        {"wallet/0/reply": PAID_OUT | {"payout": {"number": 1, "final": True}}},
+    ),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
     ("wallet_remembers", "no longer final", {"wallet/1/reply": PENDING}),
     ("wallet_remembers", "a payment forgotten", {"wallet/1/reply": NOT_FOUND}),
