@@ -1,8 +1,13 @@
 //! Statements as they leave a firm: what they prove, what they hide, and how spreadsheets read them.
 
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::Request;
+use axum::http::StatusCode;
 use calamine::{Data, Reader, Xlsx};
 use headwater_format::{Address, HeadId, Output, SecretKey};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::*;
 
@@ -123,4 +128,35 @@ async fn a_member_that_is_behind_gives_no_statement_or_archive_that_passes_for_w
     net.member(member(1)).start().unwrap();
     net.wait_until_all_saving().await.unwrap();
     assert_eq!([closing(&statement), closing(&dated)], ["200", "200"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statements_and_archives_ask_again_for_history_that_is_on_its_way() {
+    let (net, node, _) = traded().await;
+    let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    // As a member with a slow store does, it has each piece of history only at the second time of asking.
+    let asked = Arc::new(Mutex::new(HashSet::new()));
+    let (member_url, http) = (url.clone(), headwater_http::client_builder(&url, None).unwrap());
+    let http = http.build().unwrap();
+    let slow_member = move |request: Request| async move {
+        let (uri, token) = (request.uri().clone(), request.headers()["authorization"].clone());
+        let is_history = ["/rounds", "/payments"].iter().any(|it| uri.path().ends_with(it));
+        if is_history && !asked.lock().unwrap().remove(&uri) {
+            asked.lock().unwrap().insert(uri);
+            let error = json!({ "error": { "code": "not_here_yet", "message": "ask again" } });
+            return (StatusCode::SERVICE_UNAVAILABLE, error.to_string().into());
+        }
+        let reply = http.get(format!("{member_url}{uri}")).header("authorization", token);
+        let reply = reply.send().await.unwrap();
+        (reply.status(), reply.bytes().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = node.replace(&url, &format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(slow_member)).into_future());
+
+    assert_eq!(run(&at, &format!("archive save books {node}"))["first"], 1);
+    let closing = |whose| run(&at, &format!("statement {whose} {node}"))["closing"].clone();
+    assert_eq!(closing(customer(&net, 1).to_string())["balance"], "30");
+    let firm = format!("--owner {}", net.address(member(0)).owner);
+    assert_eq!(closing(firm)["balance"], (DEPOSIT + 85).to_string());
 }

@@ -128,8 +128,12 @@ impl Source {
         let from = Some((after + 1).to_string());
         let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None };
         let page = match (self, party) {
-            (Self::Member(client), Party::Address(it)) => client.payments(&it, &query).await?,
-            (Self::Member(client), Party::Owner(it)) => client.owner_payments(&it, &query).await?,
+            (Self::Member(client), Party::Address(it)) => {
+                once_here(|| client.payments(&it, &query)).await?
+            }
+            (Self::Member(client), Party::Owner(it)) => {
+                once_here(|| client.owner_payments(&it, &query)).await?
+            }
             _ => return Ok((vec![after + 1..=last], last)),
         };
         let mut stretches: Vec<RangeInclusive<u64>> = Vec::new();
@@ -165,9 +169,17 @@ pub(crate) async fn fetch(
     waits: bool,
 ) -> Result<Vec<AppliedRound>, Error> {
     let limit = Some(wanted.unwrap_or(u64::MAX).min(MAX_LIMIT as u64) as usize);
-    let (wait_ms, deadline) = (waits.then_some(GAP_WAIT_MS), Instant::now() + STORE_PATIENCE);
+    let wait_ms = waits.then_some(GAP_WAIT_MS);
+    once_here(|| client.rounds(SnapshotsQuery { after: Some(after), limit, wait_ms })).await
+}
+
+/// Asks again for as long as the member may be fetching that history.
+async fn once_here<T, Asking: Future<Output = Result<T, Error>>>(
+    ask: impl Fn() -> Asking,
+) -> Result<T, Error> {
+    let deadline = Instant::now() + STORE_PATIENCE;
     loop {
-        match client.rounds(SnapshotsQuery { after: Some(after), limit, wait_ms }).await {
+        match ask().await {
             Err(error)
                 if error.code() == Some(ErrorCode::NotHereYet) && Instant::now() < deadline =>
             {
