@@ -7,6 +7,7 @@ use headwater_wallet_engine::{Action, Cache, Memo, Memory, Order, Refusal, Reque
 use super::SECOND_US;
 use super::disk::Disk;
 use super::world::{World, account};
+use crate::dice::Dice;
 use crate::{Promise, Verdict};
 
 const HOUR_S: u64 = 3600;
@@ -41,7 +42,7 @@ impl World {
         self.head.forget_through(self.head.saved());
     }
 
-    /// Orders 5 under the id "rent", which is created the first time.
+    /// Orders 5 under the id "rent", which is created the first time. Only a command is told when.
     fn order_rent(&mut self, wallet: usize, account: usize) -> Verdict {
         let payee = super::world::account(&self.owner, 9).address;
         let output = Output { reference: "rent".into(), ..Output::new(5, payee) };
@@ -52,8 +53,8 @@ impl World {
         let origin = self.books.origin(order.from);
         let invoice = self.books.invoices.get_mut("rent").unwrap();
         invoice.orders.push(Order { from: origin, ..order.clone() });
-        let (action, created_at_ms) =
-            (Action::Pay(Order { from: origin, ..order }), invoice.created_at_ms);
+        let action = Action::Pay(Order { from: origin, ..order });
+        let created_at_ms = invoice.created_at_ms.filter(|_| wallet == COMMAND);
         self.request(wallet, Request { id: "rent".into(), action, created_at_ms })?;
         self.wait(10)
     }
@@ -118,17 +119,24 @@ fn a_command_leaves_an_id_that_a_service_may_have_paid_soon_after_a_sweep_that_i
 
 #[test]
 fn a_service_that_waits_hours_for_history_after_its_sweep_sweeps_again() -> Verdict {
+    // Only some orders of events let it die between a payment and its next sweep.
+    (0..20).try_for_each(wait_for_history_and_pay)
+}
+
+fn wait_for_history_and_pay(seed: u64) -> Verdict {
     let mut world = World::with_balances([1000, 1000])?;
+    world.dice = Dice::new(seed);
     world.start(SERVICE, Role::Service);
     while world.head.served.len() < 2 {
         world.run_us(100)?;
     }
     world.filling_until_us = world.now_us() + 2 * HOUR_S * SECOND_US;
     let swept = world.head.saved();
-    world.wait(2 * HOUR_S - 5)?;
-    // Other payers have moved the head's clock on.
-    world.head.begin_round(world.wall_ms());
+    world.wait(2 * HOUR_S - 15)?;
     world.order_rent(SERVICE, MAIN)?;
+    while world.balances()[MAIN] == 1000 {
+        world.run_us(100)?;
+    }
     world.stop_service();
     world.head.forget_through(swept);
     world.pay_by_command()?;
