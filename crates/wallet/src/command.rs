@@ -92,7 +92,7 @@ impl Command {
         mut signed: impl FnMut(&Transfer) + Send + 'static,
     ) -> Result<Vec<Reply>> {
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
-        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys))?;
+        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &[]))?;
         let claimed = self.claims.claim(&keys)?;
         let mut replies: Vec<_> = keys
             .iter()

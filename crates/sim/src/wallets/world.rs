@@ -156,7 +156,7 @@ impl World {
         let wallet = &mut self.wallets[index];
         let keys: Vec<_> = self.books.invoices.keys().map(|id| IdHash::of(id)).collect();
         let opened = match role {
-            Role::Command => Cache::open_for(wallet.disk.clone(), &keys),
+            Role::Command => Cache::open_for(wallet.disk.clone(), &keys, &[]),
             _ => Cache::open(wallet.disk.clone()),
         };
         let cache = opened.unwrap_or_else(|_| {

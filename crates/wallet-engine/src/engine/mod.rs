@@ -207,6 +207,10 @@ impl<R: Rows> Engine<R> {
         Ok(self.open_in_order().into_iter().map(|key| self.open[&key].task.clone()).collect())
     }
 
+    pub fn cache(&self) -> &Cache<R> {
+        &self.cache
+    }
+
     /// The cache's sum after the last poll, if it has every ending that was ever told.
     pub fn whole_sum(&self) -> Option<u128> {
         (!self.may_have_forgotten).then(|| self.cache.sum())

@@ -1,6 +1,7 @@
 //! What history and the account say of some orders, before any of them is paid.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,8 +11,8 @@ use tokio::time::sleep;
 
 use super::{Command, PAUSE, Progress, free_ids};
 use crate::core::{Core, Handle};
+use crate::journal::Store;
 
-const PAGE: usize = 10_000;
 const NOT_CAUGHT_UP: &str =
     "the head is not saving, or the account's history is not read yet: run this again";
 
@@ -35,8 +36,8 @@ impl Command {
     ) -> Result<Survey> {
         let own_ids = own_ids.map(IdHash::of).collect();
         let keys: Vec<_> = orders.iter().map(|order| IdHash::of(&order.id)).collect();
-        // Any earlier payment may be one that an order repeats.
-        let contents = self.open_cache(Cache::open)?;
+        let outputs: Vec<_> = orders.iter().filter_map(output_of).collect();
+        let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &outputs))?;
         let (claimed, progress) = (self.claims.look(&keys)?, Progress::new(patience, &self.say));
         let work = async |core: Handle| {
             let core = &core;
@@ -50,13 +51,12 @@ impl Command {
                 .zip(found)
                 .map(|(order, reply)| order.action.checked(reply))
                 .collect();
-            let free = orders.iter().enumerate().filter_map(|(index, order)| match &order.action {
-                Action::Pay(order) if replies[index] == Err(Refusal::NotFound) => {
-                    Some((index, &order.output))
-                }
-                _ => None,
-            });
-            let repeats = repeats(core, free, &own_ids).await?;
+            let is_free = |(index, _): &(usize, _)| replies[*index] == Err(Refusal::NotFound);
+            let free = orders.iter().enumerate().filter(is_free);
+            let free =
+                free.filter_map(|(index, it)| Some((index, output_of(it)?.clone()))).collect();
+            let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;
+            let repeats = repeats.context("the wallet stopped")??;
             let available = core.inspect(|it| it.summary().accounts[0].available).await;
             Ok(Survey { replies, repeats, available: available.context("the wallet stopped")? })
         };
@@ -79,31 +79,27 @@ async fn caught_up(core: &Handle, mut progress: Progress<'_>) -> Result<()> {
     Ok(())
 }
 
-async fn repeats(
-    core: &Handle,
-    outputs: impl DoubleEndedIterator<Item = (usize, &Output)>,
+fn output_of(request: &Request) -> Option<&Output> {
+    match &request.action {
+        Action::Pay(order) => Some(&order.output),
+        Action::Cancel | Action::Look => None,
+    }
+}
+
+/// Each earlier payment stands for one of `outputs` at most.
+fn repeats(
+    cache: &Cache<Store>,
+    outputs: Vec<(usize, Output)>,
     own_ids: &HashSet<IdHash>,
-) -> Result<Vec<(usize, TransferId)>> {
-    let mut unmatched: HashMap<_, Vec<_>> = HashMap::new();
-    for (index, output) in outputs.rev() {
-        unmatched.entry(encode(output)).or_default().push(index);
+) -> io::Result<Vec<(usize, TransferId)>> {
+    let mut alike = HashMap::new();
+    for (index, output) in outputs {
+        alike.entry(encode(&output)).or_insert((output, Vec::new())).1.push(index);
     }
     let mut repeats = Vec::new();
-    let mut next = (!unmatched.is_empty()).then_some(Place::FIRST);
-    while let Some(first) = next {
-        let page = core.inspect(move |wallet| wallet.list(first, PAGE + 1)).await;
-        let mut page = page.context("the wallet stopped")??;
-        next = page.get(PAGE).map(|(place, ..)| *place);
-        page.truncate(PAGE);
-        for (place, _, Report { order, state, .. }) in page {
-            if let (Some(order), State::Ended { ending: Ending::Saved(transfer), .. }) =
-                (order, state)
-                && !own_ids.contains(&place.key)
-                && let Some(index) = unmatched.get_mut(&encode(&order.output)).and_then(Vec::pop)
-            {
-                repeats.push((index, transfer));
-            }
-        }
+    for (output, indexes) in alike.into_values() {
+        let paid = cache.payments_of(&output, |key| !own_ids.contains(key), indexes.len())?;
+        repeats.extend(indexes.into_iter().zip(paid));
     }
     repeats.sort_unstable_by_key(|(index, _)| *index);
     Ok(repeats)

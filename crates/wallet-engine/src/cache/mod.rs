@@ -1,18 +1,23 @@
 //! What history has shown of each id, over a store that is not trusted to keep it.
 //!
 //! A lost row would pay its id again, and no store's own checks cover all of its files. So one row
-//! holds the sum of the hashes of all others, and a cache opens only if they add up to it. That sum
-//! is also kept by bucket, so that whoever needs only a few ids reads only their buckets.
+//! holds the sum of the hashes of all others, and a cache opens only if they add up to it. A command's
+//! cache also keeps that sum by bucket, so that a run reads only the buckets that it needs.
+
+mod sums;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{decode, encode};
+use headwater_format::{Output, TransferId, decode, encode};
 use headwater_mutants::mutant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use crate::{IdHash, Memory, Record};
+use crate::{Ending, IdHash, Memory, Record, short_hash};
+use sums::{Bucket, Sums};
 
 const MEMORY_KEY: &[u8] = b"m";
 const LINEAGES_KEY: &[u8] = b"l";
@@ -20,14 +25,14 @@ const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
-/// Rows with one bucket's part of the sum. They are not in it themselves.
-const BUCKET: u8 = b'b';
+/// Only a command's cache has this row, and the rows below.
+const COMMAND_KEY: &[u8] = b"n";
+/// Rows that find a payment's transfer by its output.
+const OUTPUT: u8 = b'o';
+/// Rows with the buckets' parts of the sum. They are not in it themselves.
+const SUMS: u8 = b'b';
 
-/// A record's bucket is the first bits of its key.
-const BUCKET_BITS: u32 = 10;
-const PLACES_BUCKET: usize = 1 << BUCKET_BITS;
-const MEMORY_BUCKET: usize = PLACES_BUCKET + 1;
-const BUCKETS: usize = MEMORY_BUCKET + 1;
+const INDEXED_AT_ONCE: usize = 10_000;
 
 /// A sorted store of bytes.
 pub trait Rows {
@@ -72,73 +77,103 @@ impl Place {
 pub struct Cache<R> {
     rows: R,
     unwritten: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// By bucket.
-    sums: Vec<u128>,
-    /// The buckets whose rows lack their present sum. They are written only with a durable write.
-    changed: BTreeSet<usize>,
+    sum: u128,
+    /// Only for a command.
+    sums: Option<Sums>,
 }
 
 impl<R: Rows> Cache<R> {
     /// Reads every row. It fails with `InvalidData` if one is lost, changed or out of date.
     pub fn open(rows: R) -> io::Result<Self> {
-        let (mut cache, sum) = Self::unchecked(rows)?;
-        cache.check_all(sum).map(|()| cache)
+        let mut cache = Self::unchecked(rows)?;
+        cache.check_all().map(|()| cache)
     }
 
-    /// As [`Self::open`], but it may read only what the memory and the records of `keys` rest on.
-    /// Nothing else in it must then be believed.
-    pub fn open_for(rows: R, keys: &[IdHash]) -> io::Result<Self> {
-        let (mut cache, sum) = Self::unchecked(rows)?;
+    /// For a command. As [`Self::open`], but it may read only what the memory, the records of `keys`
+    /// and the payments of `outputs` rest on. Nothing else in it must then be believed.
+    pub fn open_for(rows: R, keys: &[IdHash], outputs: &[&Output]) -> io::Result<Self> {
+        let mut cache = Self::unchecked(rows)?;
         // The buckets' sums lag after a crash, and a cache of release 0.5.0 has none.
-        if cache.sum() != sum {
-            return cache.check_all(sum).map(|()| cache);
-        }
-        let buckets = keys.iter().map(|key| bucket_of(&encode(&(RECORD, key))));
-        for bucket in BTreeSet::from_iter(buckets.chain([MEMORY_BUCKET])) {
-            check(cache.add_up(bucket)? == cache.sums[bucket])?;
+        let Some(sums) = cache.sums.as_ref().filter(|sums| sums.total() == cache.sum) else {
+            cache.check_all()?;
+            return cache.fit_for_commands().map(|()| cache);
+        };
+        let records = keys.iter().map(|key| encode(&(RECORD, key)));
+        let rows = records.chain(outputs.iter().map(|output| output_prefix(output)));
+        for bucket in BTreeSet::from_iter(rows.map(|row| Bucket::of(&row)).chain([Bucket::MEMORY]))
+        {
+            let mut sum = 0u128;
+            cache.rows.scan(&bucket.first_row(), |key, value| {
+                let is_in_it = key != SUM_KEY && Bucket::of(key) == bucket;
+                sum = sum.wrapping_add(if is_in_it { row_hash(key, value) } else { 0 });
+                is_in_it
+            })?;
+            check(sum == sums.get(bucket))?;
         }
         Ok(cache)
     }
 
-    /// With the sum that its rows should have.
-    fn unchecked(rows: R) -> io::Result<(Self, u128)> {
-        let mut sums = vec![0; BUCKETS];
-        rows.scan(&[BUCKET], |key, value| {
-            let Ok((BUCKET, bucket)) = decode::<(u8, u16)>(key) else { return false };
-            if let Some(sum) = sums.get_mut(usize::from(bucket)) {
-                *sum = decode(value).unwrap_or(0);
-            }
-            true
-        })?;
+    fn unchecked(rows: R) -> io::Result<Self> {
         let sum = rows.get(SUM_KEY)?.as_deref().map_or(Ok(0), parse)?;
-        Ok((Self { rows, unwritten: BTreeMap::new(), sums, changed: BTreeSet::new() }, sum))
+        let sums = rows.get(COMMAND_KEY)?.map(|_| Sums::read(&rows)).transpose()?;
+        Ok(Self { rows, unwritten: BTreeMap::new(), sum, sums })
     }
 
-    fn check_all(&mut self, sum: u128) -> io::Result<()> {
-        let written = std::mem::replace(&mut self.sums, vec![0; BUCKETS]);
+    fn check_all(&mut self) -> io::Result<()> {
+        let mut sum = 0u128;
+        self.sums.iter_mut().for_each(Sums::clear);
         self.rows.scan(&[], |key, value| {
-            if key != SUM_KEY && !key.starts_with(&[BUCKET]) {
-                let sum = &mut self.sums[bucket_of(key)];
-                *sum = sum.wrapping_add(row_hash(key, value));
+            if key != SUM_KEY && !key.starts_with(&[SUMS]) {
+                let hash = row_hash(key, value);
+                sum = sum.wrapping_add(hash);
+                self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(key), hash));
             }
             true
         })?;
-        self.changed.extend((0..BUCKETS).filter(|it| written[*it] != self.sums[*it]));
-        check(self.sum() == sum)
+        check(sum == self.sum)
     }
 
-    fn add_up(&self, bucket: usize) -> io::Result<u128> {
-        let first = match bucket {
-            MEMORY_BUCKET => LINEAGES_KEY.into(),
-            _ => encode(&(RECORD, ((bucket as u16) << (u16::BITS - BUCKET_BITS)).to_be_bytes())),
+    /// Adds the rows that only a command needs, unless they are there.
+    fn fit_for_commands(&mut self) -> io::Result<()> {
+        if self.sums.is_some() {
+            return Ok(());
+        }
+        let mut next = Some(Place::FIRST);
+        while let Some(first) = next {
+            let page = self.list(first, u64::MAX, INDEXED_AT_ONCE)?;
+            page.iter().try_for_each(|(place, record)| self.index(place.key, record))?;
+            self.write(false)?;
+            next = page.last().map(|(place, _)| place.next());
+        }
+        self.put(COMMAND_KEY.into(), &())?;
+        self.write(false)?;
+        self.sums = Some(Sums::read(&self.rows)?);
+        self.check_all()
+    }
+
+    fn index(&mut self, key: IdHash, record: &Record) -> io::Result<()> {
+        let (Some(order), Ending::Saved(transfer)) = (&record.order, record.ending) else {
+            return Ok(());
         };
-        let mut sum = 0u128;
-        self.rows.scan(&first, |key, value| {
-            let is_in_it = key != SUM_KEY && bucket_of(key) == bucket;
-            sum = sum.wrapping_add(if is_in_it { row_hash(key, value) } else { 0 });
-            is_in_it
+        self.put([output_prefix(&order.output), encode(&key)].concat(), &transfer)
+    }
+
+    /// For a command: up to `limit` written payments of exactly `output`, whose id `counts`.
+    pub fn payments_of(
+        &self,
+        output: &Output,
+        counts: impl Fn(&IdHash) -> bool,
+        limit: usize,
+    ) -> io::Result<Vec<TransferId>> {
+        let (prefix, mut found) = (output_prefix(output), Vec::new());
+        self.rows.scan(&prefix, |row, value| {
+            let Some(key) = row.strip_prefix(&prefix[..]) else { return false };
+            if parse(key).is_ok_and(|key| counts(&key)) {
+                found.push(parse(value));
+            }
+            found.len() < limit
         })?;
-        Ok(sum)
+        found.into_iter().collect()
     }
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
@@ -156,6 +191,9 @@ impl<R: Rows> Cache<R> {
             let place = Place::of(key, &record).row();
             if old.is_none() || self.get(&place)?.is_none() {
                 self.replace(place, None, &());
+            }
+            if self.sums.is_some() {
+                self.index(key, &record)?;
             }
             self.replace(row, old, &record);
         }
@@ -192,18 +230,17 @@ impl<R: Rows> Cache<R> {
 
     /// Tells this content from any other, such as what is left when the newest writes are lost.
     pub fn sum(&self) -> u128 {
-        self.sums.iter().fold(0, |sum, part| sum.wrapping_add(*part))
+        self.sum
     }
 
     pub fn write(&mut self, is_durable: bool) -> io::Result<()> {
         if self.unwritten.is_empty() && !is_durable {
             return Ok(());
         }
-        if is_durable {
-            let row = |bucket| (encode(&(BUCKET, bucket as u16)), encode(&self.sums[bucket]));
-            self.unwritten.extend(std::mem::take(&mut self.changed).into_iter().map(row));
+        if let Some(sums) = self.sums.as_mut().filter(|_| is_durable) {
+            self.unwritten.extend(sums.take_changed_rows());
         }
-        self.unwritten.insert(SUM_KEY.into(), encode(&self.sum()));
+        self.unwritten.insert(SUM_KEY.into(), encode(&self.sum));
         self.rows.write(std::mem::take(&mut self.unwritten), is_durable)
     }
 
@@ -220,22 +257,15 @@ impl<R: Rows> Cache<R> {
     fn replace(&mut self, key: Vec<u8>, old: Option<Vec<u8>>, value: &impl BorshSerialize) {
         let (old, value) = (old.map_or(0, |old| row_hash(&key, &old)), encode(value));
         // Only the difference is added, so damage in a bucket that was not checked stays visible.
-        let bucket = bucket_of(&key);
-        let sum = &mut self.sums[bucket];
-        *sum = sum.wrapping_sub(old).wrapping_add(row_hash(&key, &value));
-        self.changed.insert(bucket);
+        let difference = row_hash(&key, &value).wrapping_sub(old);
+        self.sum = self.sum.wrapping_add(difference);
+        self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(&key), difference));
         self.unwritten.insert(key, value);
     }
 }
 
-fn bucket_of(key: &[u8]) -> usize {
-    match *key {
-        [RECORD, high, low, ..] => {
-            usize::from(u16::from_be_bytes([high, low]) >> (u16::BITS - BUCKET_BITS))
-        }
-        [PLACE, ..] => PLACES_BUCKET,
-        _ => MEMORY_BUCKET,
-    }
+fn output_prefix(output: &Output) -> Vec<u8> {
+    encode(&(OUTPUT, short_hash::<12>("paid output", output)))
 }
 
 fn check(adds_up: bool) -> io::Result<()> {
@@ -255,74 +285,4 @@ fn parse<T: BorshDeserialize>(value: &[u8]) -> io::Result<T> {
 
 fn damaged(how: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, how)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::{Cell, RefCell};
-
-    use headwater_format::{HeadId, TransferId};
-
-    use super::*;
-    use crate::Ending;
-
-    #[derive(Default)]
-    struct Counted {
-        rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
-        visits: Cell<usize>,
-    }
-
-    impl Rows for &Counted {
-        fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-            Ok(self.rows.borrow().get(key).cloned())
-        }
-
-        fn scan(&self, from: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
-            let rows = self.rows.borrow();
-            let rows = rows.range(from.to_vec()..).inspect(|_| self.visits.update(|it| it + 1));
-            { rows }.all(|(key, value)| visit(key, value));
-            Ok(())
-        }
-
-        fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, _: bool) -> io::Result<()> {
-            self.rows.borrow_mut().extend(rows);
-            Ok(())
-        }
-    }
-
-    fn key(number: u64) -> IdHash {
-        IdHash::of(&number.to_string())
-    }
-
-    fn pay(mut cache: Cache<&Counted>, numbers: std::ops::Range<u64>, is_durable: bool) {
-        for number in numbers {
-            let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(number));
-            cache.add(key(number), record).unwrap();
-        }
-        cache.set_memory(&Memory::new(HeadId([1; 32]))).unwrap();
-        cache.write(is_durable).unwrap();
-    }
-
-    #[test]
-    fn one_id_costs_its_bucket_and_a_crash_costs_one_whole_check() {
-        let rows = Counted::default();
-        pay(Cache::open(&rows).unwrap(), 0..20_000, false);
-        pay(Cache::open_for(&rows, &[key(7)]).unwrap(), 0..0, true);
-        assert!(rows.visits.take() > 40_000);
-        assert!(Cache::open_for(&rows, &[key(7)]).unwrap().record(key(7)).unwrap().is_some());
-        assert!(rows.visits.take() < BUCKETS + 100);
-    }
-
-    #[test]
-    fn a_lost_row_is_found_by_the_first_that_needs_it_however_much_was_written_since() {
-        for lost in [encode(&(RECORD, key(7))), MEMORY_KEY.into(), LINEAGES_KEY.into()] {
-            let rows = Counted::default();
-            pay(Cache::open(&rows).unwrap(), 0..100, true);
-            let cache = Cache::open_for(&rows, &[]).unwrap();
-            rows.rows.borrow_mut().remove(&lost).unwrap();
-            pay(cache, 100..5_000, true);
-            let error = Cache::open_for(&rows, &[key(7)]).err().unwrap();
-            assert_eq!(error.kind(), io::ErrorKind::InvalidData);
-        }
-    }
 }
