@@ -37,26 +37,46 @@ after the sweep. The present addresses are read first, as the first ending of an
 ## A service that a command cannot see
 
 A command knows a service by its sweep, which a service that ran for months left in history that is gone. So a service sweeps again before it
-pays, once its last sweep is an hour old. Three ways to pay twice were left, and each was reproduced.
+pays, once its last sweep is an hour old. Each way to pay twice below was then reproduced.
 
 **The sweep is just beyond the edge of history, and the payment is not.** Sweeping every account for each payment would close this, at up to 256 transfers a payment.
-Instead a command doubts ids from the hour after the edge too. Where under two hours are kept, that would refuse new ids, so there the hole stays.
+Instead a command doubts ids from the hour after the edge too. At first it made an exception where under two hours were kept, and paid twice there.
+It now refuses every new id at a member with under an hour, and says to use another or a service.
 
-**A cache of 0.5.0.** Its commands stepped over what 0.4.0 had pruned, where services had made marks, and left no note of that. Nor did they look for a service.
+**A cache of 0.5.0.** Its commands stepped over what 0.4.0 had pruned, where services had made memos, and left no note of that. Nor did they look for a service.
 The cache cannot show what it really read, so all is read again, and whatever is gone by now needs `--created-at`.
 
-**An account that was empty whenever the service ran.** No code can put this into history for nothing. An address's feed has an item only if money moves to or
-from it, and no output is of zero. So unless another account gives money up, this one's history is the same whether a service lists it or not.
+**An account that was empty whenever the service ran.** An address's feed has an item only if money moves to or from it, and no output is of zero.
 
 | Option | Verdict |
 |---|---|
-| Lend it one unit, every hour | Both feeds show new money, which a shop would credit. |
-| Leave a unit at an address derived from it | The wallet would spend money that nobody ordered. |
-| Name all accounts in each sweep, and have commands search the head | They would read all of history, and `pay` tokens of one account may not. |
+| A note beside the key file | Built first, and removed in "Show a wallet service in the history of its empty accounts". It did not follow a copied key, and the systemd unit cannot write there. |
+| Send the account a unit with a memo | Anyone could, and so block its commands. Only a spend proves the key. |
+| Lend a unit, and sweep it as other money | It lies there for some rounds. A thief with that key could take one after another, and the wallet would never pay. |
+| Lend a unit, and send it back in the same round | Chosen. It costs two transfers an hour for each empty account, and only at a start or in hours with orders. |
+| The same through an address derived from the account | Its own feed stays clean, but every wallet and command reads twice the feeds, and a crash strands the unit where nobody looks. |
+| Name all accounts in each sweep, and have commands search the head | They would read all of history. |
 | Pay nothing while any account is empty | That stops wallets with accounts that only receive. |
-| A note beside the key file | Chosen. It does not follow a copy of the key, and a service with a read-only folder leaves none. |
 
-What is left equals paying an id from another account with another journal, which no history shows either.
+**A wrong guess.** A loan was first rejected because a shop would credit it. But the wallet serves a shop's feed and webhook itself, and leaves loans out.
+Only someone who credits a service's account from a node's feed must skip them. MEASURED
+
+| Rule | Without it |
+|---|---|
+| A second sweep follows the loans. | A command that found money there just before the memo could pay on. This one is only reasoned. |
+| The unit is split off first. | The borrower's receipt would show the lender's balance. |
+| History says what is owed, and a wallet repays it after a sweep and a read, as it pays ids. | A crash between the two transfers leaves the unit in the wrong account, and seeds show that. |
+| An address that has only passed loans on counts as new. | A wallet that is started before `sweep` would ignore that, and pay the old key's ids again. |
+
+**Found by looking for more of the kind.**
+
+- A stopped service that found its entries intact took that as proof for its empty accounts too, where a command may have paid since. Those now need their history.
+- The age of the sweep was checked before the read that follows it, which can take hours. It also went by a clock that stops while the machine is suspended.
+- `sweep` to an address that had made one test payment handed over no ids, and only printed advice. It now refuses unless told.
+
+**What is left.** A former address gets no loan, as the wallet lacks its key. If its history shows neither a `sweep` nor a service, a command with the old key and
+another journal pays what the new one has paid. No memo can help there, as a stranger could send the same. Nor can a command see a service of 0.5.0 on an account
+that was always empty, until that has been started once as 0.6.0, with money. Both equal paying an id from another account with another journal.
 
 ## Giving up an id
 
