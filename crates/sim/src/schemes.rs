@@ -21,21 +21,27 @@ pub(crate) enum Scheme {
     HiddenFromGroup,
     /// One lie to all, under traffic and with no other fault. Only liars may be named.
     Framing,
+    /// Half of the members or more hold header time back, for longer than history is kept.
+    HeldBackTime,
 }
 
 impl Scheme {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::OldSeals,
         Self::FrozenExpiry,
         Self::HiddenFromTower,
         Self::HiddenFromGroup,
         Self::Framing,
+        Self::HeldBackTime,
     ];
 
     pub fn fit(self, setup: Setup, dice: &mut Dice) -> Setup {
         let (towers, groups) = match self {
             Self::HiddenFromTower => (1, 0),
             Self::HiddenFromGroup => (0, 1),
+            Self::HeldBackTime => {
+                return Setup { heads: 1, liars: setup.members.div_ceil(2), ..setup };
+            }
             _ => return Setup { heads: 1, liars: 1 + dice.index(setup.members - 1), ..setup },
         };
         // The head must outlast the doubt, or a hidden header would have nothing to undo.
@@ -62,6 +68,7 @@ const FRAMING: [Lie; 13] = [
 ];
 /// A debt is a second old when it is listed, and its step may begin that much after the work.
 const NAMED_BY_MS: u64 = 3_000;
+const DAY_MS: u64 = 24 * 3_600_000;
 
 fn lie(lie: Lie) -> Fault {
     Fault::Lie { head: 0, lie, victims: u16::MAX }
@@ -82,6 +89,7 @@ impl World {
                 self.live()?;
             }
             Scheme::FrozenExpiry => self.resend_as_links_expire()?,
+            Scheme::HeldBackTime => self.hold_time_back()?,
             Scheme::Framing => {
                 self.await_funds()?;
                 self.run_blocks(12)?;
@@ -121,6 +129,33 @@ impl World {
                 self.paths.reach("a liar was named for a stall");
             }
         }
+        Ok(())
+    }
+
+    /// Days pass at the honest members, which the liars admit only once more history is written.
+    fn hold_time_back(&mut self) -> Verdict {
+        let keep_ms = self.dice.within(1..=30) * DAY_MS;
+        let by_ms = keep_ms + self.dice.within(DAY_MS..=10 * DAY_MS);
+        let jump = |node| Fault::ClockJump { node, by_ms: by_ms as i64 };
+        let honest: Vec<_> = self.intact(0).collect();
+        for &node in &honest {
+            self.inject(jump(node))?;
+            self.nodes[node].disk.set_clock_ms(self.nodes[node].clock(self.now_us()).wall_ms);
+        }
+        self.await_funds()?;
+        for admitting in [self.liars(0), Vec::new()] {
+            for _ in 0..self.dice.within(20..=60) {
+                self.use_head(0);
+                self.pay(0, 1)?;
+            }
+            admitting.into_iter().try_for_each(|liar| self.inject(jump(liar)))?;
+        }
+        for node in honest {
+            let Some(db) = self.nodes[node].db() else { continue };
+            db.expire_history(self.nodes[node].clock(self.now_us()).wall_ms, keep_ms);
+            require!(P1, db.history_from() == 1, "node {node} deleted history that is new");
+        }
+        self.paths.reach("lie: header time held back");
         Ok(())
     }
 

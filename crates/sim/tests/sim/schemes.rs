@@ -12,11 +12,12 @@ const PATHS: &[&str] = &[
     "answer: refused, stalled",
     "lie: version 1 seal",
     "lie: hidden header shown",
+    "lie: header time held back",
     "a liar was named for a stall",
     "a watchtower was taken away",
     "a member with a watchtower signed a round anew",
 ];
-const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 300;
+const SEEDS: Range<u64> = FIRST_SCHEME_SEED..FIRST_SCHEME_SEED + 360;
 
 fn assert_schemes_catch(rule: &'static str) {
     let fails = |seed| !matches!(with_mutant(rule, || simulate(seed).verdict), Some(Ok(())));
@@ -41,6 +42,11 @@ fn marks_that_a_member_has_recalled_outlast_the_watchtower() {
 #[test]
 fn a_new_leader_publishes_the_header_that_its_group_owes() {
     assert_schemes_catch("new-leader-forgets-loss");
+}
+
+#[test]
+fn liars_that_hold_time_back_get_no_history_deleted() {
+    assert_schemes_catch("expire-by-header-time");
 }
 
 #[test]

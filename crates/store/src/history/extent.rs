@@ -3,6 +3,7 @@
 use std::io;
 
 use headwater_api::HistoryStatus;
+use headwater_mutants::mutant;
 
 use super::HistoryError;
 use super::holdings::intersection;
@@ -58,7 +59,8 @@ impl Database {
                 Err(error) => !is_damage(&error),
             }
         };
-        let oldest_kept = old.iter().find(is_recent).or(old.last());
+        let oldest_kept = old.iter().find(is_recent).filter(|_| !mutant("expire-by-header-time"));
+        let oldest_kept = oldest_kept.or(old.last());
         let Some(first) = oldest_kept.map(|part| part.rounds().start) else { return };
         history.holdings.lock().expire_before(first);
         old.into_iter()
