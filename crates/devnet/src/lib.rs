@@ -5,13 +5,17 @@
 
 mod devnet;
 mod layout;
+mod machine;
 mod money;
 mod plan;
 mod ports;
 mod process;
+mod spec;
 
 pub use devnet::{Devnet, wait_for};
-pub use plan::*;
+pub use machine::*;
+pub use plan::Plan;
 pub use ports::Ports;
 pub use process::{Process, die_with_parent};
 pub use rustix::process::Signal;
+pub use spec::*;

@@ -15,9 +15,10 @@ use tokio::task::{JoinSet, spawn_blocking};
 use super::branch::Branch;
 use super::clients::Clients;
 use super::clock::Clock;
+use super::metering::{measure, measure_uploads};
 use super::milestones::{Milestone, Milestones};
 use super::send_queue::SendQueue;
-use super::{Progress, Stage, ledger, members, setup, usage};
+use super::{Progress, Stage, ledger, members, setup};
 use crate::history::HeadHistory;
 use crate::plan::Plan;
 use crate::workload::{FaultKind, micros};
@@ -30,8 +31,6 @@ const START_LEAD: Duration = Duration::from_secs(2);
 /// The ledger stays up this long after the end, so that every host sees the end.
 const LINGER: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL_US: u64 = 10_000_000;
-/// With more members than this, usage is read less often than every second.
-const MEMBERS_METERED_PER_S: usize = 200;
 
 pub struct Host<'a> {
     pub stage: Arc<Stage>,
@@ -296,45 +295,4 @@ where
 {
     let tasks: Vec<_> = items.into_iter().map(|item| tokio::spawn(work(item))).collect();
     try_join_all(tasks.into_iter().map(async |task| task.await.context("a task failed")?)).await
-}
-
-/// Records usage until the end of the run, and the CPU time spent while the phases ran.
-async fn measure(stage: Arc<Stage>, clock: Clock) -> Result<()> {
-    let (traffic_us, end_us) = (stage.workload.traffic_end_us(), micros(stage.workload.duration_s));
-    let interval_us =
-        1_000_000 * stage.devnet.members().count().div_ceil(MEMBERS_METERED_PER_S).max(1);
-    let first_us = clock.now_us().next_multiple_of(1_000_000);
-    let mut times_us: BTreeSet<u64> = (first_us..end_us).step_by(interval_us).collect();
-    times_us.extend([traffic_us, end_us]);
-    let mut at_start = None;
-    for at_us in times_us {
-        clock.sleep_until(at_us).await;
-        let reader = Arc::clone(&stage);
-        let read = move || reader.meter.lock().read_all(&reader.devnet, at_us / 1_000_000);
-        let usage = spawn_blocking(read).await?;
-        let (meter, mut record) = (stage.meter.lock(), stage.record.lock());
-        record.usage.push(usage);
-        record.peak_member_rss_mib = meter.peak_rss_mib;
-        let driver_us = usage::cpu_us(std::process::id()).unwrap_or(0);
-        let totals = [meter.total_cpu_us(), meter.total_written_bytes(&stage.devnet), driver_us];
-        let start = *at_start.get_or_insert(totals);
-        if at_us <= traffic_us {
-            [record.member_cpu_us, record.member_disk_bytes, record.driver_cpu_us] =
-                std::array::from_fn(|at| totals[at] - start[at]);
-        }
-    }
-    Ok(())
-}
-
-/// Asking each of many members would itself be a load, so that is left out.
-async fn measure_uploads(stage: Arc<Stage>, clock: Clock) {
-    if stage.devnet.plan().all_machines().count() > MEMBERS_METERED_PER_S {
-        return;
-    }
-    let before = usage::uploads(&stage.devnet).await;
-    clock.sleep_until(stage.workload.traffic_end_us()).await;
-    let after = usage::uploads(&stage.devnet).await.into_iter();
-    let sent = after
-        .filter_map(|(id, bytes)| Some((id.member.head, bytes.checked_sub(*before.get(&id)?)?)));
-    stage.record.lock().upload_bytes.extend(sent);
 }

@@ -9,6 +9,7 @@ mod host;
 mod ledger;
 mod line;
 mod members;
+mod metering;
 mod milestones;
 mod network;
 mod observer;

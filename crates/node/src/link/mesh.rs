@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 
 use super::ends::{Remote, Second};
 use super::handshake::{Identity, Session};
-use super::port::{Contact, Parties, Port, Proven, Turn};
+use super::parties::{Contact, Parties, Proven, Turn};
+use super::port::Port;
 use super::secure::{Binding, Stream};
 use crate::driver::Inputs;
 
