@@ -70,7 +70,7 @@ pub enum CloseReason {
     OnLedger,
     #[error("its group has decided to")]
     Group,
-    #[error("it has stalled for longer than the manifest allows")]
+    #[error("a stall lasted longer than the manifest allows")]
     Stalled,
     #[error("the main ledger erased a final block")]
     FinalityBroken,

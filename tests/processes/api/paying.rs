@@ -66,6 +66,8 @@ async fn money_goes_in_round_and_out_by_the_commands() {
     let settled = run(format!("close --cooperative --yes --wait {node}"));
     assert_eq!(settled["amount"], (DEPOSIT + 400).to_string());
     assert_eq!(on_ledger(), before + DEPOSIT + 700);
+    let status = net.client(member(0)).unwrap().status().await.unwrap();
+    assert_eq!(status.who_closed(), ["All members agreed to end the head."]);
     fails(format!("pay {payee} 1 {payer}"), "nothing was paid");
 }
 

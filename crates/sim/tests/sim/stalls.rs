@@ -1,7 +1,7 @@
 //! Whatever a member owes and withholds is a stall in its name, which all can see.
 
 use headwater_format::{Answer, Terms};
-use headwater_head::{Condition, Debt, Failure, Owed, Reply, Request};
+use headwater_head::{CloseReason, Condition, Debt, Failure, Owed, Reply, Request};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
@@ -32,6 +32,9 @@ fn assert_named_then_closed(mut world: World, what: Owed) -> Verdict {
     for node in HONEST {
         let status = world.status_of(node)?;
         assert_eq!((status.condition, status.waiting_for), (Condition::Closing, vec![]));
+        let closers: Vec<_> = status.closed_by.iter().map(|it| (it.member, it.why)).collect();
+        let is_named = |member| closers.contains(&(member, CloseReason::Stalled));
+        assert!(HONEST.into_iter().any(is_named), "{closers:?}");
     }
     world.await_payouts(0).map(drop)
 }
