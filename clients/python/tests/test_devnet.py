@@ -1,9 +1,7 @@
 """Against real members. HEADWATER_BIN names the binary."""
 
-import json
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -24,15 +22,7 @@ from headwater import (
     Wallet,
 )
 
-
-@pytest.fixture(scope="module")
-def members():
-    command = [os.environ["HEADWATER_BIN"], "devnet", "--json", "--block-ms", "500"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
-        try:
-            yield json.loads(devnet.stdout.readline())["members"]
-        finally:
-            devnet.terminate()
+BLOCK_MS = 500
 
 
 @pytest.fixture

@@ -25,6 +25,7 @@ from headwater import (
     verify_webhook,
 )
 
+BLOCK_MS = 200
 SECRET = "whsec_" + "QUJD" * 8
 POSTS: queue.Queue[tuple[dict[str, str], bytes]] = queue.Queue()
 PAYEE = Address.of(SecretKey.generate().public)
@@ -35,16 +36,6 @@ class Receiver(BaseHTTPRequestHandler):
         POSTS.put((dict(self.headers), self.rfile.read(int(self.headers["content-length"]))))
         self.send_response(204)
         self.end_headers()
-
-
-@pytest.fixture(scope="module")
-def members() -> Iterator[list[dict[str, str]]]:
-    command = [os.environ["HEADWATER_BIN"], "devnet", "--json", "--block-ms", "200"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
-        try:
-            yield json.loads(devnet.stdout.readline())["members"]
-        finally:
-            devnet.terminate()
 
 
 @pytest.fixture(scope="module")
