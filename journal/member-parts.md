@@ -60,5 +60,16 @@ One rule was left out on purpose. "No signature after a close" is false as seen 
 
 ## What is still not good
 
-The voter's methods take the whole keeper. The store's reader is still called `Archive`, though to users that is a folder of saved history. *Part* still means both a
-share of a round and a file of history, and *mark* both a watchtower's note and a wallet's. The last two are in file names and the API.
+The voter's methods take the whole keeper.
+
+## Names that changed
+
+Each name that had two meanings stayed with the one that is stored, or that users type. Older entries here use the old names.
+
+| Was also called | Now |
+|---|---|
+| Part | Parcel: what a member seals into a round |
+| Mark | Memo: what a wallet writes into a reference |
+| Follower | Subscriber: a client of a stream, or of the ledger's views |
+| `Archive` | `Database`: a node's log, history and checkpoints |
+| `Outbox` | The replica's `Dispatch`, and the driver's `SendQueue` |

@@ -31,9 +31,9 @@ static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
             final_height: 1,
             proposals: Default::default(),
         };
-        let parts = vec![Parcel { seal, signature: Default::default(), chunks }; 2];
+        let parcels = vec![Parcel { seal, signature: Default::default(), chunks }; 2];
         let events = vec![HeadEvent { height: 1, kind: kind.clone() }];
-        AppliedRound::new(&state.execute(parts, events, &[&checked[0]; 2]), None)
+        AppliedRound::new(&state.execute(parcels, events, &[&checked[0]; 2]), None)
     };
     (1..=4).map(run).collect()
 });

@@ -4,7 +4,7 @@
 //! [`Member::handle`] only records what happened. [`Member::poll`] then derives what to do from
 //! the member's state, so the order of events within a batch never matters.
 //!
-//! Each module keeps its state private, and may use only the modules of the groups above its own.
+//! Each module keeps its state private, and uses none from a lower group of this list.
 //! The exceptions are `jobs`, which runs the intake's turns, and `config`, which reads a limit.
 
 mod config;
