@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use headwater_group::{Core, Event, LOOK_US};
-use headwater_head::{JobKind, NodeRole, Request, Status};
+use headwater_head::{JobKind, NodeRole, Reply, Request, Status};
 
 use super::name_of;
 use crate::node::{Node, Task};
@@ -257,13 +257,25 @@ impl World {
         if self.group_of(node).is_some_and(|group| group.had_two_down) {
             // The node that is left cannot know what the two others did, and no rule could tell it.
             self.paths.reach("group: a node was retired, as two had been down at once");
-            let retire = || Request::Retire { node: name_of(gone) };
-            return left.into_iter().try_for_each(|node| self.reply_to(node, retire()).map(drop));
+            return left.into_iter().try_for_each(|node| self.retire(gone, node));
         }
         self.paths.reach("group: a node restarted while another was gone");
         self.run_us(PAIRING_US)?;
         let restarted = self.dice.one_of(&left);
         self.restart(restarted)
+    }
+
+    /// A node refuses while it has a link to the one that is gone, or has yet to hear of its seat.
+    fn retire(&mut self, gone: usize, at: usize) -> Verdict {
+        let limit_us = self.now_us() + PAIRING_US;
+        loop {
+            let reply = self.reply_to(at, Request::Retire { node: name_of(gone) })?;
+            if reply == Some(Reply::Accepted) {
+                return Ok(());
+            }
+            require!(Progress, self.now_us() < limit_us, "node {at} retires no {gone}: {reply:?}");
+            self.run_blocks(1)?;
+        }
     }
 
     /// Healing a fault may restart a node in the instant that another went.
