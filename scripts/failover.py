@@ -105,7 +105,7 @@ def main() -> None:
         if '"phases"' not in run.stdout:
             raise SystemExit(run.stdout + run.stderr)
         logs = "".join(log.read_text() for log in data.rglob("node.log"))
-        print(summary(args, run.stdout, logs), *set(re.findall(r"because (it[^\n]*)", logs)))
+        print(summary(args, run.stdout, logs))
         raise SystemExit(run.returncode)
 
 

@@ -18,9 +18,6 @@ pub(crate) struct Dispatch {
     durable: u64,
     /// Each with the count of records that it waits for.
     held: VecDeque<(u64, LinkId, Body)>,
-    later: Vec<(LinkId, Body)>,
-    pub later_since: Option<(u64, u64)>,
-    pub spare: usize,
 }
 
 impl Dispatch {
@@ -72,22 +69,7 @@ impl Dispatch {
         }
     }
 
-    pub fn send_later(&mut self, link: LinkId, index: u64, body: Body) {
-        self.later_since.get_or_insert((self.now_us, index));
-        self.later.push((link, body));
-    }
-
-    pub fn flush_later(&mut self) {
-        self.later_since = None;
-        for (link, body) in std::mem::take(&mut self.later) {
-            self.send(link, body);
-        }
-    }
-
     pub fn send(&mut self, link: LinkId, body: Body) {
-        if self.later.iter().any(|it| it.0 == link) {
-            self.flush_later();
-        }
         self.effects.push(Effect::Send { link, message: Message(body) });
     }
 

@@ -61,10 +61,3 @@ pub use notice::*;
 pub use request::*;
 pub use sync::{Mate, Target};
 pub use timing::{STUCK_US, backed_off_us};
-
-/// Variants under trial, as letters in `HW_X`.
-pub fn switch(name: char) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("HW_X").unwrap_or_default());
-    ON.contains(name)
-}

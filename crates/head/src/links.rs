@@ -212,7 +212,6 @@ impl Links {
     ) -> bool {
         let Some(link) = &mut self.peers[peer].link else { return false };
         let gap_us = match (link.pings < EARLY_PINGS && link.silent_pings == 0, is_stalled) {
-            _ if crate::switch('r') && link.pings < 32 && link.silent_pings == 0 => 20_000,
             (true, _) => EARLY_PING_US,
             (false, true) => STALLED_PING_US,
             (false, false) => IDLE_PING_US,

@@ -230,7 +230,7 @@ impl Driver {
     fn read_links(&mut self) {
         let (core, mut now) = (&mut self.core, None);
         let mut heard = |event| {
-            core.handle(*now.get_or_insert_with(clock::now), event);
+            core.handle(*now.get_or_insert_with(clock::now), group::Event::Member(event));
         };
         let lost = failures(&mut self.links, |link| link.read(&mut heard));
         lost.into_iter().for_each(|(link, why)| self.lose(link, &why));

@@ -50,10 +50,6 @@ impl RaftMessage {
         Self { kind, term, position, is_refusal: false, context, entries }
     }
 
-    pub fn has_entries(&self) -> bool {
-        !self.entries.is_empty()
-    }
-
     pub fn is_from_leader(&self) -> bool {
         matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::TakeOver)
     }

@@ -23,8 +23,6 @@ pub(super) struct Copying {
     /// The term whose leader has yet to answer this node's `Join`.
     joining: Option<u64>,
     join_at_us: u64,
-    run_at_us: u64,
-    ran: u64,
 }
 
 impl Copying {
@@ -153,15 +151,6 @@ impl Replica {
         self.log_known_certificate();
         // With no leader, no other node may have what the disk cannot give round by round.
         let may_load = self.mates.leader().is_none() && self.out.durable() == self.out.appended();
-        if headwater_head::switch('b') && self.consensus.as_ref().is_some_and(|it| it.is_joined() && it.leader().is_some()) {
-            let certified = self.log.content().certified();
-            if certified > self.copying.ran {
-                if !self.out.is_due(self.copying.run_at_us) {
-                    return;
-                }
-                (self.copying.ran, self.copying.run_at_us) = (certified, self.now.mono_us + 20_000);
-            }
-        }
         if self.member.keep_up(self.now, self.log.content(), may_load) {
             self.out.wake_by(0);
         }

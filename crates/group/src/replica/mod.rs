@@ -305,26 +305,11 @@ impl Replica {
         }
         let progress = consensus.poll(self.now.mono_us);
         self.out.wake_by(consensus.wake_at_us());
-        let acknowledged = Seat::BOTH.map(|seat| consensus.acknowledged(seat));
-        let is_thrifty = head::switch('l') && acknowledged.iter().all(Option::is_some) && consensus.may_propose();
-        let index = consensus.position().index;
-        if let Some((since_us, first)) = self.out.later_since
-            && (!is_thrifty || self.out.is_due(since_us + 15_000))
-        {
-            self.out.flush_later();
-            if acknowledged[1 - self.out.spare] < Some(first) {
-                self.out.spare = 1 - self.out.spare;
-            }
-        }
         let standing = self.standing();
         self.log.finish_write(progress.write.map(|write| (write, standing)), &mut self.out);
         for (seat, message, waits_for_disk) in progress.messages {
             match self.mates.link(seat) {
                 Some(link) if waits_for_disk => self.out.send_after_sync(link, Body::Raft(message)),
-                Some(link) if is_thrifty && seat.index() == self.out.spare && message.has_entries() => {
-                    self.out.send_later(link, index, Body::Raft(message));
-                    self.out.wake_by(self.now.mono_us + 15_000);
-                }
                 Some(link) => self.out.send(link, Body::Raft(message)),
                 None => {}
             }

@@ -29,7 +29,6 @@ pub(crate) fn run_one(
 
 pub(super) fn run(state: &SharedState, rounds: Vec<FetchedRound>) -> Replayed {
     let count = rounds.len();
-    let is_light = crate::switch('j') && rounds.iter().map(|it| it.inputs.transfers().count()).sum::<usize>() < 2000;
     let decoded = rounds.into_iter().map(|round| (recall_checks(&round.inputs), round));
     let run = |(checked, round): (Vec<_>, FetchedRound)| {
         let certificate = round.certificate.clone();
@@ -37,7 +36,6 @@ pub(super) fn run(state: &SharedState, rounds: Vec<FetchedRound>) -> Replayed {
     };
     // A follower that has fallen behind decodes on a second thread.
     let rounds: Vec<_> = match count {
-        _ if is_light => decoded.map_while(run).collect(),
         1 => decoded.map_while(run).collect(),
         _ => read_ahead(decoded, |decoded| decoded.map_while(run).collect()),
     };

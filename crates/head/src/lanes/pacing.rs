@@ -32,8 +32,6 @@ pub(crate) struct Progress {
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
     round_trip_us: Option<u64>,
-    samples: u32,
-    least_us: Option<u64>,
     /// Its newest seal's round, and when that arrived.
     newest_seal: Option<(u64, u64)>,
 }
@@ -63,10 +61,8 @@ impl Pacer {
     }
 
     pub fn on_round_trip(&mut self, peer: usize, round_trip_us: u64) {
-        let PeerPace { least_us: best, samples, round_trip_us: trusted, .. } = &mut self.peers[peer];
+        let best = &mut self.peers[peer].round_trip_us;
         *best = Some(best.unwrap_or(LONGEST_ROUND_TRIP_US).min(round_trip_us));
-        *samples += 1;
-        *trusted = best.filter(|_| *samples >= 8 || !crate::switch('r'));
     }
 
     pub fn on_peer_seal(&mut self, peer: usize, round: u64, has_transfers: bool, now_us: u64) {
@@ -87,7 +83,7 @@ impl Pacer {
     pub fn due_us(&self, round: u64, at: Progress, demand: Demand, now_us: u64) -> Option<u64> {
         let tick_us = self.tick_us();
         // Two peers may be further from each other than either is from this member.
-        let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us + u64::from(crate::switch('w')) + 2 * u64::from(crate::switch('W'));
+        let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us;
         if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
             return Some(now_us);
         }

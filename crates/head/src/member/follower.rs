@@ -141,7 +141,7 @@ impl Member {
         let newest = executor.header().filter(|_| executor.is_idle());
         let follows_on =
             newest.zip(new.first()).is_some_and(|(a, b)| a.hash() == b.header.previous);
-        match follows_on && transfers >= if crate::switch('j') { 1 } else { identity.tuning.inline_transfers } {
+        match follows_on && transfers >= identity.tuning.inline_transfers {
             true => {
                 new.truncate(count);
                 executor.start_replay(new, out);

@@ -45,13 +45,12 @@ pub struct Direct {
 }
 
 impl Direct {
-    pub fn new(stream: Stream, wants_bulk: Option<oneshot::Sender<()>>) -> Self {
-        let limit = if wants_bulk.is_some() { MAX_MESSAGE_BYTES } else { u32::MAX as usize };
-        let (wire, bell) = (Wire::new(stream, limit), Arc::<Bell>::default());
+    pub fn new(stream: Stream, wants_bulk: oneshot::Sender<()>) -> Self {
+        let (wire, bell) = (Wire::new(stream, MAX_MESSAGE_BYTES), Arc::<Bell>::default());
         let waker = Waker::from(bell.clone());
         // The handshake may have read ahead.
         waker.wake_by_ref();
-        Self { wire, bell, waker, is_blocked: false, wants_bulk }
+        Self { wire, bell, waker, is_blocked: false, wants_bulk: Some(wants_bulk) }
     }
 
     pub fn waker(&self) -> &Waker {
@@ -77,21 +76,20 @@ impl Direct {
     }
 
     /// What was heard before an error is good.
-    pub fn read(&mut self, link: LinkId, is_mate: bool, mut heard: impl FnMut(headwater_group::Event)) -> Result<()> {
+    pub fn read(&mut self, link: LinkId, mut heard: impl FnMut(Event)) -> Result<()> {
         let mut bytes = 0;
         for _ in 0..FRAMES_PER_TURN {
             let frame = match self.wire.poll_frame(&mut Context::from_waker(&self.waker))? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(Some(frame)) => frame,
                 Poll::Ready(None) => {
-                    if !is_mate { heard(headwater_group::Event::Member(Event::Receiving { link })); }
+                    heard(Event::Receiving { link });
                     break;
                 }
             };
             match frame.is_empty() {
                 true => self.want_bulk(),
-                false if is_mate => heard(headwater_group::Event::Message { link, message: decode(&frame)? }),
-                false => heard(headwater_group::Event::Member(Event::Message { link, message: in_order(&frame)? })),
+                false => heard(Event::Message { link, message: in_order(&frame)? }),
             }
             bytes += frame.len();
             if bytes >= STEP_BYTES {

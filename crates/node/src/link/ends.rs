@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use headwater_head::{Incarnation, LinkId, Message};
+use headwater_head::{Event, Incarnation, LinkId, Message};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -97,9 +97,9 @@ impl Link {
     }
 
     /// Hands over what a peer has sent besides bulk data. After an error the link is to be dropped.
-    pub fn read(&mut self, heard: impl FnMut(headwater_group::Event)) -> Result<()> {
+    pub fn read(&mut self, heard: impl FnMut(Event)) -> Result<()> {
         let Some(direct) = self.direct.as_mut().filter(|it| it.take_turn()) else { return Ok(()) };
-        direct.read(self.id, self.remote.node().is_some(), heard)?;
+        direct.read(self.id, heard)?;
         match self.ended.poll_unpin(&mut Context::from_waker(direct.waker())) {
             Poll::Ready(why) => bail!(why.unwrap_or_else(|_| "this node has fallen silent".into())),
             Poll::Pending => Ok(()),
@@ -124,10 +124,9 @@ pub async fn keep(
     second: Option<Second>,
     inputs: &Inputs,
 ) {
-    let is_peer = second.is_some() || headwater_head::switch('d');
+    let is_peer = second.is_some();
     let (feed, pump) = pump(id, if is_peer { Cargo::Bulk } else { Cargo::Group });
     let (direct, pumped): (_, Second) = match second {
-        None if is_peer => (Some(Box::new(Direct::new(stream, None))), Box::pin(pending())),
         None => (None, Box::pin(async { Ok(stream) })),
         Some(second) => {
             let (wants_bulk, wanted) = oneshot::channel();
@@ -137,7 +136,7 @@ pub async fn keep(
                 }
                 in_time(second).await.context("no connection for bulk data")
             };
-            (Some(Box::new(Direct::new(stream, Some(wants_bulk)))), Box::pin(opened))
+            (Some(Box::new(Direct::new(stream, wants_bulk))), Box::pin(opened))
         }
     };
     let ((closing, mut closed), (end, ended)) = (oneshot::channel(), oneshot::channel());
