@@ -7,6 +7,7 @@ use headwater_state::{Checked, recall_checks};
 
 use super::load::{Executed, read_ahead};
 use super::state::{SharedState, View};
+use crate::lanes::HEAVY_ROUND_TRANSFERS;
 use crate::message::FetchedRound;
 
 pub(crate) struct Replayed {
@@ -29,15 +30,17 @@ pub(crate) fn run_one(
 
 pub(super) fn run(state: &SharedState, rounds: Vec<FetchedRound>) -> Replayed {
     let count = rounds.len();
+    let transfers = rounds.iter().flat_map(|round| round.inputs.transfers()).count();
+    let is_long = count > 1 && transfers > HEAVY_ROUND_TRANSFERS;
     let decoded = rounds.into_iter().map(|round| (recall_checks(&round.inputs), round));
     let run = |(checked, round): (Vec<_>, FetchedRound)| {
         let certificate = round.certificate.clone();
         run_one(state, round, &checked).map(|(executed, view)| (executed, view, certificate))
     };
     // A follower that has fallen behind decodes on a second thread.
-    let rounds: Vec<_> = match count {
-        1 => decoded.map_while(run).collect(),
-        _ => read_ahead(decoded, |decoded| decoded.map_while(run).collect()),
+    let rounds: Vec<_> = match is_long {
+        false => decoded.map_while(run).collect(),
+        true => read_ahead(decoded, |decoded| decoded.map_while(run).collect()),
     };
     Replayed { has_diverged: rounds.len() < count, rounds }
 }

@@ -22,6 +22,9 @@ use crate::notice::CloseReason;
 const JOB_TRANSFERS: usize = 30_000;
 /// A member that is far behind its log catches up in steps, so that its node keeps answering.
 const ROUNDS_PER_POLL: u64 = 16;
+/// Its leader's hold waits for what this thread writes next, and nobody for the round. So it runs in
+/// place only this fraction of what a voter would.
+const INLINE_SHARE: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -141,7 +144,7 @@ impl Member {
         let newest = executor.header().filter(|_| executor.is_idle());
         let follows_on =
             newest.zip(new.first()).is_some_and(|(a, b)| a.hash() == b.header.previous);
-        match follows_on && transfers >= identity.tuning.inline_transfers {
+        match follows_on && transfers >= identity.tuning.inline_transfers / INLINE_SHARE {
             true => {
                 new.truncate(count);
                 executor.start_replay(new, out);

@@ -25,7 +25,9 @@ fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> Member {
     let opened = headwater_store::open(disk, manifest.head_id(), StoreConfig::default());
     let (mut log, db, summary) = opened.unwrap();
     rounds.iter().for_each(|round| log.append(&[Record::Round(round.clone())]).unwrap());
-    let config = Config { manifest, head_key: SecretKey::from_seed([101; 32]), ..two_members().0 };
+    let mut config =
+        Config { manifest, head_key: SecretKey::from_seed([101; 32]), ..two_members().0 };
+    config.tuning.inline_transfers = usize::MAX;
     let mut member = Member::new(config, summary, NOW);
     for effect in member.poll(NOW) {
         if let Effect::Run(job) = effect {
