@@ -11,10 +11,12 @@ use crate::incarnation::{Incarnation, Succession};
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::outbox::Outbox;
-use crate::timing::{EARLY_PING_US, IDLE_PING_US, STALLED_PING_US};
+use crate::timing::{EARLY_PING_US, GROUP_PING_US, IDLE_PING_US, STALLED_PING_US};
 
 /// A new link is timed a few times, because the first round trip waits behind the greeting.
 const EARLY_PINGS: u32 = 4;
+/// A group's next leader makes its links under load, so most of its pongs are late.
+const GROUP_PINGS: u32 = 32;
 /// Counting pings, not time, keeps a member that was itself paused from dropping good links.
 const SILENT_PINGS: u32 = 3;
 
@@ -69,11 +71,17 @@ pub(crate) struct Links {
     identity: Arc<Identity>,
     /// In the manifest's order.
     peers: Vec<Peer>,
+    has_groups: bool,
 }
 
 impl Links {
     pub fn new(identity: Arc<Identity>) -> Self {
-        Self { peers: (0..identity.members()).map(|_| Peer::default()).collect(), identity }
+        let peers = (0..identity.members()).map(|_| Peer::default()).collect();
+        Self { identity, peers, has_groups: false }
+    }
+
+    pub fn on_group_seen(&mut self) {
+        self.has_groups = true;
     }
 
     /// Makes `id` the link to `peer`, in place of any other, or says why not.
@@ -211,8 +219,12 @@ impl Links {
         out: &mut Outbox,
     ) -> bool {
         let Some(link) = &mut self.peers[peer].link else { return false };
-        let gap_us = match (link.pings < EARLY_PINGS && link.silent_pings == 0, is_stalled) {
-            (true, _) => EARLY_PING_US,
+        let (early_pings, early_us) = match self.has_groups {
+            true => (GROUP_PINGS, GROUP_PING_US),
+            false => (EARLY_PINGS, EARLY_PING_US),
+        };
+        let gap_us = match (link.pings < early_pings && link.silent_pings == 0, is_stalled) {
+            (true, _) => early_us,
             (false, true) => STALLED_PING_US,
             (false, false) => IDLE_PING_US,
         };

@@ -45,6 +45,7 @@ pub const IDLE_PING_US: u64 = 4_000_000;
 /// In a stall, a dead link is worth finding quickly.
 pub const STALLED_PING_US: u64 = 1_000_000;
 pub const EARLY_PING_US: u64 = 250_000;
+pub const GROUP_PING_US: u64 = 20_000;
 /// A peer that owes something, and has said nothing for this long, is pinged.
 pub const QUIET_US: u64 = 200_000;
 /// For the pong, on top of the link's round trip.

@@ -194,6 +194,10 @@ impl Lanes {
         self.receiving.forget(peer);
     }
 
+    pub fn on_group_seen(&mut self) {
+        self.pacer.on_group_seen();
+    }
+
     pub fn on_round_trip(&mut self, peer: usize, round_trip_us: u64) {
         self.pacer.on_round_trip(peer, round_trip_us);
     }

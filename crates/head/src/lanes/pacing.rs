@@ -13,6 +13,9 @@ use crate::timing::{DISTANT_ROUND_TRIP_US, DISTANT_TICK_US, LONGEST_ROUND_TRIP_U
 const BACKLOG_WINDOW_ROUNDS: u64 = 8;
 /// Traffic counts as steady while transfers come at least this many ticks apart.
 const STEADY_TICKS: u64 = 2;
+/// Groups make links under load, when a pong also waits for two busy threads. Taking that for distance
+/// would open more rounds, which keep those threads busy. So it takes the best of this many.
+const LEAST_PONGS: u32 = 8;
 
 /// What a member has to seal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,7 +34,8 @@ pub(crate) struct Progress {
 
 #[derive(Clone, Copy, Default)]
 struct PeerPace {
-    round_trip_us: Option<u64>,
+    best_pong_us: Option<u64>,
+    pongs: u32,
     /// Its newest seal's round, and when that arrived.
     newest_seal: Option<(u64, u64)>,
 }
@@ -39,6 +43,7 @@ struct PeerPace {
 pub(crate) struct Pacer {
     base_tick_us: u64,
     peers: Vec<PeerPace>,
+    has_groups: bool,
     sealed_us: Option<u64>,
     /// The newest round seen with transfers, and when.
     newest_traffic: (u64, u64),
@@ -50,6 +55,7 @@ impl Pacer {
         Self {
             base_tick_us: tick_us.clamp(1, 1_000_000),
             peers: vec![PeerPace::default(); members],
+            has_groups: false,
             sealed_us: None,
             newest_traffic: (0, 0),
             steady_until_us: 0,
@@ -60,8 +66,13 @@ impl Pacer {
         self.peers[peer] = PeerPace::default();
     }
 
+    pub fn on_group_seen(&mut self) {
+        self.has_groups = true;
+    }
+
     pub fn on_round_trip(&mut self, peer: usize, round_trip_us: u64) {
-        let best = &mut self.peers[peer].round_trip_us;
+        let PeerPace { best_pong_us: best, pongs, .. } = &mut self.peers[peer];
+        *pongs = pongs.saturating_add(1);
         *best = Some(best.unwrap_or(LONGEST_ROUND_TRIP_US).min(round_trip_us));
     }
 
@@ -84,6 +95,8 @@ impl Pacer {
         let tick_us = self.tick_us();
         // Two peers may be further from each other than either is from this member.
         let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us;
+        // Each of a group's two syncs crosses a link too, and back.
+        let in_flight = in_flight.max(self.has_groups.into());
         if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
             return Some(now_us);
         }
@@ -97,7 +110,7 @@ impl Pacer {
         let own_us = self.sealed_us.map_or(0, |sealed_us| sealed_us + tick_us);
         let predicted = self.peers.iter().filter(|_| is_steady).filter_map(|peer| {
             let (sealed, arrived_us) = peer.newest_seal?;
-            let one_way_us = peer.round_trip_us? / 2;
+            let one_way_us = self.round_trip_us(peer)? / 2;
             // Looking further ahead would act on a peer that has since stopped.
             let ticks = round.checked_sub(sealed).filter(|&it| it <= one_way_us / tick_us + 1)?;
             Some((arrived_us + ticks * tick_us).saturating_sub(one_way_us))
@@ -118,8 +131,12 @@ impl Pacer {
         self.longest_round_trip_us() * 3 / 2
     }
 
+    fn round_trip_us(&self, peer: &PeerPace) -> Option<u64> {
+        peer.best_pong_us.filter(|_| !self.has_groups || peer.pongs >= LEAST_PONGS)
+    }
+
     fn longest_round_trip_us(&self) -> u64 {
-        self.peers.iter().filter_map(|peer| peer.round_trip_us).max().unwrap_or(0)
+        self.peers.iter().filter_map(|peer| self.round_trip_us(peer)).max().unwrap_or(0)
     }
 
     fn on_traffic(&mut self, round: u64, now_us: u64) {
@@ -140,6 +157,10 @@ mod tests {
     fn last_open(round_trip_us: u64, durable: u64, demand: Demand) -> Option<u64> {
         let mut pacer = Pacer::new(2, 2_000);
         pacer.on_round_trip(1, round_trip_us);
+        last_open_of(&pacer, durable, demand)
+    }
+
+    fn last_open_of(pacer: &Pacer, durable: u64, demand: Demand) -> Option<u64> {
         let at = Progress { saved: 10, durable };
         (11..200).take_while(|&round| pacer.due_us(round, at, demand, 0).is_some()).last()
     }
@@ -151,6 +172,19 @@ mod tests {
         assert_eq!(last_open(300, 11, Demand::News), Some(12));
         assert_eq!(last_open(300, 12, Demand::News), Some(12));
         assert_eq!(last_open(300, 10, Demand::Backlog), Some(18));
+    }
+
+    #[test]
+    fn a_head_with_a_group_has_one_more_round_open_and_late_pongs_add_none() {
+        let mut pacer = Pacer::new(2, 2_000);
+        pacer.on_group_seen();
+        for pong_us in [40_000, 9_000, 20_000, 7_000, 8_000, 300, 30_000, 6_000, 9_000] {
+            pacer.on_round_trip(1, pong_us);
+            assert_eq!(last_open_of(&pacer, 10, Demand::News), Some(12));
+        }
+        pacer.forget(1);
+        (0..LEAST_PONGS).for_each(|_| pacer.on_round_trip(1, 8_000));
+        assert_eq!(last_open_of(&pacer, 10, Demand::News), Some(21));
     }
 
     #[test]

@@ -55,6 +55,10 @@ impl Voter {
         if let Err(why) = accepted {
             return keeper.out.push(Effect::Disconnect { link, why: why.to_owned() });
         }
+        if self.term.is_some() || keeper.links.is_group(peer) {
+            self.lanes.on_group_seen();
+            keeper.links.on_group_seen();
+        }
         self.lanes.on_new_link(peer);
         self.stalls.standings.on_new_link(peer);
         keeper.votes.on_new_link(peer);
