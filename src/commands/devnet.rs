@@ -133,6 +133,7 @@ fn instructions(devnet: &Devnet) -> Result<String> {
          To act as {id}, run this in another terminal:\n\n  \
          export HEADWATER_URL={url}\n  \
          export HEADWATER_LEDGER_URL={ledger}\n  \
+         export HEADWATER_MANIFEST={manifest}\n  \
          export HEADWATER_TOKEN_FILE={token}\n  \
          export HEADWATER_KEY_FILE={key}\n  \
          headwater pay {payee} 250\n  \
@@ -143,6 +144,7 @@ fn instructions(devnet: &Devnet) -> Result<String> {
         id = first.id,
         url = urls(first.id),
         ledger = plan.ledger_url(),
+        manifest = file("manifest.json"),
         token = file("token"),
         key = file("funds.key"),
         payee = devnet.head_address(second.id),

@@ -3,9 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
-use headwater_format::{
-    BadReceipt, Header, Manifest, Receipt, Transfer, TransferId, reference_text,
-};
+use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId, reference_text};
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -77,7 +75,9 @@ fn verify(
 ) -> Result<()> {
     let verdict = match receipt.verify(manifest, None) {
         Err(BadReceipt::NeedsSettlement) => {
-            let settled = super::block_on(settled_header(manifest, ledger));
+            let settled = super::block_on(async {
+                Ok(ledger.client()?.settled_header(manifest.head_id()).await?)
+            });
             receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?.as_ref())
         }
         verdict => verdict,
@@ -109,13 +109,4 @@ fn verify(
         json!({ "valid": true, "id": id, "head": head, "snapshot": snapshot, "outputs": outputs });
     out.result(&report, text);
     Ok(())
-}
-
-/// The header that the head settled on, if that is final.
-async fn settled_header(manifest: &Manifest, ledger: &LedgerArgs) -> Result<Option<Header>> {
-    let ledger = ledger.client()?;
-    let final_height = ledger.info().await?.final_height;
-    let head = ledger.head(manifest.head_id()).await?;
-    let settled = head.filter(|head| head.settled_height.is_some_and(|at| at <= final_height));
-    Ok(settled.map(|head| head.certificate.header.clone()))
 }

@@ -64,11 +64,16 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     // An account key is hot. It should not be able to spend what has left the head.
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
     let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
-    let (mut payment, journal) = args.payer.pay(client, to, output, out).await?;
+    let verifier = args.payer.verifier(client).await?;
+    let (mut payment, journal) = args.payer.pay((client, &verifier), to, output, out).await?;
     out.progress(&payment.answer.message);
     let following = async {
         let number = number_of(client, &payment, from).await?;
-        follow(client, number, args.no_wait, out).await
+        let progress = follow(client, number, args.no_wait, out).await?;
+        if let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) {
+            verifier.check_withdrawal(client, (from, snapshot, payment.id()), &progress).await?;
+        }
+        Ok(progress)
     };
     let followed = timeout_at(args.payer.ledger_deadline(), following).await;
     let withdrawal = followed.context("it is not final yet").flatten().map_err(|error| {

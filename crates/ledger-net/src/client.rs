@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
-    Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Invalid, PublicKey, Transfer,
-    TransferId, ViewQuery, decode, encode,
+    Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Header, Invalid, PublicKey,
+    Transfer, TransferId, ViewQuery, decode, encode,
 };
 use headwater_http::Token;
 use headwater_http::failover::REPLY_TIMEOUT;
@@ -158,6 +158,28 @@ impl LedgerClient {
 
     pub async fn head(&self, id: HeadId) -> Answer<Option<HeadStatus>> {
         self.get(&format!("heads/{id}")).await
+    }
+
+    /// The header that the head settled on, if that is final.
+    pub async fn settled_header(&self, id: HeadId) -> Answer<Option<Header>> {
+        let final_height = self.info().await?.final_height;
+        let head = self.head(id).await?;
+        let settled = head.filter(|head| head.settled_height.is_some_and(|at| at <= final_height));
+        Ok(settled.map(|head| head.certificate.header.clone()))
+    }
+
+    /// None if no block has paid it.
+    pub async fn withdrawal_is_final(&self, id: HeadId, number: u64) -> Answer<Option<bool>> {
+        // Asked first: what is final by then cannot change under the next two questions.
+        let final_height = self.info().await?.final_height;
+        let head = self.head(id).await?;
+        let Some(head) = head.filter(|head| number < head.certificate.header.withdrawals.count)
+        else {
+            return Ok(None);
+        };
+        let entry = self.entry(EntryId::of_withdrawal(id, number)).await?;
+        let paid_by = entry.map(|entry| entry.height).or(head.settled_height);
+        Ok(Some(paid_by.is_some_and(|height| height <= final_height)))
     }
 
     /// The heads that have not settled, and have `key` as a member's head key or fuel key.

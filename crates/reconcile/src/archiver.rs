@@ -16,7 +16,7 @@ use tracing::{info, warn};
 
 use crate::archive::{Archive, MANIFEST_FILE};
 use crate::chain::Chain;
-use crate::source::{fetch, newest_saved};
+use crate::source::{fetch_rounds, newest_saved};
 
 /// Rounds are written once they are this large or this old.
 const FILE_BYTES: usize = 16 << 20;
@@ -130,7 +130,7 @@ impl Archiver {
 
     /// False if the member had nothing more.
     async fn take_more(&mut self, waits: bool) -> Result<bool> {
-        let rounds = match fetch(&self.client, self.chain.after(), None, waits).await {
+        let rounds = match fetch_rounds(&self.client, self.chain.after(), None, waits).await {
             Err(Error::Api(error)) if error.code == ErrorCode::Pruned => {
                 let is_new = self.archive.snapshots().is_none() && self.unwritten.is_empty();
                 let Some(first) =

@@ -1,7 +1,7 @@
 //! Checks rounds, in order, against the manifest's keys and against each other.
 
 use anyhow::{Result, ensure};
-use headwater_format::{AppliedRound, Header, Manifest};
+use headwater_format::{AppliedRound, Header, Manifest, TransferId};
 use headwater_store::check_rounds;
 
 pub struct Chain {
@@ -27,15 +27,17 @@ impl Chain {
         self.after
     }
 
-    /// Takes all of `rounds`, or none.
-    pub fn extend(&mut self, rounds: &[AppliedRound]) -> Result<()> {
-        let Some(AppliedRound { header, certificate, .. }) = rounds.last() else { return Ok(()) };
+    /// Takes all of `rounds`, or none. Returns the ids of each one's transfers.
+    pub fn extend(&mut self, rounds: &[AppliedRound]) -> Result<Vec<Vec<TransferId>>> {
+        let Some(AppliedRound { header, certificate, .. }) = rounds.last() else {
+            return Ok(Vec::new());
+        };
         for (round, number) in rounds.iter().zip(self.after + 1..) {
             ensure!(round.header.number == number, "snapshot {number} is missing");
         }
         ensure!(certificate.is_some(), "no certificate backs snapshot {}", header.number);
-        check_rounds(&self.manifest, self.last.as_ref(), rounds)?;
+        let ids = check_rounds(&self.manifest, self.last.as_ref(), rounds)?;
         (self.after, self.last) = (header.number, Some(header.clone()));
-        Ok(())
+        Ok(ids)
     }
 }

@@ -15,9 +15,10 @@ mod verify;
 
 pub use archive::Archive;
 pub use archiver::{Archiver, Saved};
+pub use chain::Chain;
 pub use edge::{Signed, Written};
 pub use headwater_store::Party;
 pub use render::{Format, Sheet};
-pub use source::Source;
+pub use source::{Source, fetch_rounds};
 pub use statement::{Bound, Statement, Totals};
 pub use verify::{Verified, verify};

@@ -154,7 +154,7 @@ impl Source {
     /// Never empty.
     async fn rounds_after(&self, after: u64, wanted: Option<u64>) -> Result<Vec<AppliedRound>> {
         let rounds = match self {
-            Self::Member(client) => fetch(client, after, wanted, true).await?,
+            Self::Member(client) => fetch_rounds(client, after, wanted, true).await?,
             Self::Archive(archive) => archive.rounds_after(after)?,
         };
         ensure!(!rounds.is_empty(), "no certificate backs snapshot {} yet: try again", after + 1);
@@ -162,7 +162,8 @@ impl Source {
     }
 }
 
-pub(crate) async fn fetch(
+/// Not yet checked: see [`Chain`].
+pub async fn fetch_rounds(
     client: &Client,
     after: u64,
     wanted: Option<u64>,

@@ -7,9 +7,11 @@ const SEEDS: u64 = 1000;
 const MOST_SEEDS_FOR_A_MUTANT: u64 = 20_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 16] = [
+const PATHS: [&str; 18] = [
     "wallet: a command leaves an account to the service",
     "wallet: a damaged cache is set aside",
+    "wallet: a feed does not add up",
+    "wallet: a listing does not fit whole history",
     "wallet: a merge is full",
     "wallet: a pending order is given up",
     "wallet: a withdrawal is final",
@@ -84,6 +86,7 @@ caught_by_seeds! {
     signs_early: "wallet-signs-early" breaks W1 | W2,
     spends_arrivals_alone: "wallet-spends-arrivals-alone" breaks W1 | W2,
     sweeps_one_account: "wallet-sweeps-one-account" breaks W1,
+    takes_feeds_as_whole: "wallet-takes-feeds-as-whole" breaks W1,
     takes_first_money_unswept: "wallet-takes-first-money-unswept" breaks W1 | W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1,

@@ -169,7 +169,7 @@ pub struct HeadStatus {
 }
 
 /// The shell asks members until it can give the event of the same name. Every read is behind the
-/// read barrier. `account` is the engine's own number for `address`.
+/// read barrier, and each transfer that is said to be saved is proven so. `account` is the engine's own number for `address`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Question {
     Entries {
@@ -182,6 +182,8 @@ pub enum Question {
         account: usize,
         address: Address,
         from: Option<String>,
+        /// From every round, and not only those that a member names.
+        is_whole: bool,
     },
     Clock,
     Payouts,
@@ -249,6 +251,8 @@ pub struct Item {
 #[derive(Debug, Clone)]
 pub enum ItemKind {
     Spent {
+        /// What it took from this address.
+        amount: u64,
         inputs: Vec<EntryId>,
         outputs: Vec<Output>,
     },
@@ -303,6 +307,13 @@ pub enum Notice {
     HistoryGone {
         until_ms: u64,
     },
+    /// The address's feed has left something out, or began with entries from history that is gone.
+    ReadsWhole {
+        address: Address,
+        from: u64,
+    },
+    /// The member's listing or feed does not fit all the rounds that it has shown.
+    FalseListing(Address),
     /// A pending id was given up, as it may have ended in history that is gone.
     Dropped {
         id: String,

@@ -4,7 +4,8 @@
 //!
 //! 1. An engine first *sweeps*: it merges every entry of every account, which kills whatever was
 //!    signed before, here or elsewhere.
-//! 2. It then reads every account's feed to its end. Only now does it know all that was paid.
+//! 2. It then reads every account's feed to its end. Only now does it know all that was paid,
+//!    provided that the feeds add up to what it swept.
 //! 3. It spends only descendants of its sweep, so another wallet's sweep leaves it nothing to sign with.
 //! 4. At any surprise it starts again at 1.
 //!
@@ -23,6 +24,7 @@ mod memory;
 pub mod order_log;
 mod payment;
 mod purse;
+mod tally;
 
 pub use cache::{Cache, Place, Rows};
 pub use engine::Engine;

@@ -7,6 +7,7 @@ use headwater_format::{Address, EntryId, HeadId, Output};
 use headwater_mutants::mutant;
 
 use crate::memo::Earmarks;
+use crate::tally::Tally;
 use crate::{IdHash, Payout, Record};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,7 +42,9 @@ impl Memory {
     /// Has every feed read again.
     pub(crate) fn rewind(&mut self) {
         self.bookmarks.values_mut().for_each(Bookmark::rewind);
-        self.lineages.values_mut().for_each(|lineage| lineage.lenders.clear());
+        for lineage in self.lineages.values_mut() {
+            (lineage.lenders, lineage.tally) = Default::default();
+        }
     }
 
     /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
@@ -90,6 +93,7 @@ pub struct Lineage {
     pub(crate) is_served: bool,
     /// One for each loan that it has not repaid, as of its bookmark's cursor.
     pub(crate) lenders: Vec<Address>,
+    pub(crate) tally: Tally,
 }
 
 /// How far the main ledger has paid the head's withdrawals for good. It pays them in order.

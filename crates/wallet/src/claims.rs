@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_format::{Address, hash_of};
 use headwater_wallet_engine::{Cache, IdHash, Place, Refusal, Scope};
 
@@ -41,18 +41,32 @@ impl Claims {
     }
 
     /// Call it with the scope's folder locked, and before opening its cache.
-    pub fn open(journal: &Path, scope: Scope) -> Result<Self> {
+    pub fn open(journal: &Path, scope: Scope, may_change_head: bool) -> Result<Self> {
         let claims = Self { journal: journal.into(), scope, formers: Vec::new() };
-        let _lock = claims.lock()?;
-        for folder in claims.folders()?.iter().filter(|it| !List::is_in(it)) {
-            let listed = match paid_in_cache(folder) {
-                // Its own cache is filled again from history.
-                Ok(None) | Err(_) if *folder == claims.own_folder() => {
-                    Some((scope, BTreeSet::new()))
-                }
-                listed => listed.with_context(|| damaged(folder))?,
-            };
-            listed.into_iter().try_for_each(|(scope, ids)| List::create(folder, scope, ids))?;
+        let (_lock, own_folder, mut heads) = (claims.lock()?, claims.own_folder(), Vec::new());
+        for folder in claims.folders()? {
+            if !List::is_in(&folder) {
+                let listed = match paid_in_cache(&folder) {
+                    // Its own cache is filled again from history.
+                    Err(_) if folder == own_folder => Some((scope, BTreeSet::new())),
+                    listed => listed.with_context(|| damaged(&folder))?,
+                };
+                let Some((scope, ids)) = listed else { continue };
+                List::create(&folder, scope, ids)?;
+            }
+            heads.push(List::open(&folder)?.scope.head);
+        }
+        // A member could make a head up, with keys of its own and any history.
+        if let Some(known) = heads.first().filter(|_| !heads.contains(&scope.head)) {
+            ensure!(
+                may_change_head,
+                "nothing was paid, as this journal has paid in head {known}, and the member says \
+                 that it is in head {}: if that is right, give its --manifest",
+                scope.head
+            );
+        }
+        if !List::is_in(&own_folder) {
+            List::create(&own_folder, scope, BTreeSet::new())?;
         }
         Ok(claims)
     }
@@ -144,7 +158,7 @@ mod tests {
     }
 
     fn holder(journal: &Path, scope: Scope, id: &str) -> Option<Scope> {
-        let claimed = Claims::open(journal, scope).unwrap().claim(&[IdHash::of(id)]);
+        let claimed = Claims::open(journal, scope, false).unwrap().claim(&[IdHash::of(id)]);
         claimed.unwrap().elsewhere.into_values().next()
     }
 

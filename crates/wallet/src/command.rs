@@ -15,10 +15,11 @@ use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use headwater_client::Client;
 use headwater_files::{Readers, create_folder};
-use headwater_format::{HeadId, Transfer};
+use headwater_format::Transfer;
 use headwater_wallet_engine::*;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::Verifier;
 use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
@@ -31,7 +32,7 @@ type Say = Box<dyn Fn(String) + Send + Sync>;
 
 pub struct Command {
     client: Client,
-    head: HeadId,
+    verifier: Arc<Verifier>,
     signer: Signer,
     folder: PathBuf,
     claims: Claims,
@@ -41,15 +42,17 @@ pub struct Command {
 
 impl Command {
     /// Keeps its cache under `journal`, and waits until `deadline` for other commands that use it.
+    ///
+    /// A journal that knows only other heads is refused, unless the user `names_head`.
     pub async fn open(
         client: Client,
-        head: HeadId,
+        (verifier, names_head): (Arc<Verifier>, bool),
         signer: Signer,
         journal: &Path,
         deadline: Instant,
         say: Say,
     ) -> Result<Self> {
-        let scope = Scope { head, account: signer.address };
+        let scope = Scope { head: verifier.head(), account: signer.address };
         let folder = Claims::folder(journal, scope);
         create_folder(&folder, Readers::OwnerOnly)?;
         let locking = async {
@@ -63,8 +66,8 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        let claims = Claims::open(journal, scope)?;
-        Ok(Self { client, head, signer, folder, claims, say, _lock })
+        let claims = Claims::open(journal, scope, names_head)?;
+        Ok(Self { client, verifier, signer, folder, claims, say, _lock })
     }
 
     fn open_cache(
@@ -72,7 +75,7 @@ impl Command {
         check: impl Fn(Store) -> io::Result<Cache<Store>>,
     ) -> Result<Contents> {
         let check = |rows: Store| check(rows.with_short_log(CACHE_FOLDER)?);
-        let mut contents = Contents::of_cache_with(&self.folder, self.head, check)?;
+        let mut contents = Contents::of_cache_with(&self.folder, self.verifier.head(), check)?;
         for what in &contents.damage {
             (self.say)(format!("the journal was damaged: {what}"));
         }
@@ -118,7 +121,7 @@ impl Command {
                 }
             }
         };
-        let outcome = core.run(vec![self.client], self.head, work).await;
+        let outcome = core.run(vec![self.client], self.verifier, work).await;
         let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
         self.claims.release(&free_ids(&keys, &replies, is_unsigned))?;
         outcome.map(|()| replies)

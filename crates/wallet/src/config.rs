@@ -3,27 +3,38 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
 use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
+use headwater_ledger_net::LedgerClient;
 use headwater_wallet_engine::Signer;
 use serde::Deserialize;
+use serde_with::{OneOrMany, Same, serde_as};
 
 use crate::webhook::Webhook;
-use crate::{Journal, RemoteWallet};
+use crate::{Journal, RemoteWallet, Verifier};
 
 const DEFAULT_PORT: u16 = 7403;
 /// The feed of each is read every second.
 const MAX_ACCOUNTS: usize = 256;
 
+#[serde_as]
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
     journal: PathBuf,
     manifest: PathBuf,
+    /// See [`Verifier`] for these three.
+    #[serde(default)]
+    #[serde_as(as = "OneOrMany<Same>")]
+    ledger: Vec<String>,
+    ledger_ca_file: Option<PathBuf>,
+    #[serde(default)]
+    read_all: bool,
     api: Api,
     members: Vec<Endpoint>,
     partner: Option<Endpoint>,
@@ -72,6 +83,7 @@ pub struct Setup {
     pub head: HeadId,
     pub(crate) api: ServerConfig,
     pub(crate) members: Vec<Client>,
+    pub(crate) verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
     pub(crate) partner: Option<RemoteWallet>,
     pub(crate) webhook: Option<Webhook>,
@@ -85,7 +97,13 @@ impl Setup {
 
     fn resolve(file: File, path: &Path) -> Result<Self> {
         let folder = path.parent().unwrap_or(Path::new("."));
-        let head = read_manifest(&folder.join(file.manifest)).context("`manifest`")?.head_id();
+        let manifest = read_manifest(&folder.join(file.manifest)).context("`manifest`")?;
+        let ledger_ca_file = file.ledger_ca_file.map(|file| folder.join(file));
+        let ledger = (!file.ledger.is_empty())
+            .then(|| LedgerClient::new(&file.ledger.join(","), ledger_ca_file.as_deref()));
+        let ledger = ledger.transpose().context("`ledger`")?;
+        let verifier = Arc::new(Verifier::new(manifest, ledger, file.read_all));
+        let head = verifier.head();
         let listen = file.api.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let mut api =
             ServerConfig { listen, tls: file.api.tls, ..ServerConfig::new(file.api.tokens) };
@@ -133,7 +151,17 @@ impl Setup {
         });
         let (journal, partner, webhook) =
             (folder.join(file.journal), partner.transpose()?, webhook.transpose()?);
-        Ok(Self { path: path.into(), journal, head, api, members, signers, partner, webhook })
+        Ok(Self {
+            path: path.into(),
+            journal,
+            head,
+            api,
+            members,
+            verifier,
+            signers,
+            partner,
+            webhook,
+        })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.

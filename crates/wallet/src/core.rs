@@ -1,23 +1,25 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use headwater_client::Client;
-use headwater_format::{Address, HeadId};
+use headwater_format::Address;
 use headwater_wallet_engine::*;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
-use crate::Time;
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
-use crate::questions::Members;
+use crate::questions::{Caught, Members};
 use crate::time::Uptime;
+use crate::verifier::lie;
+use crate::{Time, Verifier};
 
 const QUEUED_MESSAGES: usize = 4096;
 const BATCH_MESSAGES: usize = 1024;
@@ -83,6 +85,7 @@ pub struct Core {
 struct Outlets {
     transfers: mpsc::UnboundedSender<Vec<(u64, Bytes)>>,
     questions: mpsc::UnboundedSender<Question>,
+    caught: watch::Sender<Option<Caught>>,
 }
 
 impl Core {
@@ -103,15 +106,16 @@ impl Core {
     pub async fn run<T>(
         self,
         clients: Vec<Client>,
-        head: HeadId,
+        verifier: Arc<Verifier>,
         work: impl AsyncFnOnce(Handle) -> Result<T>,
     ) -> Result<T> {
         let (messages, inbox) = mpsc::channel(QUEUED_MESSAGES);
         let (transfers, to_send) = mpsc::unbounded_channel();
         let (questions, to_ask) = mpsc::unbounded_channel();
         let (state, watched) = watch::channel(LinkState::default());
-        let handle = Handle { messages, members: Members::new(clients, head, watched) };
-        let mut thread = spawn_blocking(move || self.work(inbox, Outlets { transfers, questions }));
+        let handle = Handle { messages, members: Members::new(clients, verifier, watched) };
+        let outlets = Outlets { transfers, questions, caught: handle.members.caught.clone() };
+        let mut thread = spawn_blocking(move || self.work(inbox, outlets));
         let ticking = async {
             while handle.messages.send(Message::Tick).await.is_ok() {
                 sleep(TICK).await;
@@ -186,10 +190,10 @@ impl Core {
             let waiters = self.waiting.remove(&key).into_iter().flatten();
             waiters.for_each(|waiter| _ = waiter.send(reply.clone()));
         }
-        effects.notices.into_iter().for_each(|notice| self.log(notice));
+        effects.notices.into_iter().for_each(|notice| self.report(notice, outlets));
     }
 
-    fn log(&self, notice: Notice) {
+    fn report(&self, notice: Notice, outlets: &Outlets) {
         match notice {
             Notice::CaughtUp => info!("caught up with the head"),
             Notice::OtherSpender { account } => {
@@ -209,6 +213,14 @@ impl Core {
                 until = %Time(until_ms),
                 "history that the journal lacks is gone: an order now needs a later `created_at`"
             ),
+            Notice::ReadsWhole { address, from } => warn!(
+                account = %address, from,
+                "its feed does not add up to its entries: reading every snapshot"
+            ),
+            Notice::FalseListing(address) => {
+                let lie = lie(format!("its history of {address} does not add up to its entries"));
+                outlets.caught.send_replace(Some(Caught { member: None, lie }));
+            }
             Notice::Dropped { id } => {
                 error!(id, "a pending order is given up, as history that is gone may have paid it")
             }
@@ -218,7 +230,7 @@ impl Core {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Answer, EntryId, Output, SecretKey};
+    use headwater_format::{Answer, EntryId, HeadId, Output, SecretKey};
 
     use super::*;
 
@@ -265,7 +277,9 @@ mod tests {
             drop(messages);
             let ((transfers, mut sent), (questions, _asked)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            let has_run = core.work(inbox, Outlets { transfers, questions }).is_ok();
+            let has_run = core
+                .work(inbox, Outlets { transfers, questions, caught: Default::default() })
+                .is_ok();
             assert_eq!(
                 [has_run, sent.try_recv().is_ok(), reply.try_recv().is_ok()],
                 [is_written; 3]

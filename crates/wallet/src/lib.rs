@@ -19,6 +19,7 @@ mod routes;
 mod service;
 mod state;
 mod time;
+mod verifier;
 mod webhook;
 
 pub use command::Command;
@@ -29,3 +30,4 @@ pub use remote::RemoteWallet;
 pub use report::{STOPPED, explain_refusal};
 pub use service::Service;
 pub use time::Time;
+pub use verifier::Verifier;

@@ -1,27 +1,35 @@
 //! The connection to one member at a time: transfers out; answers and status in.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use headwater_client::api::{Condition, ServerFrame};
 use headwater_client::wallet::valid_heights;
-use headwater_format::Answer;
+use headwater_format::{Answer, Transfer, TransferId};
 use headwater_http::retry::Backoff;
-use headwater_wallet_engine::{Event, HeadStatus};
+use headwater_wallet_engine::{Event, HeadStatus, Standing};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::core::Handle;
+use crate::questions::Caught;
+use crate::verifier::Lie;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// A member that is not saving is kept this long if there are others.
 const SHORTEST_TURN: Duration = Duration::from_secs(2);
+/// One that says it is saving is kept this long while no work ends.
+const LONGEST_IDLE_TURN: Duration = Duration::from_secs(10);
+/// A member may answer `saved` a moment before it can give the proof.
+const PROOF_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Default)]
 pub struct LinkState {
@@ -48,7 +56,8 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
             warn!(member, why, "cannot use this member now; payments are kept");
             complaints[index] = why.clone();
         }
-        let may_pass = error.downcast_ref().is_none_or(headwater_client::Error::is_transient);
+        let may_pass = !error.is::<Lie>()
+            && error.downcast_ref().is_none_or(headwater_client::Error::is_transient);
         state.send_replace(LinkState { complaint: Some((why, may_pass)), ..Default::default() });
         backoff.wait().await;
     }
@@ -62,7 +71,9 @@ async fn use_member(
     complaint: &mut String,
 ) -> Result<Infallible> {
     let (client, began) = (core.members.client(index), Instant::now());
+    let mut caught = core.members.caught.subscribe();
     core.members.status_of(index).await?;
+    let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
         let (mut sender, mut receiver) = client.stream().await?;
         // The engine sends all that is still open again.
@@ -73,7 +84,9 @@ async fn use_member(
         }
         let sending = async {
             loop {
-                sender.submit(&outgoing.recv().await.context("stopping")?).await?;
+                let transfers = outgoing.recv().await.context("stopping")?;
+                sent.note(&transfers);
+                sender.submit(&transfers).await?;
             }
         };
         let receiving = async {
@@ -85,6 +98,7 @@ async fn use_member(
                     frame = receiver.next() => {
                         let ServerFrame::Answers(mut answers) = frame? else { continue };
                         complaint.clear();
+                        sent.take_saved(&mut answers).into_iter().try_for_each(|it| claims.send(it))?;
                         if let Some(wait) = receiver.retry_after() {
                             let refusals = answers.extract_if(.., |it| matches!(it.1, Answer::Refused(_)));
                             let refusals: Vec<_> = refusals.collect();
@@ -111,10 +125,102 @@ async fn use_member(
                 saved: status.saved,
                 complaint: None,
             });
-            let is_settled = condition == Condition::Settled;
+            let is_settled =
+                condition == Condition::Settled && core.members.verifier.has_settled().await?;
+            let may_stay =
+                is_settled || condition != Condition::Settled || began.elapsed() < SHORTEST_TURN;
+            ensure!(may_stay, "it says that the head has settled, and the main ledger does not");
             core.tell(Event::Status(HeadStatus { is_settled, valid_from, valid_until })).await;
             sleep(STATUS_INTERVAL).await;
         }
     };
-    tokio::select! { ended = carrying => ended, ended = watching => ended }
+    let catching = async {
+        loop {
+            caught.changed().await?;
+            if let Some(Caught { member, lie }) = caught.borrow().clone()
+                && member.is_none_or(|it| it == index)
+            {
+                return Err(lie.into());
+            }
+        }
+    };
+    tokio::select! {
+        ended = carrying => ended,
+        ended = watching => ended,
+        ended = catching => ended,
+        ended = prove_saved(core, index, to_prove) => ended,
+        ended = expect_progress(core), if core.members.count() > 1 => ended,
+    }
+}
+
+/// An answer of `saved`, which the engine does not hear until it is proven.
+struct Claim {
+    tag: u64,
+    id: TransferId,
+    snapshot: u64,
+}
+
+/// The transfers that the member owes an answer, by tag.
+#[derive(Default)]
+struct Sent(Mutex<HashMap<u64, TransferId>>);
+
+impl Sent {
+    fn note(&self, transfers: &[(u64, Bytes)]) {
+        let id = |bytes| Transfer::decode_with_id(bytes).expect("the engine has encoded it").0;
+        let mut sent = self.0.lock().expect("nothing panics under the lock");
+        sent.extend(transfers.iter().map(|(tag, bytes)| (*tag, id(bytes))));
+    }
+
+    /// Leaves no `saved` among the answers. After any other, the engine sends again or gives up.
+    fn take_saved(&self, answers: &mut Vec<(u64, Answer)>) -> Vec<Claim> {
+        let mut sent = self.0.lock().expect("nothing panics under the lock");
+        let mut claims = Vec::new();
+        answers.retain(|&(tag, answer)| {
+            let id = if answer == Answer::Pending { None } else { sent.remove(&tag) };
+            let Answer::Saved { snapshot } = answer else { return true };
+            claims.extend(id.map(|id| Claim { tag, id, snapshot }));
+            false
+        });
+        claims
+    }
+}
+
+/// One proof covers all the claims that came during the last.
+async fn prove_saved(
+    core: &Handle,
+    index: usize,
+    mut to_prove: mpsc::UnboundedReceiver<Claim>,
+) -> Result<Infallible> {
+    let (client, mut claims) = (core.members.client(index), Vec::new());
+    while to_prove.recv_many(&mut claims, usize::MAX).await > 0 {
+        let (began, mut backoff) = (Instant::now(), Backoff::new(LONGEST_PAUSE));
+        let places = || claims.iter().map(|it| (it.snapshot, it.id)).collect();
+        while let Err(error) = core.members.verifier.confirm(client, places()).await {
+            if error.is::<Lie>() {
+                return Err(error);
+            }
+            ensure!(began.elapsed() < PROOF_PATIENCE, "it has no proof of `saved`: {error:#}");
+            backoff.wait().await;
+        }
+        let saved = claims.drain(..).map(|it| (it.tag, Answer::Saved { snapshot: it.snapshot }));
+        core.tell(Event::Answers(saved.collect())).await;
+    }
+    bail!("stopping")
+}
+
+/// A member could hold the wallet up for ever, by dropping its transfers or never ending a feed.
+async fn expect_progress(core: &Handle) -> Result<Infallible> {
+    let mut before = None;
+    loop {
+        let now = core.inspect(|wallet| wallet.summary()).await.context("stopping")?;
+        let has_work = match now.standing {
+            Standing::CatchingUp => true,
+            Standing::Current => now.pending > 0,
+            Standing::StandingBy { .. } => false,
+        };
+        let ended = has_work.then_some(now.counts.saved + now.counts.cancelled + now.counts.failed);
+        ensure!(ended.is_none() || ended != before, "no payment has ended there for a while");
+        before = ended;
+        sleep(LONGEST_IDLE_TURN).await;
+    }
 }

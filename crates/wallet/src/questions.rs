@@ -8,13 +8,15 @@ use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question, read_through};
+use headwater_store::{Cursor, Movement, MovementKind};
+use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::core::Handle;
 use crate::link::LinkState;
+use crate::verifier::{Feed, Lie, Verifier};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,12 +27,27 @@ const SHORT_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Members {
     clients: Arc<[Client]>,
     pub head: HeadId,
+    pub verifier: Arc<Verifier>,
+    /// The last lie, which makes the link leave its teller.
+    pub(crate) caught: watch::Sender<Option<Caught>>,
     pub link: watch::Receiver<LinkState>,
 }
 
+#[derive(Clone)]
+pub struct Caught {
+    /// None for the one in use.
+    pub member: Option<usize>,
+    pub lie: Lie,
+}
+
 impl Members {
-    pub fn new(clients: Vec<Client>, head: HeadId, link: watch::Receiver<LinkState>) -> Self {
-        Self { clients: clients.into(), head, link }
+    pub fn new(
+        clients: Vec<Client>,
+        verifier: Arc<Verifier>,
+        link: watch::Receiver<LinkState>,
+    ) -> Self {
+        let (head, caught) = (verifier.head(), Default::default());
+        Self { clients: clients.into(), head, verifier, caught, link }
     }
 
     pub fn count(&self) -> usize {
@@ -51,7 +68,7 @@ impl Members {
     }
 
     /// Asks the member in use, and then each other one. The error is the most hopeful of theirs.
-    pub async fn ask<T, Asking: Future<Output = Result<T, Error>>>(
+    pub async fn ask<T, Asking: Future<Output = Result<T>>>(
         &self,
         ask: impl Fn(Client) -> Asking,
     ) -> Result<T> {
@@ -62,7 +79,7 @@ impl Members {
                 if Some(index) != in_use {
                     self.status_of(index).await?;
                 }
-                Ok(ask(self.client(index).clone()).await?)
+                ask(self.client(index).clone()).await
             };
             let is_left = |it: &LinkState| Some(index) == in_use && it.member != in_use;
             let answer = tokio::select! {
@@ -71,14 +88,16 @@ impl Members {
             };
             match answer {
                 Ok(answer) => return Ok(answer),
-                Err(error) => errors.push(error),
+                Err(error) => {
+                    if let Some(lie) = error.downcast_ref::<Lie>() {
+                        self.caught
+                            .send_replace(Some(Caught { member: Some(index), lie: lie.clone() }));
+                    }
+                    errors.push(error);
+                }
             }
         }
         Err(most_hopeful(errors))
-    }
-
-    pub async fn feed(&self, address: Address, query: &PaymentsQuery) -> Result<Payments> {
-        self.ask(|client| async move { client.payments(&address, query).await }).await
     }
 }
 
@@ -116,34 +135,42 @@ pub async fn answer_all(core: Handle, mut questions: mpsc::UnboundedReceiver<Que
 }
 
 async fn answer(members: &Members, question: &Question) -> Result<Event> {
+    let verifier = &*members.verifier;
     match *question {
         Question::Entries { account, address, sweep } => {
             let (snapshot, coins) = members.ask(|client| entries(client, address)).await?;
             Ok(Event::Entries { account, sweep, snapshot, coins })
         }
-        Question::Feed { account, address, ref from } => {
-            let query =
-                PaymentsQuery { from: from.clone(), limit: Some(MAX_LIMIT), ..Default::default() };
-            let error = match members.feed(address, &query).await {
-                Ok(payments) => return Ok(Event::Feed { account, page: page(payments)? }),
+        Question::Feed { account, address, ref from, is_whole } => {
+            let from: Cursor =
+                from.as_deref().unwrap_or("1").parse().map_err(anyhow::Error::msg)?;
+            let read =
+                |client| async move { verifier.feed(&client, address, from, is_whole).await };
+            let error = match members.ask(read).await {
+                Ok(feed) => return Ok(Event::Feed { account, page: page(feed) }),
                 Err(error) => error,
             };
-            let Some(&ApiError { history_from: Some(first), history_from_ms, .. }) =
-                api_error(&error)
-            else {
+            let Some(&ApiError { history_from: Some(first), .. }) = api_error(&error) else {
                 return Err(error);
             };
-            let until_ms = history_from_ms
-                .context("the member does not say how late the history that is gone reaches")?;
+            ensure!(
+                first > from.snapshot,
+                "it lacks no history from snapshot {first} on, yet gives none"
+            );
+            let date = |client| async move { verifier.time_before(&client, first).await };
+            let until_ms = members.ask(date).await?;
             Ok(Event::Gone { account, first, until_ms })
         }
-        Question::Clock => Ok(Event::Clock { time_ms: members.ask(clock).await? }),
-        Question::Payouts => members.ask(payouts).await,
+        Question::Clock => {
+            let header = members.ask(|it| async move { verifier.latest_header(&it).await }).await?;
+            Ok(Event::Clock { time_ms: header.highest_time_ms() })
+        }
+        Question::Payouts => members.ask(|client| payouts(verifier, client)).await,
     }
 }
 
 /// Entries are listed oldest first, so whatever the last page's snapshot has is on some page.
-async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>), Error> {
+async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>)> {
     let (mut coins, mut after) = (Vec::new(), None);
     loop {
         let page = client.entries(&address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
@@ -155,33 +182,28 @@ async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>), E
     }
 }
 
-fn page(Payments { payments, next, caught_up }: Payments) -> Result<Page> {
-    let item = |Payment { snapshot, id, amount, kind, .. }| {
+fn page(Feed { movements, through, is_last }: Feed) -> Page {
+    let item = |Movement { cursor, id, amount, kind, .. }| {
         let kind = match kind {
-            PaymentKind::Spent { inputs, outputs } => ItemKind::Spent { inputs, outputs },
-            PaymentKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
-            PaymentKind::Received { entry, reference, from } => {
+            MovementKind::Spent { inputs, outputs } => ItemKind::Spent { amount, inputs, outputs },
+            MovementKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
+            MovementKind::Received { entry, reference, from, is_change: false } => {
                 ItemKind::received(Coin { id: entry, amount }, &reference, &from)
             }
-            PaymentKind::Deposit { entry, .. } | PaymentKind::Change { entry, .. } => {
+            MovementKind::Deposit { entry, .. } | MovementKind::Received { entry, .. } => {
                 ItemKind::Entry(Coin { id: entry, amount })
             }
         };
-        Item { snapshot, transfer: id, kind }
+        Item { snapshot: cursor.snapshot, transfer: id, kind }
     };
-    let through = read_through(&next).context("a feed's cursor names no snapshot")?;
-    Ok(Page { items: payments.into_iter().map(item).collect(), next, through, is_last: caught_up })
+    let next = Cursor::start_of(through.saturating_add(1)).to_string();
+    Page { items: movements.into_iter().map(item).collect(), next, through, is_last }
 }
 
-async fn clock(client: Client) -> Result<u64, Error> {
-    Ok(client.latest_snapshot().await?.header.highest_time_ms())
-}
-
-async fn payouts(client: Client) -> Result<Event, Error> {
-    let header = client.latest_snapshot().await?.header;
+async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
+    let header = verifier.latest_header(&client).await?;
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
-    // A head that is stalled or closed takes in no news, so its header may lag the ledger.
-    while final_below < count && client.withdrawal(final_below).await?.is_final {
+    while final_below < count && verifier.is_paid_for_good(&client, final_below).await? {
         final_below += 1;
     }
     Ok(Event::Payouts { snapshot: header.number, count, final_below })

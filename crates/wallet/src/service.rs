@@ -83,6 +83,6 @@ impl Service {
             tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }
             Ok(())
         };
-        core.run(setup.members, setup.head, serving).await
+        core.run(setup.members, setup.verifier, serving).await
     }
 }

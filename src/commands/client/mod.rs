@@ -27,7 +27,7 @@ pub struct NodeArgs {
     ca_file: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct LedgerArgs {
     /// The main ledger. Several URLs of it may be given, with commas between them.
@@ -52,6 +52,10 @@ impl NodeArgs {
 }
 
 impl LedgerArgs {
+    pub fn is_given(&self) -> bool {
+        self.ledger.is_some()
+    }
+
     pub fn client(&self) -> Result<LedgerClient> {
         let url = self.ledger.as_ref();
         let url =

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use headwater_client::api::{TransferAnswer, explain};
 use headwater_client::{Client, Journal};
-use headwater_format::{self as format, Address, Answer, HeadId, Transfer};
+use headwater_format::{self as format, Address, Answer, Transfer};
 use headwater_wallet::engine::*;
-use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
+use headwater_wallet::{Command, STOPPED, Time, Verifier, explain_refusal};
 use tokio::time::Instant;
 
 use super::payer::{PayerArgs, Payment, give_up};
@@ -18,15 +18,17 @@ impl PayerArgs {
     pub async fn engine(
         &self,
         client: &Client,
-        head: HeadId,
+        verifier: &Arc<Verifier>,
         deadline: Instant,
         out: Output,
     ) -> Result<Command> {
+        let head = verifier.head();
         let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
         let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
         let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
         let signer = Signer { key, address, formers };
         let say = Box::new(move |line| out.progress(line));
+        let head = (verifier.clone(), self.names_head());
         Command::open(client.clone(), head, signer, &folder, deadline, say).await
     }
 

@@ -2,22 +2,24 @@
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::{ErrorCode, TransferAnswer, explain};
 use headwater_client::wallet::{Wallet, WalletError};
 use headwater_client::{Client, Error, Journal, Signed};
-use headwater_files::read_key;
+use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    self as format, Address, Answer, HeadAddress, HeadId, Rejection, SecretKey, Transfer,
+    self as format, Address, Answer, HeadAddress, HeadId, Manifest, Rejection, SecretKey, Transfer,
     TransferId,
 };
 use headwater_http::retry::Backoff;
-use headwater_wallet::Time;
+use headwater_wallet::{Time, Verifier};
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::LedgerArgs;
 use super::named::pay_once;
 use crate::output::Output;
 
@@ -54,6 +56,14 @@ pub struct PayerArgs {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// The head's manifest [default: the member's, unless the journal knows only other heads].
+    #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// With an id, read every snapshot, so that a member can hide nothing. Slow in a busy head.
+    #[arg(long)]
+    read_all: bool,
+    #[command(flatten)]
+    pub ledger: LedgerArgs,
 }
 
 /// A payment in the head, as far as it has got.
@@ -134,6 +144,25 @@ impl PayerArgs {
         }
     }
 
+    pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
+        let manifest = client.manifest().await?;
+        if let Some(file) = &self.manifest {
+            let (head, name) = (manifest.head_id(), file.display());
+            ensure!(read_manifest(file)? == manifest, "the member is in head {head}, not {name}'s");
+        }
+        Ok(manifest)
+    }
+
+    /// Whether the user has said which head it is.
+    pub(super) fn names_head(&self) -> bool {
+        self.manifest.is_some() || self.from.is_some_and(|from| from != from.plain().into())
+    }
+
+    pub async fn verifier(&self, client: &Client) -> Result<Arc<Verifier>> {
+        let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
+        Ok(Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all)))
+    }
+
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
         let details = format!("{what}, from {}, in head {head}", self.address()?);
         let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
@@ -160,13 +189,13 @@ impl PayerArgs {
     /// The caller finishes the journal, if it gets one, after it has told the user.
     pub async fn pay(
         &self,
-        client: &Client,
+        (client, verifier): (&Client, &Arc<Verifier>),
         to: HeadAddress,
         output: impl FnOnce(Address) -> format::Output,
         out: Output,
     ) -> Result<(Payment, Option<Journal>)> {
         let ((key, from), deadline) = (self.signer()?, Instant::now() + self.head_patience());
-        let head = client.manifest().await?.head_id();
+        let head = verifier.head();
         let output = output(to.in_head(head).context("nothing was paid")?);
         let journal = self.journal(head, &describe(&output))?;
         let wallet = Wallet::new(client.clone(), key, from)?;
@@ -181,7 +210,7 @@ impl PayerArgs {
                 }
                 (None, Some(id)) => {
                     let (command, request) = (
-                        self.engine(client, head, deadline, out).await?,
+                        self.engine(client, verifier, deadline, out).await?,
                         self.request(id, from, output),
                     );
                     let patience = deadline.saturating_duration_since(Instant::now());
@@ -195,7 +224,8 @@ impl PayerArgs {
                     signed
                 }
             };
-            let answer = follow_up(client, &journal, &signed, deadline, out).await?;
+            let verifier = self.has_id().then_some(&**verifier);
+            let answer = follow_up((client, verifier), &journal, &signed, deadline, out).await?;
             let transfer = signed.transfer;
             let report = TransferAnswer::new(Some(transfer.id()), answer);
             let payment = Payment { answer: report, resumed, transfer: Some(transfer) };
@@ -236,8 +266,10 @@ async fn prepare(
 }
 
 /// Sends a journal's transfer until it has an outcome, unless the journal has that too.
+///
+/// A payment with no id has no `verifier`, as it must work with a token that can read no rounds.
 async fn follow_up(
-    client: &Client,
+    (client, verifier): (&Client, Option<&Verifier>),
     journal: &Journal,
     Signed { split, transfer, saved_in }: &Signed,
     deadline: Instant,
@@ -252,6 +284,10 @@ async fn follow_up(
         None => client.deliver(&bytes, deadline).await,
     };
     let answer = answer.map_err(|cause| still_open(transfer.id(), cause))?;
+    if let Some(verifier) = verifier {
+        let checked = verifier.check_answer(client, &transfer.body, answer).await;
+        checked.map_err(|cause| still_open(transfer.id(), cause))?;
+    }
     // The payment is made either way, and the bytes on disk stop a second one.
     if let Answer::Saved { snapshot } = answer
         && let Err(error) = journal.record_saved(transfer, snapshot)

@@ -10,7 +10,7 @@ use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
-use super::client::{LedgerArgs, NodeArgs, PayerArgs, amount};
+use super::client::{NodeArgs, PayerArgs, amount};
 use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
@@ -45,8 +45,6 @@ pub struct Args {
     payer: PayerArgs,
     #[command(flatten)]
     node: NodeArgs,
-    #[command(flatten)]
-    ledger: LedgerArgs,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -71,8 +69,8 @@ struct Order {
 impl Order {
     async fn new(args: &Args, key: Option<SecretKey>, from: Address) -> Result<Self> {
         let amount = args.amount.context("give an amount")?;
-        let (ledger, client) = (args.ledger.client()?, args.node.client()?);
-        let manifest = client.manifest().await?;
+        let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
+        let manifest = args.payer.manifest(&client).await?;
         let purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
@@ -187,7 +185,7 @@ pub async fn send(
 }
 
 async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
-    let ((key, address), ledger) = (args.payer.signer()?, args.ledger.client()?);
+    let ((key, address), ledger) = (args.payer.signer()?, args.payer.ledger.client()?);
     // With no manifest to name it, the ledger is the one that has the deposit.
     let info = ledger.info().await?;
     let least = Stamp { ledger: info.ledger, final_height: info.final_height };

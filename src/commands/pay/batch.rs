@@ -1,12 +1,13 @@
 //! Paying every row of a file, once.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::{Client, Journal};
 use headwater_files::read_text_up_to;
-use headwater_format::{self as format, Address, HeadId, TransferId};
-use headwater_wallet::{Command, engine::Request};
+use headwater_format::{self as format, Address, TransferId};
+use headwater_wallet::{Command, Verifier, engine::Request};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
@@ -77,7 +78,7 @@ pub struct Batch<'a> {
     rows: &'a [Row],
     payer: &'a PayerArgs,
     client: &'a Client,
-    head: HeadId,
+    verifier: Arc<Verifier>,
     /// A run for that id alone may have left no memo in history.
     journaled: Vec<&'a Row>,
     fresh: Vec<&'a Row>,
@@ -87,7 +88,8 @@ pub struct Batch<'a> {
 
 impl<'a> Batch<'a> {
     pub async fn new(rows: &'a [Row], payer: &'a PayerArgs, client: &'a Client) -> Result<Self> {
-        let head = client.manifest().await?.head_id();
+        let verifier = payer.verifier(client).await?;
+        let head = verifier.head();
         let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
         let (mut journaled, mut fresh, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         for row in rows {
@@ -102,12 +104,12 @@ impl<'a> Batch<'a> {
                 requests.push(payer.request(&row.id, from, row.output(to)));
             }
         }
-        Ok(Self { rows, payer, client, head, journaled, fresh, requests })
+        Ok(Self { rows, payer, client, verifier, journaled, fresh, requests })
     }
 
     async fn engine(&self, out: Output) -> Result<Command> {
         let deadline = tokio::time::Instant::now() + self.payer.head_patience();
-        self.payer.engine(self.client, self.head, deadline, out).await
+        self.payer.engine(self.client, &self.verifier, deadline, out).await
     }
 
     /// Fails unless every row that is not paid yet can and should be.
@@ -126,7 +128,10 @@ impl<'a> Batch<'a> {
         out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
         let mut outcomes = Vec::new();
         for row in &self.journaled {
-            let paid = payer.with_id(&row.id).pay(client, row.to, |to| row.output(to), out).await;
+            let paid = payer
+                .with_id(&row.id)
+                .pay((client, &self.verifier), row.to, |to| row.output(to), out)
+                .await;
             let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
             outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
         }

@@ -65,7 +65,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (to, amount) = to.zip(amount).context("give an address and an amount")?;
     let reference = reference.unwrap_or_default().into_bytes();
     let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
-    let (payment, journal) = super::block_on(payer.pay(&node.client()?, to, output, out))?;
+    let (payment, journal) = super::block_on(async {
+        let client = node.client()?;
+        payer.pay((&client, &payer.verifier(&client).await?), to, output, out).await
+    })?;
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));
     out.result(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"));

@@ -5,6 +5,8 @@ mod batches;
 mod firm;
 mod incoming;
 mod journals;
+mod liar;
+mod lies;
 mod partners;
 mod records;
 mod scopes;

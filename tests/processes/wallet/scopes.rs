@@ -76,8 +76,13 @@ async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
     );
 
     desk.fails("pay --csv wages.csv --key second.key --journal j", "belongs to");
-    later.fails("pay --csv wages.csv --key first.key --journal j --check", "lines are 2 to 3");
-    later.fails("pay --csv wages.csv --key first.key --journal j", "belongs to");
+    // A member could have made the other head up.
+    let manifest = |net: &Net| net.folder(member(0)).join("manifest.json").display().to_string();
+    later.fails(&format!("pay {payee} 1 --id new --key first.key --journal j"), "its --manifest");
+    let named = "pay --csv wages.csv --key first.key --journal j --manifest";
+    later.fails(&format!("{named} {}", manifest(&net)), "the member is in head");
+    later.fails(&format!("{named} {} --check", manifest(&next)), "lines are 2 to 3");
+    later.fails(&format!("{named} {}", manifest(&next)), "belongs to");
     desk.fails(&format!("pay {payee} 100 --id march-a --key second.key --journal j"), "belongs to");
     assert_eq!(next.client(member(0)).unwrap().balance(&first).await.unwrap().amount, 1000);
     assert_eq!(desk.paid().await, 201);

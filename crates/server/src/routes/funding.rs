@@ -51,18 +51,9 @@ async fn withdrawal(
     if best.is_some_and(|best| number < best.header.withdrawals.first_unpaid) {
         return progress(true, true);
     }
-    // Asked first: what is final by then cannot change under the next two questions.
-    let final_height = ledger.info().await.map_err(no_ledger)?.final_height;
-    let head = ledger.head(app.head).await.map_err(no_ledger)?;
-    if let Some(head) = head.filter(|head| number < head.certificate.header.withdrawals.count) {
-        // A stalled or closed head takes in no more events, so the ledger has to say.
-        let paid_by = ledger
-            .entry(entry)
-            .await
-            .map_err(no_ledger)?
-            .map(|entry| entry.height)
-            .or(head.settled_height);
-        return progress(true, paid_by.is_some_and(|height| height <= final_height));
+    // A stalled or closed head takes in no more events, so the ledger has to say.
+    if let Some(is_final) = ledger.withdrawal_is_final(app.head, number).await.map_err(no_ledger)? {
+        return progress(true, is_final);
     }
     if number < app.latest_certificate().await?.header.withdrawals.count {
         return progress(false, false);

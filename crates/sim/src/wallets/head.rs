@@ -1,5 +1,5 @@
 //! A head as a wallet sees it: entries, rounds, feeds, and history that can go. Its members tell
-//! the truth, which the rest of the simulator checks.
+//! the truth here, and `liar.rs` takes from that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -99,7 +99,11 @@ impl Head {
         self.note(
             payer,
             id,
-            ItemKind::Spent { inputs: body.inputs, outputs: body.outputs.clone() },
+            ItemKind::Spent {
+                amount: body.outputs.iter().map(|it| it.amount).sum(),
+                inputs: body.inputs,
+                outputs: body.outputs.clone(),
+            },
         );
         for (index, output) in body.outputs.iter().enumerate() {
             if output.to_main_ledger {

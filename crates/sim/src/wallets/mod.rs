@@ -6,6 +6,7 @@ mod books;
 mod disk;
 mod head;
 mod keys;
+mod liar;
 #[cfg(test)]
 mod tests;
 mod world;
@@ -37,6 +38,7 @@ enum Trouble {
     GoneHistory,
     NewKeys,
     NarrowCommands,
+    Lies,
 }
 
 impl World {
@@ -53,6 +55,7 @@ impl World {
             GoneHistory,
             NewKeys,
             NarrowCommands,
+            Lies,
         ];
         let share = self.dice.one_of(&[25, 50, 100]);
         troubles.retain(|_| self.dice.percent(share));
@@ -226,6 +229,10 @@ impl World {
             Trouble::NewKeys if self.old_keys.len() < 3 => self.change_key(),
             Trouble::NewKeys => self.restart(wallet),
             Trouble::NarrowCommands => self.run_narrow_command(wallet),
+            Trouble::Lies => {
+                self.begin_lying(lasts_us);
+                self.restart(wallet)
+            }
             Trouble::GoneHistory => {
                 let kept = self.dice.up_to(self.head.saved() + 1) - 1;
                 self.head.forget_through(self.head.saved() - kept);

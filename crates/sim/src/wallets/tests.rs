@@ -2,7 +2,9 @@
 
 use headwater_format::{Body, Entry, Output};
 use headwater_mutants::with_mutant;
-use headwater_wallet_engine::{Action, Cache, Memo, Memory, Order, Refusal, Request, Role};
+use headwater_wallet_engine::{
+    Action, Cache, Item, ItemKind, Memo, Memory, Order, Refusal, Request, Role,
+};
 
 use super::SECOND_US;
 use super::disk::Disk;
@@ -201,6 +203,143 @@ fn one_unit_is_enough_to_lend_to_any_number_of_empty_accounts() -> Verdict {
         assert_eq!(summary.accounts[MAIN].available, u128::from(funds));
     }
     Ok(())
+}
+
+#[test]
+fn an_order_that_was_refused_as_too_old_is_not_paid_with_a_new_date() {
+    let dated = COMMAND;
+    // It is refused at once, or given up after the wallet has caught up.
+    for wait_s in [5, 0] {
+        let story = || {
+            let mut world = World::with_balances([1000, 1000])?;
+            world.start(dated, Role::Service);
+            world.order_rent(dated, MAIN)?;
+            world.wait(10)?;
+            world.head.begin_round(world.wall_ms());
+            world.forget_all();
+            world.replace_journal(dated, Disk::default());
+            world.start(dated, Role::Service);
+            world.wait(wait_s)?;
+            world.order_rent(dated, MAIN)?;
+
+            world.start(dated, Role::Service);
+            world.wait(5)?;
+            let action = Action::Pay(world.books.invoices["rent"].orders[0].clone());
+            let created_at_ms = Some(world.wall_ms());
+            world.request(dated, Request { id: "rent".into(), action, created_at_ms })?;
+            world.wait(10)?;
+            Ok(world.balances())
+        };
+        assert_eq!(story().unwrap(), [995, 1000]);
+        assert_pays_twice_without("wallet-takes-a-new-date", story);
+    }
+}
+
+/// A command has paid from 1,000 in the side account. Its wallet is left with no journal.
+fn paid_by_command() -> Verdict<World> {
+    let mut world = World::with_balances([0, 1000])?;
+    world.pay_by_command()?;
+    world.replace_journal(COMMAND, Disk::default());
+    Ok(world)
+}
+
+#[test]
+fn a_feed_cannot_begin_in_the_middle_of_an_accounts_money() {
+    let story = || {
+        let mut world = paid_by_command()?;
+        world.liar.hidden_snapshots.extend(1..=world.head.saved());
+        world.pay_by_command()?;
+        Ok(world.balances())
+    };
+    assert_eq!(story().unwrap(), [0, 995]);
+    assert_pays_twice_without("wallet-needs-no-origin", story);
+}
+
+/// The unlisted half of a split could be another wallet's earmark, whose payment a liar holds back.
+#[test]
+fn a_listing_cannot_pass_an_entry_off_as_later_money() {
+    let story = || -> Verdict<bool> {
+        let mut world = World::with_balances([0, 200])?;
+        let address = world.signers[SIDE].address;
+        let inputs = vec![world.head.coins(address)[0].id];
+        world.offer(Body::new(inputs, vec![Output::new(100, address); 2]).sign([&world.owner]));
+        world.wait(1)?;
+        let mut coins = world.head.coins(address);
+        coins.pop();
+        (world.liar.is_behind_until_listing, world.liar.listing) = (true, Some((0, coins)));
+        world.pay_by_command()?;
+        Ok(world.paths.count("wallet: caught up") > 0)
+    };
+    assert!(!story().unwrap());
+    assert!(with_mutant("wallet-believes-a-listings-date", story).unwrap().unwrap());
+}
+
+#[test]
+fn a_listing_of_spent_entries_excuses_no_history_that_is_gone() {
+    let story = || {
+        let mut world = World::with_balances([0, 1000])?;
+        let side = vec![world.signers[SIDE].clone()];
+        world.start_with(SERVICE, Role::Service, side.clone());
+        world.wait(5)?;
+        world.stop_service();
+        let held = world.head.coins(side[0].address);
+        world.start_with(COMMAND, Role::Service, side.clone());
+        world.order_rent(COMMAND, SIDE)?;
+        world.wallets[COMMAND].engine = None;
+        world.forget_all();
+
+        world.liar.listing = Some((world.head.saved(), held));
+        world.start_with(SERVICE, Role::Service, side);
+        world.wait(5)?;
+        world.liar.listing = None;
+        world.order_rent(SERVICE, SIDE)?;
+        Ok(world.balances())
+    };
+    assert_eq!(story().unwrap(), [0, 995]);
+    assert_pays_twice_without("wallet-believes-held-entries", story);
+}
+
+#[test]
+fn a_former_address_cannot_be_shown_without_its_payments() {
+    for hides_the_move in [false, true] {
+        let story = || {
+            let mut world = paid_by_command()?;
+            let paid_in = world.head.saved();
+            let old = std::mem::replace(&mut world.signers[SIDE], account(&world.owner, 2));
+            let new = world.signers[SIDE].address;
+            world.books.origins.insert(new, old.address);
+            let all = Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(995, new) };
+            let inputs = world.head.coins(old.address).iter().map(|coin| coin.id).collect();
+            world.offer(Body::new(inputs, vec![all]).sign([&old.key]));
+            world.wait(1)?;
+            let payment = world.head.page(old.address, None, 100).unwrap().items.into_iter();
+            let is_payment = |it: &Item| matches!(it.kind, ItemKind::Spent { amount: 5, .. });
+            let hidden =
+                payment.filter(|it| is_payment(it) || (hides_the_move && it.snapshot > paid_in));
+            world.liar.hidden_spends.extend(hidden.map(|it| it.transfer));
+            world.pay_by_command()?;
+            Ok(world.balances())
+        };
+        assert_eq!(story().unwrap(), [0, 995]);
+        assert_pays_twice_without("wallet-takes-formers-as-whole", story);
+    }
+}
+
+#[test]
+fn a_payment_just_before_the_settlement_cannot_be_hidden_and_called_failed() {
+    let story = || {
+        let mut world = paid_by_command()?;
+        world.liar.hidden_snapshots.extend(2..=world.head.saved());
+        let side = world.signers[SIDE].address;
+        let ItemKind::Entry(coin) = world.head.page(side, None, 1).unwrap().items[0].kind else {
+            unreachable!("its first item is the deposit")
+        };
+        (world.liar.listing, world.head.is_settled) = (Some((1, vec![coin])), true);
+        world.pay_by_command()
+    };
+    story().unwrap();
+    let careless = with_mutant("wallet-skips-the-last-rounds", story);
+    assert_eq!(careless.unwrap().unwrap_err().promise, Promise::W2);
 }
 
 /// Release 0.5.0 left such a cache: past history that is gone, with no note of that.

@@ -11,6 +11,7 @@ use headwater_wallet_engine::{
 use super::books::Books;
 use super::disk::{Disk, SharedDisk};
 use super::head::Head;
+use super::liar::Liar;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::findings::Fingerprint;
@@ -78,6 +79,7 @@ pub struct World {
     /// Of the members' clocks, against the callers'.
     pub skew_ms: i64,
     pub is_calm: bool,
+    pub liar: Liar,
     /// The accounts of each run that is a service's.
     served_by: BTreeMap<Run, Vec<Address>>,
     agenda: Agenda<Action>,
@@ -116,6 +118,7 @@ impl World {
             stalled_until_us: 0,
             filling_until_us: 0,
             is_calm: false,
+            liar: Liar::default(),
             served_by: BTreeMap::new(),
             agenda: Agenda::new(),
             offered: Vec::new(),
@@ -349,16 +352,18 @@ impl World {
                         .for_each(|it| _ = it.want_all_read());
                     (0..self.wallets.len()).for_each(|wallet| self.tell(wallet, Event::Linked));
                 }
+                let (snapshot, coins) = self.falsify_listing(snapshot, coins);
                 Event::Entries { account, sweep, snapshot, coins }
             }
             Question::Feed { .. } if self.now_us() < self.filling_until_us => {
                 self.paths.reach("wallet: history is not here yet");
                 return None;
             }
-            Question::Feed { account, address, ref from } => {
+            Question::Feed { account, address, ref from, is_whole } => {
                 match head.page(address, from.as_deref(), self.page_items) {
                     Some(mut page) => {
                         page.is_last &= self.now_us() >= self.stalled_until_us;
+                        self.omit_from_feed(address, is_whole, &mut page);
                         Event::Feed { account, page }
                     }
                     None => head.gone().map(|(first, until_ms)| Event::Gone {
@@ -407,6 +412,7 @@ impl World {
             self.on_reply(index, &id, &reply)?;
         }
         for notice in notices {
+            self.check_accusation(&notice)?;
             self.paths.reach(match notice {
                 Notice::CaughtUp => "wallet: caught up",
                 Notice::OtherSpender { .. } => "wallet: another spender took its entries",
@@ -414,6 +420,8 @@ impl World {
                 Notice::Succeeds(_) => "wallet: history shows a former address",
                 Notice::Left(_) => "wallet: its key has been replaced",
                 Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
+                Notice::ReadsWhole { .. } => "wallet: a feed does not add up",
+                Notice::FalseListing(_) => "wallet: a listing does not fit whole history",
                 Notice::Dropped { .. } => "wallet: a pending order is given up",
             });
         }

@@ -23,6 +23,8 @@ const MEMORY_KEY: &[u8] = b"m";
 const LINEAGES_KEY: &[u8] = b"l";
 const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
+/// After a record's key, and so in its bucket: when an id that was refused as too old was created.
+const CREATED: u8 = b'c';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
 /// Only a command's cache has this row, and the rows below.
@@ -178,6 +180,14 @@ impl<R: Rows> Cache<R> {
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
         self.get(&encode(&(RECORD, key)))?.as_deref().map(parse).transpose()
+    }
+
+    pub fn created_at_ms(&self, key: IdHash) -> io::Result<Option<u64>> {
+        self.get(&encode(&(RECORD, key, CREATED)))?.as_deref().map(parse).transpose()
+    }
+
+    pub fn set_created_at_ms(&mut self, key: IdHash, time_ms: u64) -> io::Result<()> {
+        self.put(encode(&(RECORD, key, CREATED)), &time_ms)
     }
 
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.

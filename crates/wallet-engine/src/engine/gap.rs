@@ -20,7 +20,12 @@ impl<R: Rows> Engine<R> {
             {
                 let (address, from) = (first.address, None);
                 self.gap_check = GapCheck::Asked;
-                self.effects.questions.push(Question::Feed { account: 0, address, from });
+                self.effects.questions.push(Question::Feed {
+                    account: 0,
+                    address,
+                    from,
+                    is_whole: false,
+                });
             }
         }
         self.gap_check == GapCheck::Asked

@@ -24,11 +24,24 @@ impl<R: Rows> Engine<R> {
     }
 
     fn add_account(&mut self, address: Address, heir: usize) {
-        let has_spent = self.memory.bookmarks.entry(address).or_default().cursor.is_some();
-        self.memory.lineages.entry(address).or_insert(Lineage { has_spent, ..Lineage::default() });
-        let (purse, queue, feed) = Default::default();
+        let start = self.memory.bookmarks.entry(address).or_default().cursor.clone();
+        self.memory.lineages.entry(address).or_insert_with(|| {
+            let mut lineage = Lineage { has_spent: start.is_some(), ..Lineage::default() };
+            lineage.tally.restart(start);
+            lineage
+        });
+        let (purse, queue, feed, listed) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
-        self.accounts.push(Account { address, heir, purse, queue, feed, swept_at, memo_ms: None });
+        self.accounts.push(Account {
+            address,
+            heir,
+            purse,
+            queue,
+            feed,
+            swept_at,
+            listed,
+            memo_ms: None,
+        });
     }
 
     fn add_formers(&mut self, address: Address, heir: usize) {
@@ -77,6 +90,7 @@ impl<R: Rows> Engine<R> {
                 self.start_again();
             }
         }
+        self.lineage(from).tally.was_moved = true;
     }
 
     pub(super) fn on_borrowed(&mut self, index: usize, lender: Address) {
@@ -99,8 +113,12 @@ impl<R: Rows> Engine<R> {
         }
         lineage.is_served |=
             repaid.is_some() || matches!(memo, Some(Memo::Sweep { is_service: true, .. }));
+        let is_first_move = lineage.moved_to.is_empty() && spend.sends(Memo::Moved).is_some();
         if lineage.moved_to.len() < MAX_FORMERS {
             lineage.moved_to.extend(spend.sends(Memo::Moved));
+        }
+        if is_first_move && !self.signers.iter().any(|it| it.address == spend.from) {
+            self.await_move(spend.from);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The engine's state, and the order of its stages.
 
+mod audit;
 mod gap;
 mod lineage;
 mod presence;
@@ -36,6 +37,7 @@ struct Account {
     feed: Feed,
     /// The snapshot whose entries the last sweep took.
     swept_at: u64,
+    listed: Option<audit::Listed>,
     /// When this wallet last signed a memo here that has been saved.
     memo_ms: Option<u64>,
 }

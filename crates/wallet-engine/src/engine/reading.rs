@@ -33,6 +33,8 @@ pub struct Feed {
     unread: HashSet<TransferId>,
     /// The last spend that was read. The items after it may be its outputs.
     last: Option<LastSpend>,
+    /// The read under way is from a cursor that no longer holds.
+    is_outdated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +55,14 @@ impl Feed {
 
     pub fn want(&mut self, read: u64) {
         self.wanted = self.wanted.max(read);
+    }
+
+    pub fn through(&self) -> u64 {
+        self.through
+    }
+
+    pub fn rewind(&mut self) {
+        (self.through, self.due_ms, self.is_outdated) = (0, 0, self.asked.is_some());
     }
 
     pub fn expect(&mut self, transfer: TransferId) {
@@ -103,15 +113,22 @@ impl<R: Rows> Engine<R> {
                 feed.asked = Some(self.reads);
                 let address = account.address;
                 let from = self.memory.bookmarks[&address].cursor.clone();
-                self.effects.questions.push(Question::Feed { account: index, address, from });
+                let is_whole = self.memory.lineages[&address].tally.is_whole;
+                self.effects.questions.push(Question::Feed {
+                    account: index,
+                    address,
+                    from,
+                    is_whole,
+                });
             }
         }
     }
 
     /// The number of the read that was answered, or None if the answer cannot be used now.
     fn end_read(&mut self, index: usize) -> Option<u64> {
-        let read = self.accounts[index].feed.asked.take();
-        read.filter(|_| !matches!(self.phase, Phase::Listing(_)))
+        let feed = &mut self.accounts[index].feed;
+        let is_outdated = std::mem::take(&mut feed.is_outdated);
+        feed.asked.take().filter(|_| !is_outdated && !matches!(self.phase, Phase::Listing(_)))
     }
 
     fn rest(&mut self, index: usize, read: u64) {
@@ -122,7 +139,13 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn on_page(&mut self, index: usize, page: Page) -> io::Result<()> {
         let Some(read) = self.end_read(index) else { return Ok(()) };
-        page.items.into_iter().try_for_each(|item| self.on_item(index, item))?;
+        for item in page.items {
+            if !self.count_item(index, &item) {
+                self.on_shortfall(index);
+                return Ok(());
+            }
+            self.on_item(index, item)?;
+        }
         let cursor = &mut self.bookmark(self.accounts[index].address).cursor;
         let is_stuck = cursor.replace(page.next) == *cursor;
         let feed = &mut self.accounts[index].feed;
@@ -142,7 +165,7 @@ impl<R: Rows> Engine<R> {
         let account = &self.accounts[index];
         let last = account.feed.last.filter(|last| last.transfer == transfer);
         match kind {
-            ItemKind::Spent { inputs, outputs } => {
+            ItemKind::Spent { inputs, outputs, .. } => {
                 let (from, inputs, outputs) = (account.address, &inputs, &outputs);
                 self.on_spend(index, Spend { from, transfer, snapshot, inputs, outputs })?;
             }
@@ -220,6 +243,13 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    pub(super) fn note_gap(&mut self, until_ms: u64) {
+        if self.memory.gone_until_ms < Some(until_ms) {
+            self.memory.gone_until_ms = Some(until_ms);
+            self.effects.notices.push(Notice::HistoryGone { until_ms });
+        }
+    }
+
     pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: u64) {
         let Some(read) = self.end_read(index) else { return };
         let (account, last) = (&self.accounts[index], first.saturating_sub(1));
@@ -233,11 +263,10 @@ impl<R: Rows> Engine<R> {
                 // The next listing may show that nothing was paid in that time.
                 return self.rest(index, read);
             }
-            if self.memory.gone_until_ms < Some(until_ms) {
-                self.memory.gone_until_ms = Some(until_ms);
-                self.effects.notices.push(Notice::HistoryGone { until_ms });
-            }
+            self.note_gap(until_ms);
         }
+        self.tally(index).restart(Some(first.to_string()));
+        self.tally(index).skipped_until_ms = Some(until_ms);
         self.bookmark(address).cursor = Some(first.to_string());
         // What is gone may have repaid them.
         self.lineage(address).lenders.clear();

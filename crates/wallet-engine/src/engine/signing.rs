@@ -3,7 +3,10 @@
 use std::io;
 
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Answer, Body, EntryId, Output, Rejection, Transfer, TransferId, Witness};
+use headwater_format::{
+    Answer, Body, EntryId, Invalid, Output, Refusal as Refused, Rejection, Transfer, TransferId,
+    Witness,
+};
 
 use super::{Engine, Open, Phase, Recurring};
 use crate::flights::{Pays, Signed};
@@ -269,6 +272,12 @@ impl<R: Rows> Engine<R> {
             Answer::Rejected(Rejection::Spent { by }) if self.flights.lose_to(tag, &by) => {}
             Answer::Rejected(Rejection::Spent { .. }) => self.on_conflict(account),
             Answer::Rejected(_) => self.start_again(),
+            // A listing may have made the entry up.
+            Answer::Refused(Refused::Invalid(Invalid::InputMissing))
+                if matches!(self.phase, Phase::Sweeping) =>
+            {
+                self.start_again()
+            }
             // The feed will show it if it is saved, or if an input went elsewhere.
             _ => self.flights.delay(tag, answer, self.now_ms),
         }
@@ -277,6 +286,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn on_saved(&mut self, tag: u64, snapshot: u64) -> io::Result<()> {
         let Some((flight, cancellation)) = self.flights.land(tag) else { return Ok(()) };
+        self.attempts.newest_saved = self.attempts.newest_saved.max(snapshot);
         // The bookmark's earmarks stay as of its cursor.
         let mut earmarks = Earmarks::default();
         if let Some(Pays { key, split }) = flight.pays {

@@ -8,6 +8,7 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_mutants::mutant;
 
+use super::audit::Listed;
 use super::{Account, Engine};
 use crate::*;
 
@@ -52,6 +53,8 @@ pub struct Attempts {
     failed: usize,
     not_before_ms: u64,
     swept_ms: u64,
+    /// The last snapshot with a transfer of the wallet's.
+    pub newest_saved: u64,
     /// Since it last took over.
     has_caught_up: bool,
 }
@@ -94,7 +97,7 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    fn is_settled(&self) -> bool {
+    pub(super) fn is_settled(&self) -> bool {
         self.status.is_some_and(|status| status.is_settled)
     }
 
@@ -123,7 +126,7 @@ impl<R: Rows> Engine<R> {
         self.open.values_mut().for_each(|open| open.flight = None);
         (self.verdicts, self.early) = Default::default();
         for account in &mut self.accounts {
-            (account.purse, account.queue) = Default::default();
+            (account.purse, account.queue, account.listed) = Default::default();
         }
     }
 
@@ -211,6 +214,7 @@ impl<R: Rows> Engine<R> {
         }
         if let Phase::Reading { read } = self.phase
             && self.accounts.iter().all(|account| account.feed.has_read(read))
+            && self.passes_audit()
             && !self.stop_if_barred()
         {
             let borrowers = self.move_loans();
@@ -269,6 +273,7 @@ impl<R: Rows> Engine<R> {
         for (index, (snapshot, coins)) in listings.into_iter().enumerate() {
             let with_formers = self.accounts.iter_mut().filter(|it| it.heir == index);
             with_formers.for_each(|account| account.swept_at = snapshot);
+            self.accounts[index].listed = Some(Listed::new(&coins));
             if mutant("wallet-does-not-sweep") || index >= accounts {
                 self.accounts[index].purse.exchange(&[], &[], &coins);
             } else if !self.is_settled() {
@@ -304,6 +309,9 @@ impl<R: Rows> Engine<R> {
         let is_intact = self.has_held_entries()
             && (held.all(|entry| listed.contains(entry)) || mutant("wallet-assumes-no-spender"));
         let snapshot = listings.iter().map(|it| it.0).min().filter(|_| is_intact).unwrap_or(0);
+        for (index, (_, coins)) in listings.iter().enumerate().filter(|_| is_intact) {
+            self.tally(index).awaited.extend(coins.iter().map(|coin| (coin.id, coin.amount)));
+        }
         for bookmark in self.memory.bookmarks.values_mut() {
             if bookmark.held.take().is_some() {
                 bookmark.known_through = bookmark.known_through.max(snapshot);

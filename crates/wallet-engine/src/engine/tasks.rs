@@ -48,10 +48,13 @@ impl<R: Rows> Engine<R> {
             Action::Cancel => (None, Some(Unpaid::Cancelled)),
             Action::Look => (None, None),
         };
-        let (id, created_at_ms) = (request.id.clone(), request.created_at_ms);
+        let (id, created_at_ms) = (request.id.clone(), self.first_date(key, request)?);
         let (task, is_look) =
             (Task { key, id, order, created_at_ms, verdict }, request.action == Action::Look);
         if let Some(refusal) = self.refuse(&task, is_look) {
+            if !is_look && self.doubt(&task).is_some() {
+                self.note_date(key, created_at_ms)?;
+            }
             return Ok(Err(refusal));
         }
         if matches!(self.phase, Phase::Ended) {
@@ -65,6 +68,19 @@ impl<R: Rows> Engine<R> {
             self.enqueue(key);
         }
         Ok(Ok(self.report_open(key)))
+    }
+
+    /// A later `created_at` does not get a refused order past history that is gone.
+    fn first_date(&self, key: IdHash, request: &Request) -> io::Result<Option<u64>> {
+        if self.memory.gone_until_ms.is_none() || mutant("wallet-takes-a-new-date") {
+            return Ok(request.created_at_ms);
+        }
+        let first = self.cache.created_at_ms(key)?.unwrap_or(u64::MAX);
+        Ok(request.created_at_ms.map(|given| given.min(first)))
+    }
+
+    fn note_date(&mut self, key: IdHash, created_at_ms: Option<u64>) -> io::Result<()> {
+        created_at_ms.map_or(Ok(()), |time_ms| self.cache.set_created_at_ms(key, time_ms))
     }
 
     fn refuse(&mut self, task: &Task, is_look: bool) -> Option<Refusal> {
@@ -163,6 +179,7 @@ impl<R: Rows> Engine<R> {
             let task = &self.open[&key].task;
             if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
+                self.note_date(key, task.created_at_ms)?;
                 self.decide(key, Err(doubt));
             } else if matches!(self.phase, Phase::Ended) {
                 self.end(key, self.settled(task.clone()), true)?;

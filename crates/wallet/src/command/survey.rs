@@ -62,7 +62,7 @@ impl Command {
         };
         let keeper = Box::new(|_: &mut _, _: &Effects| Ok(()));
         let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
-        let survey = core.run(vec![self.client], self.head, work).await?;
+        let survey = core.run(vec![self.client], self.verifier, work).await?;
         self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;
         Ok(survey)
     }

@@ -1,0 +1,80 @@
+//! A member that leaves things out. It can invent nothing, as the shell proves what a feed has.
+
+use std::collections::BTreeSet;
+
+use headwater_format::{Address, TransferId};
+use headwater_wallet_engine::{Coin, Item, ItemKind, Notice, Page};
+
+use super::world::World;
+use crate::Verdict;
+
+#[derive(Default)]
+pub struct Liar {
+    /// Until then it lies at random.
+    until_us: u64,
+    has_lied: bool,
+    /// The rest is for stories: what feeds lack, and what every listing claims.
+    pub hidden_snapshots: BTreeSet<u64>,
+    pub hidden_spends: BTreeSet<TransferId>,
+    pub is_behind_until_listing: bool,
+    pub listing: Option<(u64, Vec<Coin>)>,
+}
+
+impl World {
+    /// Money from before history that is gone can be hidden whole, which no wallet can notice.
+    pub(super) fn begin_lying(&mut self, lasts_us: u64) {
+        if !self.loses_history {
+            self.liar.until_us = self.now_us() + lasts_us;
+        }
+    }
+
+    fn lies(&mut self) -> bool {
+        !self.is_calm && self.now_us() < self.liar.until_us && self.dice.percent(50)
+    }
+
+    /// At random it hides only the address's own transfers, so that all its money is met.
+    pub(super) fn omit_from_feed(&mut self, address: Address, is_whole: bool, page: &mut Page) {
+        if self.liar.is_behind_until_listing {
+            *page = Page { items: Vec::new(), next: "1".into(), through: 0, is_last: true };
+        }
+        if is_whole {
+            return;
+        }
+        let count = page.items.len();
+        let is_spend = |item: &Item| matches!(item.kind, ItemKind::Spent { .. });
+        page.items.retain(|it| !(is_spend(it) && self.liar.hidden_spends.contains(&it.transfer)));
+        page.items.retain(|item| !self.liar.hidden_snapshots.contains(&item.snapshot));
+        let is_present = self.signers.iter().any(|it| it.address == address);
+        let spends = page.items.iter().filter(|it| is_spend(it));
+        let mut hidden: Vec<_> = spends.map(|it| it.transfer).collect();
+        hidden.retain(|_| is_present && self.old_keys.is_empty() && self.lies());
+        page.items.retain(|item| !hidden.contains(&item.transfer));
+        self.liar.has_lied |= page.items.len() < count;
+    }
+
+    pub(super) fn falsify_listing(
+        &mut self,
+        snapshot: u64,
+        mut coins: Vec<Coin>,
+    ) -> (u64, Vec<Coin>) {
+        coins.retain(|_| !self.lies());
+        let snapshot = if self.lies() { self.dice.up_to(2 * snapshot + 1) } else { snapshot };
+        self.liar.is_behind_until_listing = false;
+        self.liar.has_lied |= self.liar.listing.is_some();
+        self.liar.listing.clone().unwrap_or((snapshot, coins))
+    }
+
+    /// Reading every round costs too much to be done for nothing.
+    pub(super) fn check_accusation(&self, notice: &Notice) -> Verdict {
+        let has_lied = self.liar.has_lied || self.liar.until_us > 0;
+        let is_just = match notice {
+            Notice::FalseListing(_) => has_lied,
+            Notice::ReadsWhole { address, from } => {
+                has_lied || *from > 1 || self.old_keys.iter().any(|it| it.0.address == *address)
+            }
+            _ => true,
+        };
+        require!(W3, is_just, "an honest member is doubted: {notice:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,187 @@
+//! Finding what a member has left out of a feed or a listing. See `journal/believing-members.md`.
+//!
+//! A wallet pays only if each [`Tally`] had just the entries that its sweep then spent, and knew
+//! every entry that was spent before. It has then read every transfer that is linked to them.
+//! Otherwise it reads that address's history again, from every round.
+
+use std::collections::HashSet;
+
+use headwater_format::{Address, EntryId};
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::tally::Tally;
+use crate::*;
+
+/// The audit would hide the loss of each of these rules but the first, which is itself.
+const UNAUDITED_MUTANTS: [&str; 6] = [
+    "wallet-takes-feeds-as-whole",
+    "wallet-assumes-no-spender",
+    "wallet-does-not-sweep",
+    "wallet-reads-one-page",
+    "wallet-reads-only-before-sweep",
+    "wallet-sweeps-one-account",
+];
+
+/// What the sweep under way takes from one account.
+pub struct Listed {
+    entries: HashSet<EntryId>,
+    is_compared: bool,
+}
+
+impl Listed {
+    pub fn new(coins: &[Coin]) -> Self {
+        Self { entries: coins.iter().map(|coin| coin.id).collect(), is_compared: false }
+    }
+}
+
+fn is_audited() -> bool {
+    !UNAUDITED_MUTANTS.into_iter().any(mutant)
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn tally(&mut self, index: usize) -> &mut Tally {
+        &mut self.lineage(self.accounts[index].address).tally
+    }
+
+    /// False if the item shows that something was left out.
+    pub(super) fn count_item(&mut self, index: usize, item: &Item) -> bool {
+        let is_listed = item.snapshot <= self.accounts[index].swept_at || self.compare(index);
+        let is_sound = match &item.kind {
+            ItemKind::Spent { amount, inputs, .. } => {
+                self.count_spend(index, item.snapshot, inputs) == u128::from(*amount)
+                    || self.tally(index).is_whole
+                    || mutant("wallet-needs-no-origin")
+            }
+            ItemKind::Entry(coin) | ItemKind::MovedIn(coin, _) | ItemKind::Borrowed(coin, _) => {
+                self.tally(index).add(*coin, item.snapshot);
+                // Else its unlisted siblings would pass for money that came after the listing.
+                let is_late = |it: &Listed| it.is_compared && it.entries.contains(&coin.id);
+                !self.accounts[index].listed.as_ref().is_some_and(is_late)
+                    || mutant("wallet-believes-a-listings-date")
+            }
+            ItemKind::Withdrawal { .. } => true,
+        };
+        (is_listed && is_sound) || !is_audited()
+    }
+
+    fn count_spend(&mut self, index: usize, snapshot: u64, inputs: &[EntryId]) -> u128 {
+        let is_former = self.is_former(index);
+        let tally = self.tally(index);
+        let was_held = !is_former && inputs.iter().any(|input| tally.awaited.contains_key(input));
+        let known = tally.spend(inputs);
+        // Held entries vouch for no history after their own end, whatever the listing's date was.
+        for bookmark in self.memory.bookmarks.values_mut().filter(|_| was_held) {
+            bookmark.known_through = bookmark.known_through.min(snapshot);
+        }
+        known
+    }
+
+    /// Once for each listing: whether it has every entry that the feed has shown up to its snapshot.
+    fn compare(&mut self, index: usize) -> bool {
+        let account = &mut self.accounts[index];
+        let Some(listed) = account.listed.as_mut().filter(|it| !it.is_compared) else {
+            return true;
+        };
+        listed.is_compared = true;
+        let mut unspent = self.memory.lineages[&account.address].tally.unspent();
+        unspent.all(|coin| listed.entries.contains(&coin.id))
+    }
+
+    /// A former address has no sweep of the wallet's, so the move of its money stands for one.
+    pub(super) fn await_move(&mut self, address: Address) {
+        let tally = &mut self.lineage(address).tally;
+        let left: Vec<_> = tally.unspent().map(|coin| (coin.id, coin.amount)).collect();
+        tally.awaited.extend(left);
+    }
+
+    /// After the read that follows the sweep. If it fails, the wallet has started again.
+    pub(super) fn passes_audit(&mut self) -> bool {
+        self.doubt_unproven_gaps();
+        let mut short: Vec<_> = (0..self.accounts.len()).collect();
+        short.retain(|index| !self.is_complete(*index) && is_audited());
+        short.iter().for_each(|index| self.on_shortfall(*index));
+        if !short.is_empty() || (self.is_settled() && self.reads_last_rounds()) {
+            return false;
+        }
+        for index in 0..self.accounts.len() {
+            let swept_at = self.accounts[index].swept_at.min(self.attempts.newest_saved);
+            self.accounts[index].listed = None;
+            let known = &mut self.bookmark(self.accounts[index].address).known_through;
+            *known = swept_at.max(*known);
+            let tally = self.tally(index);
+            let start = match tally.is_whole && swept_at > 0 {
+                true => Some((swept_at + 1).to_string()),
+                false => tally.start.take(),
+            };
+            (tally.start, tally.skipped_until_ms) = (start, None);
+            (tally.is_whole, tally.was_moved) = (false, false);
+            tally.awaited.clear();
+        }
+        true
+    }
+
+    fn is_complete(&mut self, index: usize) -> bool {
+        let is_listed = self.compare(index);
+        let account = &self.accounts[index];
+        let Lineage { tally, moved_to, .. } = &self.memory.lineages[&account.address];
+        let is_moved_whole = tally.awaited.is_empty() && !(tally.was_moved && moved_to.is_empty());
+        is_listed
+            && account.feed.through() >= self.attempts.newest_saved
+            && account.purse.own().iter().all(|entry| tally.has(entry))
+            && (!self.is_former(index)
+                || tally.is_whole
+                || is_moved_whole
+                || mutant("wallet-takes-formers-as-whole"))
+    }
+
+    /// [`Bookmark::held`] excuses a gap on a listing's word, which only spending those entries proves.
+    fn doubt_unproven_gaps(&mut self) {
+        let is_unproven = (0..self.signers.len()).any(|it| !self.tally(it).awaited.is_empty());
+        if !is_unproven || !is_audited() || mutant("wallet-believes-held-entries") {
+            return;
+        }
+        (0..self.signers.len()).for_each(|index| self.tally(index).awaited.clear());
+        self.memory.bookmarks.values_mut().for_each(|bookmark| bookmark.known_through = 0);
+        let skipped = self.memory.lineages.values().filter_map(|it| it.tally.skipped_until_ms);
+        skipped.max().into_iter().for_each(|until_ms| self.note_gap(until_ms));
+    }
+
+    /// A settled head takes no sweep, so only its rounds can show that entries are unspent.
+    fn reads_last_rounds(&mut self) -> bool {
+        let mut reads = false;
+        for index in (0..self.signers.len()).filter(|_| !mutant("wallet-skips-the-last-rounds")) {
+            let tally = self.tally(index);
+            if let Some(oldest) = tally.oldest().filter(|_| !tally.is_whole) {
+                self.read_whole(index, Some(oldest.to_string()));
+                reads = true;
+            }
+        }
+        reads
+    }
+
+    pub(super) fn on_shortfall(&mut self, index: usize) {
+        let address = self.accounts[index].address;
+        let Tally { is_whole, start, .. } = self.tally(index).clone();
+        if is_whole {
+            self.effects.notices.push(Notice::FalseListing(address));
+        } else {
+            let from = start.as_deref().and_then(read_through).unwrap_or(0) + 1;
+            self.effects.notices.push(Notice::ReadsWhole { address, from });
+        }
+        self.read_whole(index, start);
+    }
+
+    fn read_whole(&mut self, index: usize, from: Option<String>) {
+        let address = self.accounts[index].address;
+        let Lineage { tally, lenders, .. } = self.lineage(address);
+        tally.restart(from.clone());
+        tally.is_whole = true;
+        lenders.clear();
+        self.bookmark(address).cursor = from;
+        self.accounts[index].feed.rewind();
+        if !matches!(self.standing(), Standing::StandingBy { .. }) {
+            self.start_again();
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Takes from a member only what every member has signed. See `journal/believing-members.md`.
+//!
+//! A feed only names the rounds to read, so it can leave some out. The engine's books find that.
+
+mod commands;
+mod recent;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use headwater_client::Client;
+use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery};
+use headwater_format::limits::MAX_OPEN_ROUNDS;
+use headwater_format::{Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
+use headwater_ledger_net::LedgerClient;
+use headwater_reconcile::{Chain, fetch_rounds};
+use headwater_store::{Cursor, Movement, MovementKind, Party, movements};
+use tokio::task::spawn_blocking;
+
+use recent::{Recent, Round};
+
+/// Rounds this close together are read in one request, with those between them.
+const NEAR_ROUNDS: u64 = 4;
+const PARALLEL_READS: usize = 4;
+/// A page of a feed ends after this long, so that its reader sees progress.
+const PAGE_TIME: Duration = Duration::from_secs(1);
+
+/// No honest member sends this.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("the member has sent something false, so use another: {0}")]
+pub struct Lie(String);
+
+pub fn lie(what: impl ToString) -> Lie {
+    Lie(what.to_string())
+}
+
+pub struct Verifier {
+    manifest: Manifest,
+    head: HeadId,
+    /// The main ledger signs nothing. Without a way to it, the members' word stands for its own.
+    ledger: Option<LedgerClient>,
+    /// Reads every round, so that no feed can hide even money that the wallet never meets. Off by
+    /// default, as it costs all of the head's traffic. Turn it on for members that are other firms'.
+    reads_all: bool,
+    /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
+    saved: AtomicU64,
+    /// The last snapshot, once `ledger` has shown that.
+    settled: OnceLock<u64>,
+    recent: Recent,
+}
+
+/// All that an address did in some rounds.
+pub struct Feed {
+    pub movements: Vec<Movement>,
+    pub through: u64,
+    pub is_last: bool,
+}
+
+impl Verifier {
+    pub fn new(manifest: Manifest, ledger: Option<LedgerClient>, reads_all: bool) -> Self {
+        let (head, (saved, settled, recent)) = (manifest.head_id(), Default::default());
+        Self { manifest, head, ledger, reads_all, saved, settled, recent }
+    }
+
+    pub fn head(&self) -> HeadId {
+        self.head
+    }
+
+    /// `is_whole` reads every round, and not only those that the member names.
+    pub(crate) async fn feed(
+        &self,
+        client: &Client,
+        address: Address,
+        from: Cursor,
+        is_whole: bool,
+    ) -> Result<Feed> {
+        let (began, start) = (Instant::now(), from.snapshot.max(1));
+        let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
+            let all = rounds.iter().flat_map(|it| movements(&it.applied, Party::Address(address)));
+            all.filter(|it| it.cursor >= from).collect()
+        };
+        // A busy wallet has these already, from proving its answers.
+        let at_hand = self.recent.run(start..=u64::MAX);
+        let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
+        let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
+        let page = client.payments(&address, &PaymentsQuery { from, limit, wait_ms: None }).await?;
+        let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
+        let end = page.next.parse::<Cursor>().map_err(lie)?.snapshot.saturating_sub(1);
+        let end = named.last().map_or(end, |last| end.max(*last)).max(next - 1);
+        let wanted = match is_whole || self.reads_all {
+            true => vec![next..=end],
+            false => stretches(named.range(next..).copied().collect()),
+        };
+        let read = |wanted: RangeInclusive<u64>| async move {
+            let (mut found, (mut next, last)) = (Vec::new(), wanted.into_inner());
+            while next <= last {
+                let rounds = self.rounds(client, next..=last).await?;
+                found.extend(of_address(&rounds));
+                next += rounds.len() as u64;
+                if began.elapsed() > PAGE_TIME {
+                    return Ok((found, Some(next - 1)));
+                }
+            }
+            anyhow::Ok((found, None))
+        };
+        let (mut reads, mut through) =
+            (stream::iter(wanted).map(read).buffered(PARALLEL_READS), end);
+        while let Some((more, cut_at)) = reads.try_next().await? {
+            found.extend(more);
+            if let Some(cut_at) = cut_at {
+                through = cut_at;
+                break;
+            }
+        }
+        self.require_all_saved(client, &found).await?;
+        let is_last = page.caught_up && through == end && Some(&end) >= self.settled.get();
+        Ok(Feed { movements: found, through, is_last })
+    }
+
+    /// All that the address did in these snapshots.
+    pub(crate) async fn movements(
+        &self,
+        client: &Client,
+        address: Address,
+        snapshots: BTreeSet<u64>,
+    ) -> Result<Vec<Movement>> {
+        let mut found = Vec::new();
+        let collect =
+            |round: &Round| found.extend(movements(&round.applied, Party::Address(address)));
+        self.visit(client, snapshots, collect).await?;
+        self.require_all_saved(client, &found).await?;
+        Ok(found)
+    }
+
+    /// Fails unless each transfer is saved, in the snapshot beside it.
+    pub(crate) async fn confirm(
+        &self,
+        client: &Client,
+        mut claims: BTreeSet<(u64, TransferId)>,
+    ) -> Result<()> {
+        let Some(&(newest, id)) = claims.last() else { return Ok(()) };
+        let snapshots = claims.iter().map(|(snapshot, _)| *snapshot).collect();
+        let strike_off = |round: &Round| {
+            round.ids.iter().for_each(|id| _ = claims.remove(&(round.applied.header.number, *id)))
+        };
+        let (read, saved) = tokio::join!(
+            self.visit(client, snapshots, strike_off),
+            self.require_saved(client, newest, id)
+        );
+        read?;
+        if let Some((snapshot, id)) = claims.first() {
+            Err(lie(format!("transfer {id} is not in snapshot {snapshot}")))?;
+        }
+        saved
+    }
+
+    async fn visit(
+        &self,
+        client: &Client,
+        snapshots: BTreeSet<u64>,
+        mut visit: impl FnMut(&Round),
+    ) -> Result<()> {
+        for stretch in stretches(snapshots.into_iter().collect()) {
+            let (mut next, last) = stretch.into_inner();
+            while next <= last {
+                let rounds = self.rounds(client, next..=last).await?;
+                rounds.iter().for_each(|round| visit(round));
+                next += rounds.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first few of `wanted`, and at least one. They are certified, but may not be saved.
+    async fn rounds(
+        &self,
+        client: &Client,
+        wanted: RangeInclusive<u64>,
+    ) -> Result<Vec<Arc<Round>>> {
+        let at_hand = self.recent.run(wanted.clone());
+        if !at_hand.is_empty() {
+            return Ok(at_hand);
+        }
+        let after = wanted.start().checked_sub(1).ok_or_else(|| lie("snapshot 0 is empty"))?;
+        let count = wanted.end() - after;
+        let mut rounds = fetch_rounds(client, after, Some(count), true).await?;
+        let Some((last, earlier)) = rounds.split_last_mut() else {
+            anyhow::bail!("it has no certificate for snapshot {}", after + 1);
+        };
+        // The last certificate vouches for all, and each costs a signature for every member.
+        earlier.iter_mut().for_each(|round| round.certificate = None);
+        let (number, mut chain) = (last.header.number, Chain::new(&self.manifest, after));
+        let checking = spawn_blocking(move || chain.extend(&rounds).map(|ids| (rounds, ids)));
+        let (rounds, ids) = checking.await?.map_err(lie)?;
+        self.note_certified(number);
+        let rounds = rounds.into_iter().zip(ids).map(|(applied, ids)| Round { applied, ids });
+        let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
+        self.recent.keep(&rounds);
+        rounds.truncate(count as usize);
+        Ok(rounds)
+    }
+
+    /// No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
+    fn note_certified(&self, number: u64) {
+        self.saved.fetch_max(number.saturating_sub(MAX_OPEN_ROUNDS), Relaxed);
+    }
+
+    fn certified(&self, certificate: Certificate) -> Result<Header> {
+        certificate.verify(&self.manifest).map_err(lie)?;
+        self.note_certified(certificate.number());
+        Ok(certificate.header)
+    }
+
+    /// A deposit has no receipt, and is paid out whether or not its round is saved.
+    async fn require_all_saved(&self, client: &Client, found: &[Movement]) -> Result<()> {
+        match found.iter().rfind(|it| !matches!(it.kind, MovementKind::Deposit { .. })) {
+            Some(last) => self.require_saved(client, last.cursor.snapshot, last.id).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A certificate alone may be one that a liar has hidden from the other members.
+    async fn require_saved(&self, client: &Client, snapshot: u64, id: TransferId) -> Result<()> {
+        if snapshot <= self.saved.load(Relaxed) {
+            return Ok(());
+        }
+        let receipt = client.receipt(id).await?;
+        let saved = match receipt.verify(&self.manifest, None) {
+            Err(BadReceipt::NeedsSettlement) => {
+                let is_settled = client.status().await?.member.condition == Condition::Settled;
+                ensure!(is_settled && self.has_settled().await?, "it has no holds for {id}");
+                self.settled.get().copied().unwrap_or(snapshot)
+            }
+            verdict => verdict.map_err(lie)?,
+        };
+        if saved < snapshot {
+            Err(lie(format!("snapshot {snapshot} is not saved")))?;
+        }
+        self.saved.fetch_max(saved, Relaxed);
+        // One certificate of the present spares a receipt for each page of old history.
+        if !receipt.snapshot.links.is_empty() && receipt.holds.is_empty() {
+            self.certified(client.exit_kit().await?.certificate)?;
+        }
+        Ok(())
+    }
+
+    /// Call it when a member says so.
+    pub(crate) async fn has_settled(&self) -> Result<bool> {
+        let Some(ledger) = self.ledger.as_ref().filter(|_| self.settled.get().is_none()) else {
+            return Ok(true);
+        };
+        let header = ledger.settled_header(self.head).await?;
+        Ok(header.map(|header| self.settled.get_or_init(|| header.number)).is_some())
+    }
+
+    /// A time that no header before the snapshot `first` has passed.
+    pub(crate) async fn time_before(&self, client: &Client, first: u64) -> Result<u64> {
+        let newest = self.certified(client.exit_kit().await?.certificate)?;
+        if newest.number + 1 == first {
+            return Ok(newest.highest_time_ms());
+        }
+        let rounds = self.rounds(client, first..=first).await?;
+        Ok(rounds.first().context("it has no such snapshot")?.applied.header.highest_time_ms())
+    }
+
+    pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
+        self.certified(client.latest_snapshot().await?)
+    }
+
+    /// For a withdrawal that no header shows as paid. A head that has stopped takes in no news.
+    pub(crate) async fn is_paid_for_good(&self, client: &Client, withdrawal: u64) -> Result<bool> {
+        Ok(match &self.ledger {
+            Some(ledger) => ledger.withdrawal_is_final(self.head, withdrawal).await? == Some(true),
+            None => client.withdrawal(withdrawal).await?.is_final,
+        })
+    }
+}
+
+fn stretches(snapshots: Vec<u64>) -> Vec<RangeInclusive<u64>> {
+    let runs = snapshots.chunk_by(|before, next| next - before <= NEAR_ROUNDS);
+    runs.map(|run| run[0]..=run[run.len() - 1]).collect()
+}

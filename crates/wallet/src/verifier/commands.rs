@@ -1,0 +1,75 @@
+//! Checks of what a command is told beside its engine.
+
+use anyhow::{Result, ensure};
+use headwater_client::Client;
+use headwater_client::api::{Condition, WithdrawalProgress};
+use headwater_format::{Address, Answer, Body, TransferId};
+use headwater_store::{Movement, MovementKind};
+
+use super::{Verifier, lie};
+
+impl Verifier {
+    /// For a transfer with no memo, which release 0.4.0 signed. Fails if a final answer is not proven.
+    pub async fn check_answer(&self, client: &Client, body: &Body, answer: Answer) -> Result<()> {
+        match answer {
+            Answer::Saved { snapshot } => {
+                self.confirm(client, [(snapshot, body.id())].into()).await
+            }
+            Answer::Rejected(_) => self.check_rejection(client, body).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads every round that the member has.
+    async fn check_rejection(&self, client: &Client, body: &Body) -> Result<()> {
+        let (status, id) = (client.status().await?.member, body.id());
+        let is_settled = status.condition == Condition::Settled && self.has_settled().await?;
+        let newest = self.latest_header(client).await?;
+        let is_over = body.valid_until.is_some_and(|last| last < newest.ledger_height)
+            || (is_settled && Some(&newest.number) >= self.settled.get());
+        let mut next = status.history_from.max(1);
+        let mut has_read_all = next == 1;
+        while next <= newest.number {
+            for round in self.rounds(client, next..=newest.number).await? {
+                if round.ids.contains(&id) {
+                    Err(lie(format!("it rejects transfer {id}, which is in snapshot {next}")))?;
+                }
+                let mut inputs =
+                    round.applied.transfers.iter().flat_map(|it| &it.transfer.body.inputs);
+                if inputs.any(|input| body.inputs.contains(input)) {
+                    return Ok(());
+                }
+                has_read_all |= Some(round.applied.header.ledger_height) < body.valid_from;
+                next += 1;
+            }
+        }
+        ensure!(
+            is_over && has_read_all,
+            "the member rejects it, and its history does not show why"
+        );
+        Ok(())
+    }
+
+    /// Fails unless this is the withdrawal of that payer's transfer, and is as far as it says.
+    pub async fn check_withdrawal(
+        &self,
+        client: &Client,
+        (payer, snapshot, id): (Address, u64, TransferId),
+        &WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress,
+    ) -> Result<()> {
+        let is_it = |it: &Movement| {
+            it.id == id
+                && matches!(it.kind, MovementKind::Withdrawal { number: own, .. } if own == number)
+        };
+        if !self.movements(client, payer, [snapshot].into()).await?.iter().any(is_it) {
+            Err(lie(format!("transfer {id} did not make withdrawal {number}")))?;
+        }
+        if is_final {
+            let newest = self.certified(client.exit_kit().await?.certificate)?;
+            let is_paid = number < newest.withdrawals.first_unpaid
+                || self.is_paid_for_good(client, number).await?;
+            ensure!(is_paid, "the member calls it final, and the main ledger does not");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! Stands in front of a real member, and changes what it says.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use axum::body::Bytes;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::{Router, routing::get};
+use headwater_client::Client;
+use headwater_client::api::*;
+use headwater_format::{Answer, encode};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+#[derive(Clone, Default)]
+pub enum Lie {
+    #[default]
+    None,
+    /// It passes no transfer on, and says that each is saved.
+    SavesNothing,
+    DropsTransfers,
+    /// Over HTTP, and passes nothing on.
+    Answers(Answer),
+    /// Its feeds lack these snapshots.
+    Hides(Range<u64>),
+    /// Its feeds start with this.
+    Invents(Box<Payment>),
+    /// History before this snapshot is gone, and ended in 1970.
+    Pruned(u64),
+    Settled,
+    PaysAtOnce,
+    AltersRounds,
+    /// As if it had kept the newest certificates from the other members.
+    HasNoHolds,
+}
+
+#[derive(Clone)]
+pub struct Liar {
+    pub url: String,
+    member: Client,
+    http: reqwest::Client,
+    lie: Arc<Mutex<Lie>>,
+}
+
+impl Liar {
+    /// For member 0, and with its tokens.
+    pub async fn start(net: &Net) -> Self {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+        let liar = Self { url, member: net.client(member(0)).unwrap(), http, lie: Arc::default() };
+        let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
+            upgrade.on_upgrade(async move |socket| _ = liar.converse(socket).await)
+        };
+        let router = Router::new().route("/v1/stream", get(stream)).fallback(Self::relay);
+        tokio::spawn(axum::serve(listener, router.with_state(liar.clone())).into_future());
+        liar
+    }
+
+    pub fn tell(&self, lie: Lie) {
+        *self.lie.lock().unwrap() = lie;
+    }
+
+    fn lie(&self) -> Lie {
+        self.lie.lock().unwrap().clone()
+    }
+
+    async fn converse(&self, mut socket: WebSocket) -> Result<()> {
+        let (mut sender, mut receiver) = self.member.stream().await?;
+        loop {
+            let reply = tokio::select! {
+                reply = receiver.next() => reply?,
+                asked = socket.recv() => {
+                    let Some(Message::Binary(frame)) = asked.transpose()? else { return Ok(()) };
+                    let ClientFrame::Submit(transfers) = ClientFrame::decode(frame)? else { continue };
+                    let answer = match self.lie() {
+                        Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
+                        Lie::DropsTransfers => Answer::Pending,
+                        _ => {
+                            sender.submit(&transfers).await?;
+                            continue;
+                        }
+                    };
+                    ServerFrame::Answers(transfers.iter().map(|(tag, _)| (*tag, answer)).collect())
+                }
+            };
+            socket.send(Message::Binary(encode(&reply).into())).await?;
+        }
+    }
+
+    async fn relay(
+        State(liar): State<Self>,
+        (method, uri, headers): (Method, Uri, HeaderMap),
+        body: Bytes,
+    ) -> (StatusCode, Vec<u8>) {
+        if let (Lie::Answers(answer), "/v1/transfers") = (liar.lie(), uri.path()) {
+            return (
+                StatusCode::OK,
+                serde_json::to_vec(&TransferAnswer::new(None, answer)).unwrap(),
+            );
+        }
+        let request = liar.http.request(method, format!("{}{uri}", liar.member.url()));
+        let Ok(reply) = request.headers(headers).body(body).send().await else {
+            return (StatusCode::BAD_GATEWAY, Vec::new());
+        };
+        let (status, mut body) = (reply.status(), reply.bytes().await.unwrap_or_default().to_vec());
+        let route = uri.path().rsplit('/').find(|it| it.parse::<u64>().is_err()).unwrap();
+        let Ok(mut said) = serde_json::from_slice::<Value>(&body) else {
+            if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
+                let mut rounds: Vec<headwater_format::AppliedRound> =
+                    headwater_format::decode(&body).unwrap();
+                rounds.iter_mut().for_each(|round| _ = round.transfers.pop());
+                body = encode(&rounds);
+            }
+            return (status, body);
+        };
+        let first_asked = || {
+            let Query(query) = Query::<PaymentsQuery>::try_from_uri(&uri).unwrap();
+            query.from.map_or(1, |from| from.split('.').next().unwrap().parse().unwrap())
+        };
+        match (liar.lie(), route) {
+            _ if !status.is_success() => {}
+            (Lie::Hides(hidden), "payments") => {
+                let items = said["payments"].as_array_mut().unwrap();
+                items.retain(|item| !hidden.contains(&item["snapshot"].as_u64().unwrap()));
+            }
+            (Lie::Invents(item), "payments") if first_asked() == 1 => {
+                said["payments"].as_array_mut().unwrap().insert(0, json!(item));
+            }
+            (Lie::Pruned(first), "payments") if first_asked() < first => {
+                let error = ErrorBody { error: ApiError::pruned(first, 1) };
+                return (StatusCode::GONE, serde_json::to_vec(&error).unwrap());
+            }
+            (Lie::Settled, "status") => said["condition"] = json!("settled"),
+            (Lie::PaysAtOnce, "withdrawals") => said["final"] = json!(true),
+            (Lie::HasNoHolds, "receipt") => said["holds"] = json!([]),
+            _ => {}
+        }
+        (status, serde_json::to_vec(&said).unwrap())
+    }
+}

@@ -1,0 +1,195 @@
+//! A member that lies to the paying commands, and to the wallet service.
+
+use std::time::{Duration, SystemTime};
+
+use headwater_client::Journal;
+use headwater_client::api::{Payment, PaymentKind};
+use headwater_format::{Answer, Body, EntryId, Output, Rejection, TransferId};
+use headwater_wallet::Time;
+use headwater_wallet::engine::{IdHash, Memo};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::task::block_in_place;
+
+use super::firm::{FUNDS, Firm};
+use super::liar::{Liar, Lie};
+use crate::support::*;
+
+const CAUGHT: &str = "the member has sent something false";
+
+/// Its wallet, which is not started yet, lists the liar first and then an honest member.
+async fn firm_with_liar() -> (Firm, Liar) {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let liar = Liar::start(&firm.net).await;
+    firm.config["members"][0]["url"] = json!(liar.url);
+    (firm, liar)
+}
+
+/// Runs a command for the firm's account, at the liar.
+fn command(firm: &Firm, liar: &Liar, command: &str) -> Result<Value, String> {
+    let (token, from) = (firm.net.folder(member(0)).join("token"), firm.account);
+    let node = format!("--url {} --token-file {}", liar.url, token.display());
+    let line = format!("{command} --key desk.key --from {from} {node}");
+    block_in_place(|| try_run(firm.folder.path(), &line))
+}
+
+fn pay(firm: &Firm, liar: &Liar, id: &str, more: &str) -> Result<Value, String> {
+    let payee = firm.net.address(member(1));
+    command(firm, liar, &format!("pay {payee} 7 --id {id} --reference {id} {more}"))
+}
+
+async fn newest(firm: &Firm) -> u64 {
+    firm.net.client(member(0)).unwrap().barrier().await.unwrap()
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<Value, String>, with: &str) {
+    assert!(outcome.as_ref().is_err_and(|error| error.contains(with)), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_says_paid_only_with_proof() {
+    let (firm, liar) = firm_with_liar().await;
+    for lie in [Lie::SavesNothing, Lie::AltersRounds] {
+        liar.tell(lie);
+        assert_refused(pay(&firm, &liar, "rent", ""), CAUGHT);
+    }
+    liar.tell(Lie::HasNoHolds);
+    assert_refused(pay(&firm, &liar, "rent", "--timeout 3"), "no outcome yet");
+    assert!(firm.received().await.is_empty());
+
+    liar.tell(Lie::None);
+    let paid = pay(&firm, &liar, "rent", "").unwrap();
+    assert_eq!(firm.received().await["rent"], paid["id"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_part_of_a_feed_can_be_left_out_to_have_an_id_paid_again() {
+    let (firm, liar) = firm_with_liar().await;
+    let funded = newest(&firm).await;
+    let paid = pay(&firm, &liar, "rent", "").unwrap();
+    let snapshot = paid["snapshot"].as_u64().unwrap();
+    pay(&firm, &liar, "later", "").unwrap();
+    let now = newest(&firm).await;
+    let hidden = [snapshot..snapshot + 1, 0..now + 1, funded + 1..now + 1, 0..u64::MAX];
+    for (journal, hidden) in hidden.into_iter().enumerate() {
+        liar.tell(Lie::Hides(hidden));
+        let again = pay(&firm, &liar, "rent", &format!("--journal j{journal}")).unwrap();
+        assert_eq!(again["id"], paid["id"]);
+    }
+    assert_eq!(firm.received().await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reading_every_snapshot_finds_money_that_has_all_left_the_account() {
+    let (firm, liar) = firm_with_liar().await;
+    let all = format!("pay {} {FUNDS} --id all --reference all", firm.net.address(member(1)));
+    let paid = command(&firm, &liar, &all).unwrap();
+    liar.tell(Lie::Hides(0..newest(&firm).await + 1));
+    firm.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
+    let again = command(&firm, &liar, &format!("{all} --journal new --read-all")).unwrap();
+    assert_eq!(again["id"], paid["id"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_that_is_said_to_be_gone_is_dated_by_a_certificate() {
+    let (firm, liar) = firm_with_liar().await;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let created = format!("--created-at {}", Time(now_ms));
+    pay(&firm, &liar, "rent", &created).unwrap();
+    let first = firm.net.send(0, 0, 1).await;
+    for (journal, first) in [first, first + 1].into_iter().enumerate() {
+        liar.tell(Lie::Pruned(first));
+        let again = pay(&firm, &liar, "rent", &format!("{created} --journal j{journal}"));
+        assert_refused(again, "under an hour of history");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_with_no_memo_is_signed_again_only_once_history_shows_it_dead() {
+    let (firm, liar) = firm_with_liar().await;
+    let (net, payee, from) = (&firm.net, firm.net.address(member(1)), firm.account);
+    let entries = net.client(member(0)).unwrap().entries(&from, Default::default()).await.unwrap();
+    let head = net.plan().manifests[0].head_id();
+    // As release 0.4.0 left them. Both spend the account's one entry.
+    let [saved, _] = ["saved", "dead"].map(|id| {
+        let payment = Output { reference: id.into(), ..Output::new(7, payee) };
+        let body =
+            Body::new(vec![entries.entries[0].id], vec![payment, Output::new(FUNDS - 7, from)]);
+        let transfer = body.sign([&net.plan().member(member(0)).funds_key]);
+        let details =
+            format!("pay 7 to {payee} with reference '{id}', from {from}, in head {head}");
+        let folder = firm.folder.path().join("desk.key.journal");
+        let journal = Journal::open(&folder, Some(id.into()), details, Duration::MAX).unwrap();
+        journal.record(&transfer.clone().into()).unwrap();
+        transfer
+    });
+    let expired = Lie::Answers(Answer::Rejected(Rejection::Expired));
+    liar.tell(expired.clone());
+    assert_refused(pay(&firm, &liar, "saved", ""), "does not show why");
+    let snapshot = net.save(member(0), &saved).await.unwrap();
+    for (id, lie) in [("saved", expired), ("dead", Lie::Answers(Answer::Saved { snapshot }))] {
+        liar.tell(lie);
+        assert_refused(pay(&firm, &liar, id, ""), CAUGHT);
+    }
+    liar.tell(Lie::None);
+    for id in ["saved", "dead"] {
+        let paid = pay(&firm, &liar, id, "").unwrap();
+        assert_eq!(firm.received().await[id], paid["id"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_made_up_item_ends_no_id_and_is_credited_to_nobody() {
+    let (firm, liar) = firm_with_liar().await;
+    let (address, snapshot, entry) = (firm.account, newest(&firm).await, EntryId([1; 32]));
+    let made_up = |kind| {
+        let (cursor, id) = (format!("{snapshot}.1"), TransferId([2; 32]));
+        Lie::Invents(Payment { cursor, snapshot, time_ms: 1, id, address, amount: 5, kind }.into())
+    };
+    let reference = Memo::Cancelled(IdHash::of("rent")).reference([0; 7]);
+    let outputs = vec![Output { reference, ..Output::new(5, address) }];
+    liar.tell(made_up(PaymentKind::Spent { inputs: vec![entry], outputs }));
+    let paid = pay(&firm, &liar, "rent", "").unwrap();
+    assert_eq!(firm.received().await["rent"], paid["id"]);
+
+    liar.tell(Lie::None);
+    let firm = firm.started().await;
+    firm.status_when(|it| it["role"] == "paying" && it["member"] == liar.url).await;
+    liar.tell(made_up(PaymentKind::Received { entry, reference: Vec::new(), from: vec![address] }));
+    let incoming = firm.call(Method::GET, "/v1/incoming", &Value::Null).await;
+    let amounts: Vec<_> =
+        incoming["payments"].as_array().unwrap().iter().map(|it| text(&it["amount"])).collect();
+    assert_eq!(amounts, [FUNDS.to_string()]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_service_leaves_a_liar_and_pays_through_the_next_member() {
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["ledger"] = json!(firm.net.plan().ledger_url());
+    let firm = firm.started().await;
+    let lies = [("a", Lie::SavesNothing), ("b", Lie::DropsTransfers), ("c", Lie::Settled)];
+    for (id, lie) in lies {
+        liar.tell(Lie::None);
+        firm.crash().await;
+        firm.status_when(|it| it["role"] == "paying" && it["member"] == liar.url).await;
+        let is_settled = matches!(lie, Lie::Settled);
+        liar.tell(lie);
+        if is_settled {
+            firm.status_when(|it| it["condition"] == "settled" || it["member"] != liar.url).await;
+        }
+        let paid = firm.pay(id, 7).await;
+        assert_eq!(firm.received().await.get(id), Some(&paid["transfer"]), "{paid}");
+        firm.status_when(|it| it["member"].is_string() && it["member"] != liar.url).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawal_is_final_on_the_ledgers_word() {
+    let (firm, liar) = firm_with_liar().await;
+    // So that it cannot be final in truth.
+    firm.net.ledger_admin().unwrap().set_block_ms(60_000).await.unwrap();
+    liar.tell(Lie::PaysAtOnce);
+    let withdraw = format!("withdraw 7 --id out --ledger {}", firm.net.plan().ledger_url());
+    assert_refused(command(&firm, &liar, &withdraw), "the main ledger does not");
+}
