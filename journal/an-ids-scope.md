@@ -59,7 +59,8 @@ The cache cannot show what it really read, so all is read again, and whatever is
 | Pay nothing while any account is empty | That stops wallets with accounts that only receive. |
 
 **A wrong guess.** A loan was first rejected because a shop would credit it. But the wallet serves a shop's feed and webhook itself, and leaves loans out.
-Only someone who credits a service's account from a node's feed must skip them. MEASURED
+Only someone who credits a service's account from a node's feed must skip them.
+On a busy machine a start took 0.1 s with no empty account, 0.1 to 0.2 s with one, and 0.8 to 0.9 s with 255 (three runs each). Payments wait about as long once an hour.
 
 | Rule | Without it |
 |---|---|
