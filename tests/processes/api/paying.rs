@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Shell, first_entry, funds_key};
 use crate::support::{
-    DEPOSIT, Net, assert_fails, background, member, run, spec, text, try_run, wait_for_log,
+    BINARY, DEPOSIT, Net, assert_fails, background, member, run, spec, text, try_run, wait_for_log,
 };
 
 #[tokio::test]
@@ -176,22 +176,56 @@ async fn only_one_of_like_deposits_of_a_whole_balance_succeeds_even_if_an_offer_
     assert_eq!(run(&folder, &deposit("a"))["stage"], "credited");
 }
 
-/// The URL of a proxy that passes on reads, and hangs up on an offer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, payer, .. } = Shell::at(&net, 0);
+    let (client, key) = (net.client(member(1)).unwrap(), funds_key(&net, 1).clone());
+    let wallet = Wallet::new(client, key, net.address(member(1))).unwrap();
+    // Over six pages, which take 2 s each.
+    for _ in 0..25 {
+        let outputs = vec![Output::new(1, net.address(member(0))); 250];
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let transfer = wallet.prepare_with_change(outputs, deadline).await.unwrap();
+        net.save(member(1), &transfer).await.unwrap();
+    }
+    let url = net.plan().member(member(0)).api_url();
+    let slow = proxy(&url, |request| {
+        let is_feed = String::from_utf8_lossy(request).contains("/payments");
+        Some(Duration::from_secs(if is_feed { 2 } else { 0 }))
+    });
+    let payer = payer.replace(&url, &slow.await);
+    let pay = format!("--json pay {} 7 --id first --timeout 10 {payer}", net.address(member(1)));
+    let mut command = std::process::Command::new(BINARY);
+    let output = command.current_dir(folder).args(pay.split(' ')).env_clear().output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("reading this account's history"), "{said}");
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 25 * 250 - 7);
+}
+
 async fn ledger_that_loses_offers(net: &Net) -> String {
+    let delay =
+        |request: &[u8]| (!request.starts_with(b"POST /v1/offer")).then_some(Duration::ZERO);
+    proxy(&net.plan().ledger_url(), delay).await
+}
+
+/// The URL of a proxy that holds each request back by its `delay`, and hangs up if it has none.
+async fn proxy(target: &str, delay: fn(&[u8]) -> Option<Duration>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let ledger = net.plan().ledger_url().replace("http://", "");
+    let target = target.replace("http://", "");
     tokio::spawn(async move {
         loop {
             let (mut near, _) = listener.accept().await.unwrap();
-            let mut far = TcpStream::connect(&ledger).await.unwrap();
+            let mut far = TcpStream::connect(&target).await.unwrap();
             tokio::spawn(async move {
                 let ((mut asked, mut told), (mut replies, mut requests)) =
                     (near.split(), far.split());
                 let mut bytes = [0; 4096];
                 let forwarding = async {
                     while let Ok(count @ 1..) = asked.read(&mut bytes).await
-                        && !bytes.starts_with(b"POST /v1/offer")
+                        && let Some(delay) = delay(&bytes[..count])
+                        && let () = tokio::time::sleep(delay).await
                         && requests.write_all(&bytes[..count]).await.is_ok()
                     {}
                 };
