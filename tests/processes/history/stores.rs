@@ -161,7 +161,7 @@ async fn a_command_reads_history_that_another_member_called_gone() {
         let member = format!("--url {url} --token-file {}/token", folder.display());
         format!("pay {payee} 1 --id rent --key funds.key --journal journal {member}")
     };
-    assert_fails(&at, &pay(0), "is gone");
+    assert_fails(&at, &pay(0), "under an hour of history");
     assert_eq!(run(&at, &pay(1))["resumed"], false);
 }
 
