@@ -56,6 +56,11 @@ fetching snapshots after a run that has no faults.
 
 - The first version kept resending refused transfers until it gave up. In an overloaded run, some 15,000 were then
   `pending` at the cut-off, and the audit blamed the members. Now it stops resending at the end, and waits for what is owed.
+- That stopped too much. After a change of leader a `pending` transfer's resend may be answered `unknown`, and the driver left it at that:
+  6,716 breaks of rule 5 in one run of 15 nodes on 4 cores. It now goes on asking for those, and 12 overloaded runs broke no rule. On 2 cores,
+  9,151 were still pending after the 30 s of grace, with the head still saving. Given 280 s in place of 90, that run saved them all.
+- We suspected the head when a run ended with 8 transfers unsaved, 12 s after its backlog had gone. In other runs the last transfers were all links
+  of chains. Each is refused until its parent is in, and is sent again only every 5 s, so a chain ends some 15 s after the rest.
 - Counting every unsaved transfer as waiting to the end gave `bad-restarts.toml` a p99 of 64 s, all from transfers due
   after its members vanish. Those have no wait now. Others that stay unsaved still count, or overload would look fast.
 - At four times what the head could save, first sends were 24 s late. We blamed its preferring writes to reads, and now it

@@ -51,6 +51,9 @@ What remains: if a second node goes down before the pair has formed, or one of a
 No rule could do without that, as the node that is left cannot know what the two others did. A retired partner that runs again, beside a node
 whose disk is from before the retirement, could not be told from a true pair. The model has no retirements, and the docs forbid that case.
 
+The simulator's operator retires a node only if another was down, had yet to rejoin, or was restarted in the instant that it went. Only 40 of 10,000 seeds
+end with a group of two that must close a stalled head. With that ending forced, 1 of 3,026 failed: the operator had not repeated a retirement that was refused.
+
 ## Slack, watchtowers and twins
 
 A follower with 20 s syncs found nothing wrong with itself, so the group claimed slack. Each node now reports the newest certified round in its state

@@ -38,7 +38,18 @@ Pre-vote, votes, the commit rule, and confirmed reads. The rest did not fit:
 A review counted eleven places that changed the library's fields, besides three broken rules. One rule is now kept: entries whose
 data is gone are reported as compacted, where we had promised a fetch that never ended. The rest are in `consensus/library.rs`,
 each with the reason that it is safe, and no other file can change the library's state. Holding every message for the disk, as the
-contract asks, was not tried: a follower's slow sync would then delay reads and pre-votes, which promise nothing. The simulator
-runs all of these departures. The model checks do not, as they model the rules and not the library.
+contract asks, was not tried: a follower's slow sync would then delay reads and pre-votes, which promise nothing.
+
+The first model checks had only an abstract Raft, so no departure was under them. Adding each departure to that model would have checked our
+reading of the library, and not the library. So `consensus/model.rs` searches three real nodes. Two or three faults strike at any node and
+any step, and each sync and delivery may come at any time. The library cannot be cloned, so every state is replayed, at about 2,000 a second.
+
+| Search | States for one election |
+|---|---|
+| Each direction of a link is a step | 13,899. With one entry too, it had not ended after 100 s |
+| **An answer that waits for no disk arrives in the same step** | 1,164 |
+
+The price is that a late answer to a ping or a pre-vote is left to a unit test and the simulator. The tests search about 104,000 states, and
+an ignored one 244,000 more. They found no fault, and find one when any of three rules is removed.
 
 The library's age is its main risk. Only `crates/group/src/consensus`, about 900 lines, names it.
