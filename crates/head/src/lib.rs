@@ -5,7 +5,7 @@
 //! the member's state, so the order of events within a batch never matters.
 //!
 //! Each module keeps its state private, and uses none from a lower group of this list.
-//! The exceptions are `jobs`, which runs the intake's turns, and `config`, which reads a limit.
+//! `jobs` alone runs code from below, the intake's turns. It and `config` read limits of `lanes`.
 
 mod config;
 mod incarnation;
