@@ -103,6 +103,7 @@ async fn a_file_is_paid_once_across_changes_of_key() {
 
     desk.sheet(&[("march-a", 100), ("march-b", 101)]);
     assert_eq!(desk.run("pay --csv wages.csv --key new.key").unwrap()["paid"], 2);
+    assert_eq!(desk.paid().await, 201);
     let listed = format!("pay --csv wages.csv --key new.key --journal j --former {old}");
     assert_eq!(desk.run(&listed).unwrap()["paid"], 2);
     desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
