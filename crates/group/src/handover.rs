@@ -31,9 +31,7 @@ struct Pace {
 impl Pace {
     fn watch(&mut self, newest: u64, acknowledged: Option<u64>, now_us: u64) {
         if let Some((_, since_us)) = self.timed.take_if(|(index, _)| acknowledged >= Some(*index)) {
-            // It rises at once, as overload comes to the leader's disk no later than to the others.
-            let took_us = now_us - since_us;
-            self.usual_us = took_us.max((7 * self.usual_us + took_us) / 8);
+            self.usual_us = (3 * self.usual_us + now_us - since_us) / 4;
         }
         if acknowledged < Some(newest) {
             self.timed.get_or_insert((newest, now_us));
