@@ -22,6 +22,7 @@ EVENTS = {
     "power": ("power_loss", 2, 0, "leader", 1),
     "empty": ("empty_disk", 2, 0, "leader", 1),
     "old": ("old_disk", 2, 3, "follower", 1),
+    "replace": ("empty_disk", 2, 0, "follower", 1),
     "slow": ("slow_disk", 3, 200, "leader", 1),
     "hand_over": ("hand_over", 0, 0, "leader", 1),
     "three": ("kill", 2, 0, "leader", 3),
