@@ -26,14 +26,18 @@ pub(crate) enum Scheme {
 }
 
 impl Scheme {
-    pub const ALL: [Self; 6] = [
+    const DRAWN: [Self; 5] = [
         Self::OldSeals,
         Self::FrozenExpiry,
         Self::HiddenFromTower,
         Self::HiddenFromGroup,
         Self::Framing,
-        Self::HeldBackTime,
     ];
+
+    /// Changing what is drawn would give the seeds that once failed other stories.
+    pub fn of_seed(seed: u64, dice: &mut Dice) -> Self {
+        if seed.is_multiple_of(6) { Self::HeldBackTime } else { dice.one_of(&Self::DRAWN) }
+    }
 
     pub fn fit(self, setup: Setup, dice: &mut Dice) -> Setup {
         let (towers, groups) = match self {

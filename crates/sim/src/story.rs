@@ -26,8 +26,9 @@ pub const FIRST_RELAY_SEED: u64 = 3_000_000_000;
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
-    let scheme =
-        (FIRST_SCHEME_SEED..FIRST_RELAY_SEED).contains(&seed).then(|| dice.one_of(&Scheme::ALL));
+    let scheme = (FIRST_SCHEME_SEED..FIRST_RELAY_SEED)
+        .contains(&seed)
+        .then(|| Scheme::of_seed(seed, &mut dice));
     let setup = match scheme {
         Some(scheme) => scheme.fit(setup, &mut dice),
         None if seed >= FIRST_RELAY_SEED => setup.with_relays(&mut dice),
