@@ -65,7 +65,9 @@ class Commands:
             await asyncio.sleep(self.rng.uniform(0.3, 1.5))
             if self.cluster.binary != self.cluster.new_binary:
                 continue
-            match self.rng.choice(["once", "twice", "again", "alter", "trespass"]):
+            # A service of an older release is left for only a few seconds, and must be seen too.
+            has_old_service = any(service.command[0] != self.cluster.binary for service in self.cluster.wallets)
+            match "trespass" if has_old_service else self.rng.choice(["once", "twice", "again", "alter", "trespass"]):
                 case "again" if self._paid:
                     await self._pay(self.rng.choice(self._paid))
                 case "alter" if self._paid:
