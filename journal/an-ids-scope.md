@@ -73,11 +73,13 @@ On a busy machine a start took 0.1 s with no empty account, 0.1 to 0.2 s with on
 
 - A stopped service that found its entries intact took that as proof for its empty accounts too, where a command may have paid since. Those now need their history.
 - The age of the sweep was checked before the read that follows it, which can take hours. It also went by a clock that stops while the machine is suspended.
+- The independent checker found that a service of 0.4.0, which never swept, was not seen at all. Every command sweeps first, so a payment's memo with no sweep
+  before it now shows a service. That also finds one of 0.5.0 whose only sweep is gone. If history is cut in the middle of a 0.5.0 command's run, that is taken for a service too.
 - `sweep` to an address that had made one test payment handed over no ids, and only printed advice. It now refuses unless told.
 
 **What is left.** A former address gets no loan, as the wallet lacks its key. If its history shows neither a `sweep` nor a service, a command with the old key and
-another journal pays what the new one has paid. No memo can help there, as a stranger could send the same. Nor can a command see a service of 0.5.0 on an account
-that was always empty, until that has been started once as 0.6.0, with money. Both equal paying an id from another account with another journal.
+another journal pays what the new one has paid. No memo can help there, as a stranger could send the same. Nor can a command see an older service on an account
+where it left no such sign, until that has been started once as 0.6.0, with money. Both equal paying an id from another account with another journal.
 
 ## Giving up an id
 

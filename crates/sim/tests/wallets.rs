@@ -70,6 +70,7 @@ caught_by_seeds! {
     command_pays_for_a_service: "wallet-command-pays-for-a-service" breaks W1,
     command_trusts_the_edge: "wallet-command-trusts-the-edge" breaks W1,
     does_not_sweep: "wallet-does-not-sweep" breaks W1,
+    ends_withdrawals_unread: "wallet-ends-withdrawals-unread" breaks W2,
     forgets_endings: "wallet-forgets-endings" breaks W2,
     ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2,
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1,

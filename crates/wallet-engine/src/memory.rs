@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::memo::Earmarks;
 use crate::tally::Tally;
-use crate::{IdHash, Payout, Record};
+use crate::{IdHash, Payout, Record, read_through};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
@@ -43,8 +43,19 @@ impl Memory {
     pub(crate) fn rewind(&mut self) {
         self.bookmarks.values_mut().for_each(Bookmark::rewind);
         for lineage in self.lineages.values_mut() {
-            (lineage.lenders, lineage.tally) = Default::default();
+            (lineage.was_swept, lineage.lenders, lineage.tally) = Default::default();
         }
+    }
+
+    /// A withdrawal's number comes from the feed, so it is not final before that is read.
+    pub(crate) fn payout(&self, record: &Record) -> Option<Payout> {
+        let payout = self.payouts.of(record)?;
+        let has_read =
+            |it: &Bookmark| it.cursor.as_deref().and_then(read_through) >= record.snapshot;
+        let is_read = payout.number.is_some()
+            || self.bookmarks.get(&record.order.as_ref()?.from).is_none_or(has_read)
+            || mutant("wallet-ends-withdrawals-unread");
+        Some(Payout { is_final: payout.is_final && is_read, ..payout })
     }
 
     /// Has the wallet follow this record on the main ledger, if it is a withdrawal.
@@ -91,6 +102,8 @@ pub struct Lineage {
     pub(crate) moved_to: BTreeSet<Address>,
     /// A wallet service has left a memo in it.
     pub(crate) is_served: bool,
+    /// What has been read since the last gap has a sweep.
+    pub(crate) was_swept: bool,
     /// One for each loan that it has not repaid, as of its bookmark's cursor.
     pub(crate) lenders: Vec<Address>,
     pub(crate) tally: Tally,
@@ -126,7 +139,7 @@ impl Payouts {
     }
 
     /// A record with no snapshot is older than every sample.
-    pub fn of(&self, record: &Record) -> Option<Payout> {
+    fn of(&self, record: &Record) -> Option<Payout> {
         let is_final = record.withdrawal.is_some_and(|number| number < self.final_below)
             || record.snapshot.unwrap_or(1) <= self.final_through
             || mutant("wallet-calls-withdrawals-final");

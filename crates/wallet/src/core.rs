@@ -230,7 +230,9 @@ impl Core {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Answer, EntryId, HeadId, Output, SecretKey};
+    use headwater_format::{
+        Answer, Body, EntryId, HeadId, Output, SecretKey, Transfer, TransferId, decode,
+    };
 
     use super::*;
 
@@ -240,22 +242,34 @@ mod tests {
         let mut core = Core::new(Role::Service, vec![signer], contents, keeper).unwrap();
         let mut events =
             vec![Event::Status(HeadStatus { is_settled: false, valid_from: 0, valid_until: 9 })];
-        while core.wallet.standing() != Standing::Current {
+        let deposit = Coin { id: EntryId([2; 32]), amount: 100 };
+        let (transfer, kind) = (TransferId([2; 32]), ItemKind::Entry(deposit));
+        let (mut unread, mut saved) = (vec![Item { snapshot: 1, transfer, kind }], 1);
+        for _ in 0..20 {
             events.drain(..).for_each(|event| core.wallet.handle(0, event).unwrap());
             let Effects { questions, transfers, .. } = core.wallet.poll(0).unwrap();
-            let saved = transfers.iter().map(|(tag, _)| (*tag, Answer::Saved { snapshot: 2 }));
-            events.push(Event::Answers(saved.collect()));
+            for (tag, sweep) in transfers {
+                saved += 1;
+                events.push(Event::Answers(vec![(tag, Answer::Saved { snapshot: saved })]));
+                let Transfer { body, .. } = decode(&sweep).unwrap();
+                let (transfer, Body { inputs, outputs, .. }) = (body.id(), body);
+                let swept =
+                    ItemKind::Entry(Coin { id: EntryId::of_output(transfer, 0), ..deposit });
+                let kinds = [ItemKind::Spent { amount: deposit.amount, inputs, outputs }, swept];
+                unread.extend(kinds.map(|kind| Item { snapshot: saved, transfer, kind }));
+            }
             events.extend(questions.into_iter().map(|question| match question {
                 Question::Entries { account, sweep, .. } => {
-                    let coins = vec![Coin { id: EntryId([2; 32]), amount: 100 }];
-                    Event::Entries { account, sweep, snapshot: 1, coins }
+                    Event::Entries { account, sweep, snapshot: 1, coins: vec![deposit] }
                 }
-                _ => Event::Feed {
-                    account: 0,
-                    page: Page { items: vec![], next: "2".into(), through: 1, is_last: true },
-                },
+                _ => {
+                    let (items, next) = (std::mem::take(&mut unread), (saved + 1).to_string());
+                    let page = Page { items, next, through: saved, is_last: true };
+                    Event::Feed { account: 0, page }
+                }
             }));
         }
+        assert_eq!(core.wallet.standing(), Standing::Current);
         core
     }
 

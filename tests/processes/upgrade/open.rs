@@ -167,7 +167,19 @@ async fn a_wallet_carries_on_from_an_outdated_backup(release: Release) -> Result
     pays_each_old_id_once(upgrade(release).await?, "old-journal").await
 }
 
+async fn a_command_leaves_an_account_to_a_service_that_is_not_upgraded_yet(
+    release: Release,
+) -> Result<()> {
+    let old = upgrade(release).await?;
+    let (desk, bolt) = (old.facts().addresses["desk"], old.facts().addresses["bolt"]);
+    let pay = format!("pay {bolt} 1 --id paid-elsewhere --key ../wallet/desk.key --from {desk}");
+    let error = old.run("acme", &pay).await.unwrap_err().to_string();
+    assert!(error.contains("through the service"), "{error}");
+    Ok(())
+}
+
 for_each_release!(
+    a_command_leaves_an_account_to_a_service_that_is_not_upgraded_yet,
     a_head_killed_in_mid_round_upgrades_trades_and_exits,
     a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkpoint,
     a_wallet_carries_on_from_its_journal,

@@ -161,6 +161,13 @@ impl Books {
         );
         if let Some(payout) = payout {
             paths.reach_if(payout.is_final, "wallet: a withdrawal is final");
+            let is_gone = head.gone().is_some_and(|it| snapshot < Some(it.0));
+            let lacks_number = payout.is_final && payout.number.is_none() && !is_gone;
+            require!(
+                W2,
+                !lacks_number,
+                "withdrawal {number:?} is final, and its number is not told"
+            );
             let is_true = payout.number.is_none_or(|it| Some(it) == number)
                 && (!payout.is_final || number < Some(head.final_withdrawals));
             require!(W2, is_true, "withdrawal {number:?} is falsely said to be {payout:?}");

@@ -174,10 +174,11 @@ impl<R: Rows> Engine<R> {
 
     fn read_whole(&mut self, index: usize, from: Option<String>) {
         let address = self.accounts[index].address;
-        let Lineage { tally, lenders, .. } = self.lineage(address);
+        let Lineage { tally, lenders, was_swept, .. } = self.lineage(address);
         tally.restart(from.clone());
         tally.is_whole = true;
         lenders.clear();
+        *was_swept &= from.is_some();
         self.bookmark(address).cursor = from;
         self.accounts[index].feed.rewind();
         if !matches!(self.standing(), Standing::StandingBy { .. }) {

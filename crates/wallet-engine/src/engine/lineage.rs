@@ -102,6 +102,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn note_lineage(&mut self, spend: Spend) {
         let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
+        let has_gap = self.memory.gone_until_ms.is_some();
         let lineage = self.lineage(spend.from);
         let spent: u128 = spend.outputs.iter().map(|it| u128::from(it.amount)).sum();
         // An address that has only passed loans on is still new.
@@ -111,8 +112,15 @@ impl<R: Rows> Engine<R> {
         if let Some(at) = lineage.lenders.iter().position(|lender| Some(*lender) == repaid) {
             lineage.lenders.remove(at);
         }
-        lineage.is_served |=
-            repaid.is_some() || matches!(memo, Some(Memo::Sweep { is_service: true, .. }));
+        lineage.was_swept |= matches!(memo, Some(Memo::Sweep { .. }));
+        lineage.is_served |= match memo {
+            Some(Memo::Sweep { is_service, .. }) => is_service,
+            // Every command sweeps first. A service of 0.4.0 never did, and one of 0.5.0 only once.
+            Some(Memo::Paid(_) | Memo::Cancelled(_) | Memo::TooLittle(_)) => !lineage.was_swept,
+            // After a gap, this may be the end of a command's run.
+            Some(Memo::Earmarked { .. }) => !lineage.was_swept && !has_gap,
+            _ => repaid.is_some(),
+        };
         let is_first_move = lineage.moved_to.is_empty() && spend.sends(Memo::Moved).is_some();
         if lineage.moved_to.len() < MAX_FORMERS {
             lineage.moved_to.extend(spend.sends(Memo::Moved));

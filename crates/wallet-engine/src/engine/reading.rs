@@ -270,6 +270,7 @@ impl<R: Rows> Engine<R> {
         self.bookmark(address).cursor = Some(first.to_string());
         // What is gone may have repaid them.
         self.lineage(address).lenders.clear();
+        self.lineage(address).was_swept = false;
         self.accounts[index].feed.due_ms = 0;
         if !self.has_swept() {
             self.accounts[index].feed.unread.clear();

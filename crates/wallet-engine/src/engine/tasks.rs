@@ -221,7 +221,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn report_record(&self, record: Record) -> Report {
         let (ending, snapshot) = (record.ending, record.snapshot);
-        let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
+        let state = State::Ended { ending, snapshot, payout: self.memory.payout(&record) };
         let from = record.order.as_ref().map(|order| order.from);
         let order = record.order.map(|order| self.as_of_now(order));
         Report { former: from.filter(|_| from != order.as_ref().map(|it| it.from)), order, state }
