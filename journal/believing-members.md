@@ -35,16 +35,24 @@ A header commits to each owner's total and to the round's transfers, and to noth
 An entry is made once and spent once. So a hidden transfer either spent an entry that the tally still has, which the sweep then lacks or cannot spend, or made one that is
 later spent with no origin. If the tally is exactly what a saved sweep spent, the wallet has read every transfer that is linked to its money. The check needs nothing from the member, and no new route.
 
-What is left is money that is linked to none of that: say, a deposit that was paid out to the last unit, then a new deposit, and a new journal. Only reading every round finds it.
+A memo is believed as it is read, before any audit. So a member that hides the sweep from a stolen key can have the thief's later cancellation believed.
+What else is left is money that is linked to none of that: say, a deposit that was paid out to the last unit, then a new deposit, and a new journal. Only reading every round finds it.
 
 A shortfall does not say which member lied, and history that is gone causes one too. So the answer is to read every round, and not to blame. Only a listing that does not fit whole rounds is a lie for certain.
 
-A former address gets no sweep, so what it had at its move must be seen spent. A settled head takes none either, so its rounds are read whole from the oldest unspent entry on.
+A former address gets no sweep, so what it had at its move must be seen spent. One that never moved, and a settled head, have their rounds read whole from the oldest unspent entry on.
 
 A token with `accounts` can read no rounds. It needed no thought after all: it cannot open the WebSocket, so it never could pay with an id. A version 1 header names no payers, so such a round is believed as far as
 its signatures allow, as in a statement. A wrong payer leaves an entry in the tally, and the wallet does not pay.
 
 In the simulator a member drops spends and entries at random, and misdates listings. With the audit removed the seeds pay twice. Each smaller rule has a story that fails without it, and no seed may have an honest member doubted.
+
+The first 1,000 seeds passed, and 40,000 found four holes:
+
+- A journal that had read an address's move as its own forgot what was unspent then.
+- A former address with no move was not checked at all.
+- Read a second time, a former key's true cancellations passed for a thief's. A move now counts from its snapshot.
+- A standby that had lost endings called an id pending once it had read to the end. Only a sweep proves an end, so it no longer does, and still hands the order to its partner.
 
 **A wrong guess.** Proofs were expected to slow a first run down. Rounds are binary, and a page of JSON now only points at them, so a busy account is read faster than before.
 

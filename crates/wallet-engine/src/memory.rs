@@ -98,8 +98,8 @@ pub struct Lineage {
     pub formers: BTreeSet<Address>,
     /// From then on, money that is moved here brings no ids with it.
     pub(crate) has_spent: bool,
-    /// The addresses that replace this one.
-    pub(crate) moved_to: BTreeSet<Address>,
+    /// The addresses that replace this one, each from a snapshot on.
+    pub(crate) moved_to: BTreeMap<Address, u64>,
     /// A wallet service has left a memo in it.
     pub(crate) is_served: bool,
     /// What has been read since the last gap has a sweep.

@@ -116,9 +116,9 @@ pub async fn learn_ids(service: &ServiceState, partner: &RemoteWallet) -> Option
 /// Sends on what this wallet took before it was replaced. Each stays here until history shows its end.
 async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()> {
     let pending =
-        service.core.inspect(|wallet| wallet.list_pending(MAX_LIMIT)).await.context("stopping")?;
+        service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
-    for (Task { id, order, created_at_ms, verdict, .. }, _) in pending.unwrap_or_default() {
+    for Task { id, order, created_at_ms, verdict, .. } in pending {
         let created_at = created_at_ms.map(Time);
         let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
             Some(order) => {

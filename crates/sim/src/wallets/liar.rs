@@ -69,9 +69,7 @@ impl World {
         let has_lied = self.liar.has_lied || self.liar.until_us > 0;
         let is_just = match notice {
             Notice::FalseListing(_) => has_lied,
-            Notice::ReadsWhole { address, from } => {
-                has_lied || *from > 1 || self.old_keys.iter().any(|it| it.0.address == *address)
-            }
+            Notice::ReadsWhole { from, .. } => has_lied || *from > 1,
             _ => true,
         };
         require!(W3, is_just, "an honest member is doubted: {notice:?}");

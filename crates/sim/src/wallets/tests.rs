@@ -317,6 +317,7 @@ fn a_former_address_cannot_be_shown_without_its_payments() {
             let hidden =
                 payment.filter(|it| is_payment(it) || (hides_the_move && it.snapshot > paid_in));
             world.liar.hidden_spends.extend(hidden.map(|it| it.transfer));
+            world.liar.hidden_snapshots.extend((1..=paid_in).filter(|_| hides_the_move));
             world.pay_by_command()?;
             Ok(world.balances())
         };

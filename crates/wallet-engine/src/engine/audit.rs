@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use headwater_format::{Address, EntryId};
+use headwater_format::EntryId;
 use headwater_mutants::mutant;
 
 use super::Engine;
@@ -47,7 +47,12 @@ impl<R: Rows> Engine<R> {
     /// False if the item shows that something was left out.
     pub(super) fn count_item(&mut self, index: usize, item: &Item) -> bool {
         let is_listed = item.snapshot <= self.accounts[index].swept_at || self.compare(index);
+        let tally = self.tally(index);
         let is_sound = match &item.kind {
+            ItemKind::Spent { inputs, .. } if item.snapshot <= tally.counted_through => {
+                !inputs.iter().any(|input| tally.has(input))
+            }
+            _ if item.snapshot <= tally.counted_through => true,
             ItemKind::Spent { amount, inputs, .. } => {
                 self.count_spend(index, item.snapshot, inputs) == u128::from(*amount)
                     || self.tally(index).is_whole
@@ -66,9 +71,8 @@ impl<R: Rows> Engine<R> {
     }
 
     fn count_spend(&mut self, index: usize, snapshot: u64, inputs: &[EntryId]) -> u128 {
-        let is_former = self.is_former(index);
         let tally = self.tally(index);
-        let was_held = !is_former && inputs.iter().any(|input| tally.awaited.contains_key(input));
+        let was_held = inputs.iter().any(|input| tally.awaited.contains_key(input));
         let known = tally.spend(inputs);
         // Held entries vouch for no history after their own end, whatever the listing's date was.
         for bookmark in self.memory.bookmarks.values_mut().filter(|_| was_held) {
@@ -85,14 +89,7 @@ impl<R: Rows> Engine<R> {
         };
         listed.is_compared = true;
         let mut unspent = self.memory.lineages[&account.address].tally.unspent();
-        unspent.all(|coin| listed.entries.contains(&coin.id))
-    }
-
-    /// A former address has no sweep of the wallet's, so the move of its money stands for one.
-    pub(super) fn await_move(&mut self, address: Address) {
-        let tally = &mut self.lineage(address).tally;
-        let left: Vec<_> = tally.unspent().map(|coin| (coin.id, coin.amount)).collect();
-        tally.awaited.extend(left);
+        unspent.all(|entry| listed.entries.contains(entry))
     }
 
     /// After the read that follows the sweep. If it fails, the wallet has started again.
@@ -101,7 +98,7 @@ impl<R: Rows> Engine<R> {
         let mut short: Vec<_> = (0..self.accounts.len()).collect();
         short.retain(|index| !self.is_complete(*index) && is_audited());
         short.iter().for_each(|index| self.on_shortfall(*index));
-        if !short.is_empty() || (self.is_settled() && self.reads_last_rounds()) {
+        if !short.is_empty() || self.reads_for_spends() {
             return false;
         }
         for index in 0..self.accounts.len() {
@@ -109,14 +106,15 @@ impl<R: Rows> Engine<R> {
             self.accounts[index].listed = None;
             let known = &mut self.bookmark(self.accounts[index].address).known_through;
             *known = swept_at.max(*known);
+            let is_former = self.is_former(index);
             let tally = self.tally(index);
             let start = match tally.is_whole && swept_at > 0 {
                 true => Some((swept_at + 1).to_string()),
                 false => tally.start.take(),
             };
             (tally.start, tally.skipped_until_ms) = (start, None);
-            (tally.is_whole, tally.was_moved) = (false, false);
-            tally.awaited.clear();
+            (tally.is_whole, tally.counted_through, tally.is_closed) = (false, 0, is_former);
+            (tally.awaited, tally.unmoved, tally.was_moved) = Default::default();
         }
         true
     }
@@ -125,7 +123,7 @@ impl<R: Rows> Engine<R> {
         let is_listed = self.compare(index);
         let account = &self.accounts[index];
         let Lineage { tally, moved_to, .. } = &self.memory.lineages[&account.address];
-        let is_moved_whole = tally.awaited.is_empty() && !(tally.was_moved && moved_to.is_empty());
+        let is_moved_whole = tally.unmoved.is_empty() && !(tally.was_moved && moved_to.is_empty());
         is_listed
             && account.feed.through() >= self.attempts.newest_saved
             && account.purse.own().iter().all(|entry| tally.has(entry))
@@ -147,12 +145,18 @@ impl<R: Rows> Engine<R> {
         skipped.max().into_iter().for_each(|until_ms| self.note_gap(until_ms));
     }
 
-    /// A settled head takes no sweep, so only its rounds can show that entries are unspent.
-    fn reads_last_rounds(&mut self) -> bool {
+    /// No sweep can show that entries are unspent in a settled head, or at a former address that
+    /// has not moved. Only the rounds since they were made can. True if any are to be read.
+    fn reads_for_spends(&mut self) -> bool {
         let mut reads = false;
-        for index in (0..self.signers.len()).filter(|_| !mutant("wallet-skips-the-last-rounds")) {
-            let tally = self.tally(index);
-            if let Some(oldest) = tally.oldest().filter(|_| !tally.is_whole) {
+        for index in (0..self.accounts.len()).filter(|_| !mutant("wallet-skips-the-last-rounds")) {
+            let (is_former, is_settled) = (self.is_former(index), self.is_settled());
+            let through = self.accounts[index].feed.through();
+            let Lineage { tally, moved_to, .. } = self.lineage(self.accounts[index].address);
+            let is_due =
+                if is_former { moved_to.is_empty() && !tally.is_closed } else { is_settled };
+            if let Some(oldest) = tally.oldest().filter(|_| is_due && !tally.is_whole) {
+                tally.counted_through = through;
                 self.read_whole(index, Some(oldest.to_string()));
                 reads = true;
             }
@@ -169,13 +173,15 @@ impl<R: Rows> Engine<R> {
             let from = start.as_deref().and_then(read_through).unwrap_or(0) + 1;
             self.effects.notices.push(Notice::ReadsWhole { address, from });
         }
+        // The feed may have left out a move that came before the first spend.
+        self.lineage(address).has_spent &= start.is_some();
+        self.tally(index).restart(start.clone());
         self.read_whole(index, start);
     }
 
     fn read_whole(&mut self, index: usize, from: Option<String>) {
         let address = self.accounts[index].address;
         let Lineage { tally, lenders, was_swept, .. } = self.lineage(address);
-        tally.restart(from.clone());
         tally.is_whole = true;
         lenders.clear();
         *was_swept &= from.is_some();

@@ -121,32 +121,35 @@ impl<R: Rows> Engine<R> {
             Some(Memo::Earmarked { .. }) => !lineage.was_swept && !has_gap,
             _ => repaid.is_some(),
         };
-        let is_first_move = lineage.moved_to.is_empty() && spend.sends(Memo::Moved).is_some();
-        if lineage.moved_to.len() < MAX_FORMERS {
-            lineage.moved_to.extend(spend.sends(Memo::Moved));
-        }
-        if is_first_move && !self.signers.iter().any(|it| it.address == spend.from) {
-            self.await_move(spend.from);
+        if let Some(to) = spend.sends(Memo::Moved).filter(|_| lineage.moved_to.len() < MAX_FORMERS)
+        {
+            if lineage.moved_to.is_empty() {
+                lineage.tally.note_move();
+            }
+            let since = lineage.moved_to.entry(to).or_insert(spend.snapshot);
+            *since = spend.snapshot.min(*since);
         }
     }
 
-    /// Whether another of the wallet's addresses replaces this one.
-    fn is_replaced(&self, index: usize) -> bool {
+    /// Whether another of the wallet's addresses replaces this one, as of `snapshot`.
+    fn is_replaced(&self, index: usize, snapshot: u64) -> bool {
         let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
-        moved_to.iter().any(|to| self.heir_of(*to).is_some())
+        moved_to.iter().any(|(to, since)| *since <= snapshot && self.heir_of(*to).is_some())
     }
 
     /// Not where they will not be believed, if there is any other place.
     pub(super) fn takes_verdicts(&self, index: usize) -> bool {
-        !self.is_replaced(index) || (0..self.signers.len()).all(|it| self.is_replaced(it))
+        let is_replaced = |index| self.is_replaced(index, u64::MAX);
+        !is_replaced(index) || (0..self.signers.len()).all(is_replaced)
     }
 
     /// A former key may be a thief's. Once it is replaced only its payments count, and never against
     /// one that is on its way.
     pub(super) fn believes(&self, index: usize, key: IdHash, record: &Record) -> bool {
         let is_in_flight = || self.open.get(&key).is_some_and(|open| open.flight.is_some());
+        let snapshot = record.snapshot.unwrap_or(u64::MAX);
         !self.is_former(index)
-            || (!is_in_flight() && (record.is_paid() || !self.is_replaced(index)))
+            || (!is_in_flight() && (record.is_paid() || !self.is_replaced(index, snapshot)))
             || mutant("wallet-believes-a-thief")
     }
 
@@ -154,7 +157,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn find_bar(&self) -> Option<Refusal> {
         let lineage = |account: &Account| &self.memory.lineages[&account.address];
         let moved = self.paying_accounts().iter().find_map(|account| {
-            let to = *lineage(account).moved_to.iter().find(|to| self.heir_of(**to).is_none())?;
+            let to = *lineage(account).moved_to.keys().find(|to| self.heir_of(**to).is_none())?;
             Some(Refusal::Moved(Move { from: account.address, to }.into()))
         });
         let is_served = self.role == Role::Command

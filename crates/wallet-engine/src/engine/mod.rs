@@ -87,7 +87,7 @@ pub struct Engine<R> {
     signers: Vec<Signer>,
     /// The signers' come first.
     accounts: Vec<Account>,
-    /// Until history has been read again, no id is called pending.
+    /// Until a sweep has shown that history is read to its end, no id is called pending.
     may_have_forgotten: bool,
     /// Why it stands by for good.
     bar: Option<Refusal>,

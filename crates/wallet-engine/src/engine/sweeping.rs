@@ -228,14 +228,6 @@ impl<R: Rows> Engine<R> {
         if matches!(self.phase, Phase::Paying) && self.needs_new_memos() {
             self.start_again();
         }
-        // Only a wallet that has swept can end the ids that no history shows.
-        if matches!(self.phase, Phase::StandingBy { .. })
-            && self.has_read_all(1)
-            && self.memory.gone_until_ms.is_none()
-            && self.status.is_some_and(|status| !status.is_settled)
-        {
-            self.may_have_forgotten = false;
-        }
         Ok(())
     }
 

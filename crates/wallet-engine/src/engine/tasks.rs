@@ -227,11 +227,16 @@ impl<R: Rows> Engine<R> {
         Report { former: from.filter(|_| from != order.as_ref().map(|it| it.from)), order, state }
     }
 
+    /// The oldest ids with no known ending.
+    pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
+        self.open_in_order().iter().take(limit).map(|key| self.open[key].task.clone()).collect()
+    }
+
     /// The oldest pending ids. None while some of them may have ended.
     pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
-        let keys = self.open_in_order().into_iter().take(limit);
-        let pending = keys.map(|key| (self.open[&key].task.clone(), self.report_open(key)));
-        (!self.may_have_forgotten).then(|| pending.collect())
+        let with_report = |task: Task| (task.clone(), self.report_open(task.key));
+        let pending = self.open_tasks(limit).into_iter().map(with_report);
+        (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
     }
 
     fn report_open(&self, key: IdHash) -> Report {
