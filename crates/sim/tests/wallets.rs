@@ -36,6 +36,14 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     assert!(missed.is_empty(), "never reached: {missed:?}");
 }
 
+/// Each found a hole that the first seeds miss.
+#[test]
+fn the_seeds_that_once_failed_keep_every_promise() {
+    for seed in [12_279, 19_438, 25_228, 27_435, 50_809] {
+        simulate_wallets(seed).verdict.unwrap();
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

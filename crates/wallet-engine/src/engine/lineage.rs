@@ -3,7 +3,7 @@
 use headwater_format::Address;
 use headwater_mutants::mutant;
 
-use super::{Account, Engine};
+use super::{Account, Engine, Phase};
 use crate::memo::{LOAN, Spend};
 use crate::*;
 
@@ -93,10 +93,17 @@ impl<R: Rows> Engine<R> {
         self.lineage(from).tally.was_moved = true;
     }
 
-    pub(super) fn on_borrowed(&mut self, index: usize, lender: Address) {
+    pub(super) fn on_borrowed(&mut self, index: usize, lender: Address, snapshot: u64) {
         let lenders = &mut self.lineage(self.accounts[index].address).lenders;
         if lenders.len() < MAX_FORMERS {
             lenders.push(lender);
+        }
+        // The sweep has missed it, so the wallet that lent it could still repay it too.
+        if matches!(self.phase, Phase::Sweeping | Phase::Reading { .. })
+            && snapshot > self.accounts[index].swept_at
+            && self.signers.iter().any(|it| it.address == lender)
+        {
+            self.start_again();
         }
     }
 

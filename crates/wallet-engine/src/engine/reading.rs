@@ -174,7 +174,7 @@ impl<R: Rows> Engine<R> {
                 self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
             }
             ItemKind::Borrowed(coin, lender) => {
-                self.on_borrowed(index, lender);
+                self.on_borrowed(index, lender, snapshot);
                 self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
             }
             ItemKind::Entry(_) if self.is_former(index) => {}
