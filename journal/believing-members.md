@@ -1,7 +1,7 @@
 # What a wallet takes on a member's word
 
-**Problem.** The wallet's promises held "if its members tell the truth", though the head's own promises let all members but one lie. A proxy in front of a real
-node (`tests/processes/wallet/lies.rs`) showed what that was worth.
+**Problem.** The wallet's promises held "if its members tell the truth", though the head's own promises let all members but one lie. The table is from reading the code. A proxy in front of a real
+node (`tests/processes/wallet/lies.rs`) reproduced the first three rows, the date and the false rejection; the simulator, the two on listings.
 
 | The member said | And the wallet | Now |
 |---|---|---|
@@ -53,6 +53,8 @@ The first 1,000 seeds passed, and 40,000 found four holes:
 - A former address with no move was not checked at all.
 - Read a second time, a former key's true cancellations passed for a thief's. A move now counts from its snapshot.
 - A standby that had lost endings called an id pending once it had read to the end. Only a sweep proves an end, so it no longer does, and still hands the order to its partner.
+
+After those, and a loan that two wallets both repaid, 200,000 seeds passed.
 
 **A wrong guess.** Proofs were expected to slow a first run down. Rounds are binary, and a page of JSON now only points at them, so a busy account is read faster than before.
 
