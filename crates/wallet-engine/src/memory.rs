@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, HeadId, Output};
+use headwater_format::{Address, EntryId, HeadId, Output, TransferId};
 use headwater_mutants::mutant;
 
 use crate::memo::Earmarks;
@@ -21,12 +21,15 @@ pub struct Memory {
     /// For each bookmark. They have a row of their own, which a cache of release 0.5.0 lacks.
     #[borsh(skip)]
     pub lineages: BTreeMap<Address, Lineage>,
+    /// Ids that release 0.4.0 called unpaid before history showed it. They share that row.
+    #[borsh(skip)]
+    pub told_early: BTreeSet<IdHash>,
 }
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        let (bookmarks, payouts, lineages) = Default::default();
-        Self { head, bookmarks, gone_until_ms: None, payouts, lineages }
+        let (bookmarks, payouts, lineages, told_early) = Default::default();
+        Self { head, bookmarks, gone_until_ms: None, payouts, lineages, told_early }
     }
 
     /// Has every feed read again that a command of release 0.5.0 read. It looked for no service and
@@ -104,6 +107,8 @@ pub struct Lineage {
     pub(crate) is_served: bool,
     /// What has been read since the last gap has a sweep.
     pub(crate) was_swept: bool,
+    /// A withdrawal's number follows its spend, maybe on the next page and after a restart.
+    pub(crate) last_paid: Option<(TransferId, IdHash)>,
     /// One for each loan that it has not repaid, as of its bookmark's cursor.
     pub(crate) lenders: Vec<Address>,
     pub(crate) tally: Tally,

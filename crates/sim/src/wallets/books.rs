@@ -161,8 +161,9 @@ impl Books {
         );
         if let Some(payout) = payout {
             paths.reach_if(payout.is_final, "wallet: a withdrawal is final");
-            let is_gone = head.gone().is_some_and(|it| snapshot < Some(it.0));
-            let lacks_number = payout.is_final && payout.number.is_none() && !is_gone;
+            // Only the split's memo ties an id to its transfer, and so to a number.
+            let is_gone = || paid.is_some_and(|paid| head.has_lost_split_of(paid.transfer));
+            let lacks_number = payout.is_final && payout.number.is_none() && !is_gone();
             require!(
                 W2,
                 !lacks_number,

@@ -125,6 +125,17 @@ impl Head {
         (payer, withdrawal)
     }
 
+    /// Whether the transfer that made this one's first input is in history that is gone.
+    pub fn has_lost_split_of(&self, transfer: TransferId) -> bool {
+        let items = || self.feeds.values().flatten();
+        let input = items().find_map(|item| match &item.kind {
+            ItemKind::Spent { inputs, .. } if item.transfer == transfer => Some(inputs[0]),
+            _ => None,
+        });
+        let mut gone = items().filter(|item| item.snapshot <= self.gone_through);
+        gone.any(|item| matches!(item.kind, ItemKind::Entry(coin) if Some(coin.id) == input))
+    }
+
     pub fn coins(&self, address: Address) -> Vec<Coin> {
         let own = self.entries.iter().filter(|(_, entry)| entry.address == address);
         own.map(|(&id, entry)| Coin { id, amount: entry.amount }).collect()

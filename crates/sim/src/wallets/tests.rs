@@ -405,3 +405,26 @@ fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
     assert_eq!(altered, Some(Err(Refusal::Conflict(order(5).into()))));
     Ok(())
 }
+
+#[test]
+fn an_id_that_an_older_release_called_failed_is_not_pending_while_that_is_written() -> Verdict {
+    let mut world = World::with_balances([1, 0])?;
+    world.stalled_until_us = u64::MAX;
+    world.start(SERVICE, Role::Service);
+    world.order_rent(SERVICE, MAIN)?;
+    world.wallets[SERVICE].engine.as_mut().unwrap().save().unwrap();
+    let mut cache = Cache::open(world.wallets[SERVICE].disk.clone()).unwrap();
+    let mut memory = cache.memory().unwrap().unwrap();
+    memory.told_early.insert(headwater_wallet_engine::IdHash::of("rent"));
+    cache.set_memory(&memory).unwrap();
+    cache.write(true).unwrap();
+    world.wallets[SERVICE].disk.0.borrow_mut().seal = None;
+
+    world.start(SERVICE, Role::Service);
+    let look = Request { id: "rent".into(), action: Action::Look, created_at_ms: None };
+    assert_eq!(world.request(SERVICE, look.clone())?, Some(Err(Refusal::CatchingUp)));
+    world.stalled_until_us = 0;
+    world.wait(10)?;
+    assert!(world.request(SERVICE, look)?.unwrap().unwrap().state.is_final());
+    Ok(())
+}

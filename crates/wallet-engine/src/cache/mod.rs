@@ -229,12 +229,13 @@ impl<R: Rows> Cache<R> {
 
     pub fn memory(&self) -> io::Result<Option<Memory>> {
         let memory = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
-        let lineages = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
-        Ok(memory.map(|memory| Memory { lineages: lineages.unwrap_or_default(), ..memory }))
+        let newer = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
+        let (lineages, told_early) = newer.unwrap_or_default();
+        Ok(memory.map(|memory| Memory { lineages, told_early, ..memory }))
     }
 
     pub fn set_memory(&mut self, memory: &Memory) -> io::Result<()> {
-        self.put(LINEAGES_KEY.into(), &memory.lineages)?;
+        self.put(LINEAGES_KEY.into(), &(&memory.lineages, &memory.told_early))?;
         self.put(MEMORY_KEY.into(), memory)
     }
 

@@ -41,7 +41,6 @@ pub struct Feed {
 struct LastSpend {
     transfer: TransferId,
     is_own: bool,
-    pays: Option<IdHash>,
 }
 
 impl Feed {
@@ -194,7 +193,8 @@ impl<R: Rows> Engine<R> {
             }
             ItemKind::Entry(coin) => self.accounts[index].purse.receive(coin),
             ItemKind::Withdrawal { number } => {
-                if let Some(key) = last.and_then(|last| last.pays) {
+                let paid = self.memory.lineages[&account.address].last_paid;
+                if let Some((_, key)) = paid.filter(|paid| paid.0 == transfer) {
                     let record = Record::new(Ending::Saved(transfer), Some(snapshot));
                     self.cache.add(key, Record { withdrawal: Some(number), ..record })?;
                 }
@@ -209,10 +209,11 @@ impl<R: Rows> Engine<R> {
             self.on_saved(tag, spend.snapshot)?;
         }
         let is_own = self.accounts[index].feed.unread.remove(&transfer);
-        let mut pays = None;
         for (key, record) in self.bookmark(spend.from).earmarks.read(spend) {
             if self.believes(index, key, &record) {
-                pays = pays.or(record.is_paid().then_some(key));
+                if record.is_paid() {
+                    self.lineage(spend.from).last_paid = Some((transfer, key));
+                }
                 let is_stop = record.ending == Ending::Unpaid(Unpaid::Stopped);
                 if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
@@ -223,7 +224,7 @@ impl<R: Rows> Engine<R> {
         if !is_own && !self.is_former(index) {
             self.on_other_spend(index, spend);
         }
-        self.accounts[index].feed.last = Some(LastSpend { transfer, is_own, pays });
+        self.accounts[index].feed.last = Some(LastSpend { transfer, is_own });
         Ok(())
     }
 

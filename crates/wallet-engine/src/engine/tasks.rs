@@ -14,7 +14,8 @@ impl<R: Rows> Engine<R> {
         let key = IdHash::of(&request.id);
         let reply = if self.open.contains_key(&key) {
             let report = self.amend(key, &request.action);
-            if self.may_have_forgotten { Err(Refusal::CatchingUp) } else { Ok(report) }
+            let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
+            if may_have_ended { Err(Refusal::CatchingUp) } else { Ok(report) }
         } else if let Some(record) = self.named_record(key, &request.id)? {
             // A crash can keep a record, and lose the memory that it is to be followed.
             self.memory.follow(&record);
@@ -235,7 +236,8 @@ impl<R: Rows> Engine<R> {
     /// The oldest pending ids. None while some of them may have ended.
     pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
         let with_report = |task: Task| (task.clone(), self.report_open(task.key));
-        let pending = self.open_tasks(limit).into_iter().map(with_report);
+        let is_pending = |task: &Task| !self.memory.told_early.contains(&task.key);
+        let pending = self.open_tasks(limit).into_iter().filter(is_pending).map(with_report);
         (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
     }
 

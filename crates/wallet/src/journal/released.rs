@@ -186,6 +186,7 @@ fn read_ended(table: &Store, owed: &HashSet<IdHash>, into: &mut Contents) -> Res
         };
         match (ending, id) {
             (Ending::Unpaid(why), Some(id)) if owed.contains(&key) => {
+                into.memory.told_early.insert(key);
                 into.tasks.push(Task { key, id, order, created_at_ms: None, verdict: Some(why) })
             }
             (_, id) => {
