@@ -34,6 +34,7 @@ pub enum Input {
     Group(group::Event),
     LinkUp { id: LinkId, link: Link },
     Bulk { link: LinkId, message: Message, _room: OwnedSemaphorePermit },
+    FromMate { link: LinkId, message: group::Message, _room: OwnedSemaphorePermit },
     LinkDown { link: LinkId, why: String },
 }
 
@@ -174,6 +175,9 @@ impl Driver {
         match input {
             Input::Bulk { link, message, .. } => self.handle(Event::Message { link, message }),
             Input::Event(event) => self.handle(event),
+            Input::FromMate { link, message, .. } => {
+                self.handle_in_group(group::Event::Message { link, message });
+            }
             Input::Group(event) => self.handle_in_group(event),
             Input::LinkUp { id: link, link: mut end } => {
                 let remote = end.remote.clone();
@@ -225,7 +229,9 @@ impl Driver {
 
     fn read_links(&mut self) {
         let (core, mut now) = (&mut self.core, None);
-        let mut heard = |event| core.handle(*now.get_or_insert_with(clock::now), event);
+        let mut heard = |event| {
+            core.handle(*now.get_or_insert_with(clock::now), group::Event::Member(event));
+        };
         let lost = failures(&mut self.links, |link| link.read(&mut heard));
         lost.into_iter().for_each(|(link, why)| self.lose(link, &why));
     }

@@ -13,9 +13,9 @@ const BLOCKING_THREADS: usize = 24;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(5);
 
 pub struct Threads {
-    /// The driver, with the connections that carry votes, and a group's log.
+    /// The driver, with the connections that carry votes.
     voter: Runtime,
-    /// Handshakes, bulk data, the client API and the ledger's subscriber.
+    /// Handshakes, bulk data, links within a group, the client API and the ledger's subscriber.
     network: Runtime,
     compute: Runtime,
     /// One thread each, so that neither queues behind signatures, and its data stays in one cache.

@@ -1,7 +1,7 @@
-//! A link's first connection, which the driver's own thread reads and writes: a vote, or an entry
-//! of a group's log, then crosses no task, channel or thread on its way.
+//! A peer's first connection, which the driver's own thread reads and writes: a vote then crosses
+//! no task, channel or thread on its way.
 //!
-//! An empty frame from a peer says that the connection for bulk data is wanted.
+//! An empty frame on it says that the connection for bulk data is wanted.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,8 +11,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::task::AtomicWaker;
 use headwater_format::decode;
-use headwater_group::Event;
-use headwater_head::{self as head, LinkId, MAX_MESSAGE_BYTES, Message};
+use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::oneshot;
 
 use super::frame::EMPTY_FRAME;
@@ -22,8 +21,6 @@ use super::wire::{STEP_BYTES, Wire};
 
 /// With [`STEP_BYTES`], the most that one peer can put before the next poll.
 const FRAMES_PER_TURN: usize = 64;
-/// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
-const MAX_GROUP_BYTES: usize = u32::MAX as usize;
 
 /// Tells the driver which of its links to look at.
 #[derive(Default)]
@@ -44,20 +41,16 @@ pub struct Direct {
     bell: Arc<Bell>,
     waker: Waker,
     is_blocked: bool,
-    is_peer: bool,
     wants_bulk: Option<oneshot::Sender<()>>,
 }
 
 impl Direct {
-    /// Only a link to a peer has bulk data.
-    pub fn new(stream: Stream, wants_bulk: Option<oneshot::Sender<()>>) -> Self {
-        let is_peer = wants_bulk.is_some();
-        let limit = if is_peer { MAX_MESSAGE_BYTES } else { MAX_GROUP_BYTES };
-        let (wire, bell) = (Wire::new(stream, limit), Arc::<Bell>::default());
+    pub fn new(stream: Stream, wants_bulk: oneshot::Sender<()>) -> Self {
+        let (wire, bell) = (Wire::new(stream, MAX_MESSAGE_BYTES), Arc::<Bell>::default());
         let waker = Waker::from(bell.clone());
         // The handshake may have read ahead.
         waker.wake_by_ref();
-        Self { wire, bell, waker, is_blocked: false, is_peer, wants_bulk }
+        Self { wire, bell, waker, is_blocked: false, wants_bulk: Some(wants_bulk) }
     }
 
     pub fn waker(&self) -> &Waker {
@@ -90,16 +83,13 @@ impl Direct {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(Some(frame)) => frame,
                 Poll::Ready(None) => {
-                    heard(Event::Member(head::Event::Receiving { link }));
+                    heard(Event::Receiving { link });
                     break;
                 }
             };
-            match self.is_peer {
-                true if frame.is_empty() => self.want_bulk(),
-                true => {
-                    heard(Event::Member(head::Event::Message { link, message: in_order(&frame)? }))
-                }
-                false => heard(Event::Message { link, message: decode(&frame)? }),
+            match frame.is_empty() {
+                true => self.want_bulk(),
+                false => heard(Event::Message { link, message: in_order(&frame)? }),
             }
             bytes += frame.len();
             if bytes >= STEP_BYTES {
@@ -110,14 +100,13 @@ impl Direct {
         Ok(())
     }
 
-    /// Writes what the socket takes. Returns false if the other end is too far behind.
+    /// Writes what the socket takes. Returns false if the peer is too far behind.
     pub fn flush(&mut self) -> Result<bool> {
         if self.is_blocked || self.wire.unsent_weight() > 0 {
             let cx = &mut Context::from_waker(&self.waker);
             self.is_blocked = self.wire.poll_flush(cx)?.is_pending();
         }
-        let limit = if self.is_peer { MAX_QUEUED_BYTES } else { MAX_GROUP_BYTES };
-        Ok(self.wire.unsent_weight() <= limit)
+        Ok(self.wire.unsent_weight() <= MAX_QUEUED_BYTES)
     }
 }
 

@@ -12,15 +12,14 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use headwater_group::Event;
-use headwater_head::{Incarnation, LinkId, Message};
+use headwater_head::{Event, Incarnation, LinkId, Message};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::direct::Direct;
-use super::pump::{Feed, pump};
+use super::pump::{Cargo, Feed, Outgoing, pump};
 use super::secure::{Stream, in_time};
-use super::wire::describe;
+use super::wire::{Wire, describe};
 use crate::driver::{Input, Inputs};
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
@@ -55,10 +54,10 @@ pub type Second = BoxFuture<'static, Result<Stream>>;
 pub struct Link {
     id: LinkId,
     pub remote: Remote,
-    /// None only as this is dropped.
+    /// Only a peer has one.
     direct: Option<Box<Direct>>,
     feed: Feed,
-    closing: Option<oneshot::Sender<Box<Direct>>>,
+    closing: Option<oneshot::Sender<Option<Box<Direct>>>>,
     /// Why the task has ended.
     ended: oneshot::Receiver<String>,
 }
@@ -74,14 +73,15 @@ impl Link {
     }
 
     pub fn stage(&mut self, frame: Bytes) {
-        if let Some(direct) = &mut self.direct {
-            direct.wire.push(frame);
+        match &mut self.direct {
+            Some(direct) => direct.wire.push(frame),
+            None => self.feed.stage(Outgoing::Frame(frame)),
         }
     }
 
     pub fn stage_bulk(&mut self, message: Arc<Message>) {
         self.direct.iter_mut().for_each(|direct| direct.want_bulk());
-        self.feed.stage(message);
+        self.feed.stage(Outgoing::Bulk(message));
     }
 
     /// Sends all that is staged in one write. After an error the link is to be dropped.
@@ -96,7 +96,7 @@ impl Link {
         self.direct.as_ref().is_some_and(|direct| direct.is_ready_or_wake(driver))
     }
 
-    /// Hands over what has come besides bulk data. After an error the link is to be dropped.
+    /// Hands over what a peer has sent besides bulk data. After an error the link is to be dropped.
     pub fn read(&mut self, heard: impl FnMut(Event)) -> Result<()> {
         let Some(direct) = self.direct.as_mut().filter(|it| it.take_turn()) else { return Ok(()) };
         direct.read(self.id, heard)?;
@@ -110,8 +110,8 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.feed.flush();
-        if let Some((closing, direct)) = self.closing.take().zip(self.direct.take()) {
-            let _ = closing.send(direct);
+        if let Some(closing) = self.closing.take() {
+            let _ = closing.send(self.direct.take());
         }
     }
 }
@@ -124,29 +124,52 @@ pub async fn keep(
     second: Option<Second>,
     inputs: &Inputs,
 ) {
-    let (feed, pump) = pump(id);
-    let (wants_bulk, wanted) = oneshot::channel();
-    let direct = Some(Box::new(Direct::new(stream, second.is_some().then_some(wants_bulk))));
+    let is_peer = second.is_some();
+    let (feed, pump) = pump(id, if is_peer { Cargo::Bulk } else { Cargo::Group });
+    let (direct, pumped): (_, Second) = match second {
+        None => (None, Box::pin(async { Ok(stream) })),
+        Some(second) => {
+            let (wants_bulk, wanted) = oneshot::channel();
+            let opened = async {
+                if wanted.await.is_err() {
+                    return pending().await;
+                }
+                in_time(second).await.context("no connection for bulk data")
+            };
+            (Some(Box::new(Direct::new(stream, wants_bulk))), Box::pin(opened))
+        }
+    };
     let ((closing, mut closed), (end, ended)) = (oneshot::channel(), oneshot::channel());
     let link = Link { id, remote, direct, feed, closing: Some(closing), ended };
     if inputs.send(Input::LinkUp { id, link }).await.is_err() {
         return;
     }
     let pumping = async {
-        let (Ok(()), Some(second)) = (wanted.await, second) else { return pending().await };
-        let stream = in_time(second).await.context("no connection for bulk data")?;
+        let stream = pumped.await?;
         Box::pin(pump.run(stream, inputs)).await
     };
-    // Bulk data is worth nothing once its link has gone.
+    let mut pumping = std::pin::pin!(pumping);
     let direct = tokio::select! {
-        biased;
-        direct = &mut closed => direct,
-        result = pumping => {
-            let _ = end.send(result.err().map_or("it was closed".into(), |error| describe(&error)));
-            closed.await
-        }
-    };
-    if let Ok(mut direct) = direct {
-        let _ = timeout(FLUSH_PATIENCE, poll_fn(|cx| direct.wire.poll_close(cx))).await;
+            biased;
+            direct = &mut closed => direct,
+            result = &mut pumping => {
+                let why = result.err().map_or("it was closed".into(), |error| describe(&error));
+                if !is_peer {
+                    let _ = inputs.send(Input::LinkDown { link: id, why }).await;
+    return;
+                }
+                let _ = end.send(why);
+                closed.await
+            }
+        };
+    match direct {
+        // Bulk data is worth nothing once its link has gone.
+        Ok(Some(mut direct)) => close(&mut direct.wire).await,
+        _ if is_peer => {}
+        _ => tokio::select! { _ = pumping => {}, () = sleep(FLUSH_PATIENCE) => {} },
     }
+}
+
+async fn close(wire: &mut Wire) {
+    let _ = timeout(FLUSH_PATIENCE, poll_fn(|cx| wire.poll_close(cx))).await;
 }

@@ -33,7 +33,7 @@ pub async fn hear(link: &mut Link, count: usize) -> (Vec<Message>, Option<String
     let mut heard = Vec::new();
     loop {
         let read = link.read(|event| {
-            if let headwater_group::Event::Member(Event::Message { message, .. }) = event {
+            if let Event::Message { message, .. } = event {
                 heard.push(message);
             }
         });

@@ -1,5 +1,5 @@
-//! The connection for a peer's bulk data. A task serves it, so that its bytes cost the driver's
-//! thread nothing.
+//! A connection that a task serves, so that its bytes cost the driver's thread nothing: a peer's
+//! bulk data, or all that passes between two nodes of a group.
 
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,7 +8,8 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use headwater_format::encoded_len;
+use bytes::Bytes;
+use headwater_format::{decode, encoded_len};
 use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
@@ -23,6 +24,8 @@ use crate::driver::{Input, Inputs};
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Received, and not yet taken by the core. One larger message may wait alone.
 const MAX_UNREAD_BYTES: usize = 4 << 20;
+/// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
+const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
 const BATCHES_PER_WRITE: usize = 64;
 const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(250);
 /// The core's pings do not pass over a connection for bulk data, so it shows its own life.
@@ -30,12 +33,33 @@ const IDLE_GAP: Duration = Duration::from_secs(3);
 /// Counting gaps, not time, keeps a member that was itself paused from dropping good links.
 const SILENT_GAPS: u32 = 4;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cargo {
+    Bulk,
+    Group,
+}
+
+pub enum Outgoing {
+    Frame(Bytes),
+    /// The task encodes it.
+    Bulk(Arc<Message>),
+}
+
+impl Outgoing {
+    fn weight(&self) -> usize {
+        weight(match self {
+            Self::Frame(frame) => frame.len(),
+            Self::Bulk(message) => encoded_len(&**message),
+        })
+    }
+}
+
 /// With its weight.
-type Batch = (Vec<Arc<Message>>, usize);
+type Batch = (Vec<Outgoing>, usize);
 
 /// The driver's end. Dropping it closes the connection, once what was sent has left.
 pub struct Feed {
-    staged: Vec<Arc<Message>>,
+    staged: Vec<Outgoing>,
     batches: mpsc::UnboundedSender<Batch>,
     queued_bytes: Arc<AtomicUsize>,
     is_paused: watch::Sender<bool>,
@@ -44,15 +68,16 @@ pub struct Feed {
 /// The task's end.
 pub struct Pump {
     link: LinkId,
+    cargo: Cargo,
     batches: mpsc::UnboundedReceiver<Batch>,
     queued_bytes: Arc<AtomicUsize>,
     pauses: watch::Receiver<bool>,
 }
 
-pub fn pump(link: LinkId) -> (Feed, Pump) {
+pub fn pump(link: LinkId, cargo: Cargo) -> (Feed, Pump) {
     let ((sender, batches), (is_paused, pauses)) =
         (mpsc::unbounded_channel(), watch::channel(false));
-    let pump = Pump { link, batches, queued_bytes: Arc::default(), pauses };
+    let pump = Pump { link, cargo, batches, queued_bytes: Arc::default(), pauses };
     let queued_bytes = pump.queued_bytes.clone();
     (Feed { staged: Vec::new(), batches: sender, queued_bytes, is_paused }, pump)
 }
@@ -63,8 +88,8 @@ impl Feed {
         self.is_paused.send_replace(is_paused);
     }
 
-    pub fn stage(&mut self, message: Arc<Message>) {
-        self.staged.push(message);
+    pub fn stage(&mut self, outgoing: Outgoing) {
+        self.staged.push(outgoing);
     }
 
     /// Hands over all that is staged, for one write. False if the other end is too far behind.
@@ -72,7 +97,7 @@ impl Feed {
         if self.staged.is_empty() {
             return true;
         }
-        let weight = self.staged.iter().map(|it| weight(encoded_len(&**it))).sum();
+        let weight = self.staged.iter().map(Outgoing::weight).sum();
         let fits = self.queued_bytes.fetch_add(weight, Relaxed) <= MAX_QUEUED_BYTES;
         if fits {
             // If the link has just failed, the driver is about to hear of it.
@@ -98,12 +123,13 @@ impl Shared {
 impl Pump {
     /// Runs until the connection fails, or its feed is dropped and all is sent.
     pub async fn run(mut self, stream: Stream, inputs: &Inputs) -> Result<()> {
-        let (link, pauses) = (self.link, self.pauses.clone());
-        let wire = Shared(Mutex::new(Wire::new(stream, MAX_MESSAGE_BYTES)));
+        let (link, cargo, pauses) = (self.link, self.cargo, self.pauses.clone());
+        let limit = if cargo == Cargo::Bulk { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
+        let wire = Shared(Mutex::new(Wire::new(stream, limit)));
         tokio::select! {
             biased;
             result = self.write(&wire) => result,
-            result = read(&wire, link, pauses, inputs) => result,
+            result = read(&wire, link, cargo, pauses, inputs) => result,
         }
     }
 
@@ -111,14 +137,21 @@ impl Pump {
         let mut batches = Vec::new();
         loop {
             let next = self.batches.recv_many(&mut batches, BATCHES_PER_WRITE);
-            match timeout(IDLE_GAP, next).await.ok() {
+            let count = match self.cargo {
+                Cargo::Bulk => timeout(IDLE_GAP, next).await.ok(),
+                Cargo::Group => Some(next.await),
+            };
+            match count {
                 Some(0) => return wire.drive(Wire::poll_close).await,
                 Some(_) => {}
                 None => wire.with(|wire| wire.push(EMPTY_FRAME)),
             }
             let weight = batches.iter().map(|(_, weight)| weight).sum();
-            for message in batches.drain(..).flat_map(|(batch, _)| batch) {
-                wire.with(|wire| frame_pieces(&message).for_each(|it| wire.push(it)));
+            for outgoing in batches.drain(..).flat_map(|(batch, _)| batch) {
+                wire.with(|wire| match outgoing {
+                    Outgoing::Frame(frame) => wire.push(frame),
+                    Outgoing::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
+                });
             }
             wire.drive(Wire::poll_flush).await?;
             self.queued_bytes.fetch_sub(weight, Relaxed);
@@ -129,18 +162,19 @@ impl Pump {
 async fn read(
     wire: &Shared,
     link: LinkId,
+    cargo: Cargo,
     mut pauses: watch::Receiver<bool>,
     inputs: &Inputs,
 ) -> Result<()> {
     let room = Arc::new(Semaphore::new(MAX_UNREAD_BYTES));
     loop {
-        let length = hear(wire, Wire::poll_length).await?;
+        let length = hear(wire, cargo, Wire::poll_length).await?;
         // An error means that the link is being closed.
         let _ = pauses.wait_for(|is_paused| !is_paused).await;
         let _room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
         let mut told = None;
         let bytes = loop {
-            if let Some(bytes) = hear(wire, Wire::poll_frame).await? {
+            if let Some(bytes) = hear(wire, cargo, Wire::poll_frame).await? {
                 break bytes;
             }
             // On a slow link one message can take longer than a member waits for a sign of life.
@@ -149,18 +183,29 @@ async fn read(
                 let _ = inputs.send(Event::Receiving { link }.into()).await;
             }
         };
-        if bytes.is_empty() {
-            continue;
-        }
-        let message = Message::decode_shared(&bytes)?;
-        ensure!(message.is_bulk(), "it sent a message out of order, among bulk data");
-        if inputs.send(Input::Bulk { link, message, _room }).await.is_err() {
+        let input = match cargo {
+            Cargo::Group => Input::FromMate { link, message: decode(&bytes)?, _room },
+            Cargo::Bulk if bytes.is_empty() => continue,
+            Cargo::Bulk => {
+                let message = Message::decode_shared(&bytes)?;
+                ensure!(message.is_bulk(), "it sent a message out of order, among bulk data");
+                Input::Bulk { link, message, _room }
+            }
+        };
+        if inputs.send(input).await.is_err() {
             return Ok(());
         }
     }
 }
 
-async fn hear<T>(wire: &Shared, step: fn(&mut Wire, &mut Context) -> Poll<Result<T>>) -> Result<T> {
+async fn hear<T>(
+    wire: &Shared,
+    cargo: Cargo,
+    step: fn(&mut Wire, &mut Context) -> Poll<Result<T>>,
+) -> Result<T> {
+    if cargo == Cargo::Group {
+        return wire.drive(step).await;
+    }
     for _ in 0..SILENT_GAPS {
         if let Ok(heard) = timeout(IDLE_GAP, wire.drive(step)).await {
             return heard;

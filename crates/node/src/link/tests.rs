@@ -194,7 +194,7 @@ async fn strangers_cannot_keep_a_mate_from_the_group_port() {
 async fn fail_together(failing: usize, patience: Duration) -> bool {
     let (port, mut queue, _tasks) = group_port().await;
     let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
-    let (_, mut link) = next_link(&mut queue).await;
+    let _link = queue.recv().await;
     let beat = encode(&Beat::Leads { term: 7, gap_us: 20_000 });
     let mut read = vec![0; 1 + beat.len()];
     streams[1].read_exact(&mut read).await.unwrap();
@@ -206,11 +206,7 @@ async fn fail_together(failing: usize, patience: Duration) -> bool {
     }
     streams.remove(failing);
     let both_end = async {
-        tokio::select! {
-            input = queue.recv() => assert!(matches!(input, Some(Input::LinkDown { .. }))),
-            (_, failure) = hear(&mut link, usize::MAX) => assert!(failure.is_some()),
-        }
-        drop(link);
+        assert!(matches!(queue.recv().await, Some(Input::LinkDown { .. })));
         let _closed = streams[0].read_to_end(&mut read).await;
     };
     tokio::time::timeout(patience, both_end).await.is_ok()
