@@ -50,6 +50,7 @@ impl World {
         hidden.retain(|_| is_present && self.old_keys.is_empty() && self.lies());
         page.items.retain(|item| !hidden.contains(&item.transfer));
         self.liar.has_lied |= page.items.len() < count;
+        self.books.has_short_feeds |= page.items.len() < count;
     }
 
     pub(super) fn falsify_listing(
