@@ -115,8 +115,8 @@ all three are killed while idle, the head waits for the next block.
 
 ## What is still open
 
-Three runs of [the whole table](../docs/groups.md#figures) fell on a host that kept their cores waiting for 88 to 209 s in all, where the traced runs
-had 2. We take that for the cause of their long waits, but did not trace them. Two of them had one change of leader too many.
+Three earlier runs of the whole table, with 8 groups on one disk, had waits of up to 28 s. We blamed a busy host, but such waits came back
+on calmer ones, [when the disk was saturated](group-speed.md#a-head-that-never-recovered).
 
 | Seen once before | Now |
 |---|---|

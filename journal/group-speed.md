@@ -1,0 +1,66 @@
+# What makes a group slow
+
+## The problem
+
+A calm head of groups had 2.3 times the p99 of lone members, where the goal is 1.3. A hand-over added 70 ms, against 50. And one run
+never recovered from a fault. All figures are from one virtual machine with 32 cores and one disk. Pairs are p50 / p99 in ms.
+
+## Where the time goes
+
+Eight members at 20,000/s, with 400,000 entries. A round's stages are medians at the slowest member.
+
+| | Checked and run | Synced, signed | Synced, held | Wait |
+|---|---|---|---|---|
+| Lone | 2.9 | 1.2 | 1.5 | 12 / 19 |
+| Groups | 6.9 | 4.4 | 4.7 | 30 / 52 |
+| Lone, in memory | 2.5 | 0.4 | 0.6 | 9 / 14 |
+| Groups, in memory | 4.3 | 1.6 | 3.3 | 18 / 28 |
+
+We had blamed the shared disk, but the ratio is 2 without it. The leader's sync and its send do overlap, and each durable step is one sync at
+each node. But the step wakes six threads, where a lone member's wakes two. The second step was slower, as a follower ran the round before it wrote
+the certificate. And slower steps make larger rounds, which take longer to check.
+
+## Options
+
+The variants are in "Add switches for a group's replication". Each cell is one run of 5 s, and runs of one variant differ by up to a fifth.
+
+| Change | Wait; unchanged 30 / 52 and 28 / 44 | Kept |
+|---|---|---|
+| A follower runs rounds off its main thread | 27 / 44 | Yes, though within the noise |
+| And in batches of 20 ms | 28 / 47 | No |
+| One more open round | 21 / 35, for 3 more cores | Yes, in a head with a group. Lone members gained too in one run, and were left alone |
+| Two more, with other changes | 21 / 41, where one gave 20 / 35 | No |
+| One follower gets its entries in bundles of 15 ms | 28 / 46. With 16 groups and other changes, 25 / 54 against 34 / 65 | No. It spares shared hardware, but the faster of two followers would no longer hide a slow sync |
+| Links within a group on the voting thread | 24 / 39 and 31 / 59; with the first change, 24 / 41 | No, see below |
+| A follower appends the leader's bytes | Not built: its main and network threads are a fifth of its CPU at 200,000/s | |
+
+"Serve links within a group on the voting thread" saves four of the six wakes, but that thread's work then grows with the transfers. Three runs each:
+
+| | Network threads | Voting thread |
+|---|---|---|
+| Two groups' peak, in thousands a second | 277, 309, 266 | 269, 280, 275 |
+| The leader's voting thread, in % of a core | 33 | 53 |
+| An empty node catches up with 2 million entries, in s | 2.5, 1.9, 1.9 | 2.7, 2.7, 2.7 |
+
+The ratio is now 1.6 to 2.4. What is left is two trips to a follower in each round, which safety needs, and their wakes.
+
+## Hand-overs
+
+In four traces the heir had recovered after 26 to 49 ms. But waits then stayed high for seconds, with nine rounds open. A new link was timed by
+one to four pongs, under load. Their lateness passed for distance, which opens more rounds, whose cost keeps pongs late. In a head with a group, a
+link now gets 32 pings, 20 ms apart, and counts after 8. With 16 groups, three killed leaders cost 151 and 221 ms, against 362 and 327. That is one
+run each, and the slower fell on a host that may have been busier. Five hand-overs among 8 groups showed no gain from this alone, and took 37 to 59 ms with the extra round too.
+
+Sixteen groups now add 41 to 58 ms. The heir must still win, dial 15 peers and recover before anything is saved. Dialling ahead was not built.
+
+## A head that never recovered
+
+Eight groups at 40,000/s fell to a third of that after a fault, and waits passed 20 s. We expected a storm of resends. But the processors were
+nearly idle, syncs took 1 to 6 s, and the disk wrote a flat 500 MB/s. `dd` gets 2.2 GB/s from it for 12 GB, and then 415 MB/s. So the head was over its capacity,
+which had fallen in mid-run. In memory the same faults cost 344 ms at most, and 648 at 50,000/s, with about 24 cores busy.
+
+A saturated disk saves in bursts, at less than its share. We did not trace that. Nor did we trace the 90,000/s on 48 machines: on one machine three groups
+saved 192,000/s, and two groups as much as 309,000. A leader's upload, which carries every round twice, is the suspect.
+
+A saturated disk also caused hand-overs for a slow disk, four in one run with faults. "Judge a leader's disk by its followers' worst recent pace" was meant to prevent
+them, but without faults neither rule caused one in two runs each, so it was removed.
