@@ -17,8 +17,8 @@ Only the chosen one was built. The others are reasoned, from its measurements an
 | Opaque Raft entries inside the member's log | One write. | Every reader of the log would have to unwrap them and know what is committed, and a lone member's folder could not become a group's. |
 
 The second fails on safety before it fails on cost: nothing in a group may rest on what peers do. Its cost can be worked out. With three groups at
-200,000/s, a leader spent 4.9 cores on signatures, of 6.6, and a follower took 1.0 in all. Followers that checked would raise a group from 8.6 cores to
-about 18. The leader would be spared only the sending, on network threads that took 0.45 of a core against a lone member's 0.31.
+200,000/s, a leader spent 4.9 cores on signatures, of 6.8, and a follower took 1.1 in all. Followers that checked would raise a group from 9 cores to
+about 19. The leader would be spared only the sending, on network threads that took 0.45 of a core against a lone member's 0.31.
 
 On one host of a run with 16 groups at 20,000/s, the busiest member's leader used 115% of a core, and two followers 45% and 42%.
 That is one reading of `top`, on a slow host.

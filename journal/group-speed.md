@@ -49,7 +49,7 @@ The ratio is now 1.6 to 2.4. What is left is two trips to a follower in each rou
 In four traces the heir had recovered after 26 to 49 ms. But waits then stayed high for seconds, with nine rounds open. A new link was timed by
 one to four pongs, under load. Their lateness passed for distance, which opens more rounds, whose cost keeps pongs late. In a head with a group, a
 link now gets 32 pings, 20 ms apart, and counts after 8. With 16 groups, three killed leaders cost 151 and 221 ms, against 362 and 327. That is one
-run each, and the slower fell on a host that may have been busier. Five hand-overs among 8 groups showed no gain from this alone, and took 37 to 59 ms with the extra round too.
+run each, and the slower fell on a host that may have been busier. Five hand-overs among 8 groups showed no gain from this alone, and took 37 to 59 ms with the other changes too.
 
 Sixteen groups now add 41 to 58 ms. The heir must still win, dial 15 peers and recover before anything is saved. Dialling ahead was not built.
 
