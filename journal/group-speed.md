@@ -53,6 +53,9 @@ run each, and the slower fell on a host that may have been busier. Five hand-ove
 
 Sixteen groups now add 41 to 58 ms. The heir must still win, dial 15 peers and recover before anything is saved. Dialling ahead was not built.
 
+On 13 separate machines, each with three or four of the 48 nodes, one run of `failover.toml` had a calm median of 52 ms and a usual longest wait of 102. Its two faults of followers
+showed 292 and 306 ms, each in a single second: 5 and 1 s after the node came back. Catching up beside other members' leaders may be the cause. We did not trace it.
+
 ## A head that never recovered
 
 Eight groups at 40,000/s fell to a third of that after a fault, and waits passed 20 s. We expected a storm of resends. But the processors were

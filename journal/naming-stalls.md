@@ -65,7 +65,12 @@ a liar could show a process its own nonce with an earlier time. The proof waits 
 new link after the other had sealed a round. Only a starting process took back its parcels, so this one sealed that round again and the head
 stalled. Now any process takes back a parcel of a round that it has not sealed, and a greeting hands those back first. A liar can use this to
 bring in a seal that it had hidden, which it could already do at each start. Starting a whole recovery on word of another process was the
-other option; a liar could replay that word for ever. Two processes that seal one round to different peers at the same moment remain two versions.
+other option; a liar could replay that word for ever.
+
+That did not end the kind. The independent checker then stalled a head of 8 at 2,000/s (`--seed 70 --members 8 --crowd-per-s 2000 --seconds 0 --tower --object-store`).
+By its logs, the old process dialled one peer again 9 ms after the new one had, before the proof of succession got there, and so displaced it. The new process still counted
+that peer's greeting, and sealed a round of which the peer most likely had the old one's seal. Nothing saved was lost, but that honest peer was named. Two remedies are untried: a peer
+refuses a process that it has just displaced until the new link has answered a ping, and a greeting counts only while its link is up.
 
 **Reports.** Any report of trouble made the condition `stalled`, and so `/readyz` 503, while the head saved. Ignoring reports would hide a peer
 that has lost its ledger from an idle head. Testing each with a round would close that head, as the round would stall. So a peer is believed
