@@ -69,8 +69,26 @@ other option; a liar could replay that word for ever.
 
 That did not end the kind. The independent checker then stalled a head of 8 at 2,000/s (`--seed 70 --members 8 --crowd-per-s 2000 --seconds 0 --tower --object-store`).
 By its logs, the old process dialled one peer again 9 ms after the new one had, before the proof of succession got there, and so displaced it. The new process still counted
-that peer's greeting, and sealed a round of which the peer most likely had the old one's seal. Nothing saved was lost, but that honest peer was named. Two remedies are untried: a peer
-refuses a process that it has just displaced until the new link has answered a ping, and a greeting counts only while its link is up.
+that peer's greeting, and sealed a round of which the peer most likely had the old one's seal. Nothing saved was lost, but that honest peer was named.
+
+Taking back had treated the symptom twice. The root is that a greeting says "this is all that I have of yours", and was not a promise to take no more. Two versions of a
+round cannot be mended afterwards, as members have signed them.
+
+| Option | Verdict |
+|---|---|
+| A peer refuses the process that it has just displaced, for a while | A guess at a time, and a partition outlasts it. |
+| A greeting counts only while its link is up | The new process learns late that its link is gone, and may have sealed by then. |
+| A peer refuses a displaced process for good, with no proof | Needs no clock. But two that start together can each be refused somewhere, and a twin that dies at once shuts out the survivor. |
+| Seal only while linked to every peer | With one member dead nobody seals, so nobody is owed a seal, and the debts name no one. |
+| The peer holds back its greeting until the proof has come | Sound, but the greeting's bytes wait a round trip. |
+| **The new process counts a greeting only once that peer has confirmed the proof** | Chosen. A link that the old process displaces first confirms nothing. It adds at most one round trip to a lone node's restart, and none to a group's failover. |
+
+Writing down why that is enough showed two more holes. A peer asked for the proof once, so a link that broke then left the old process welcome. And it kept one proof, so a
+process that slept through its twin's restart was welcome too. It now asks on every link, and keeps the last eight. Each of the three rules has a mutant, and a script in
+`crates/sim/tests/sim/twins.rs` that stalls without it. 20,000 random hand-overs with cut and reset links passed.
+
+Two cases are left, and both need two live processes and a second fault. A new process whose clock is before the old one's start can give no proof; letting it sign
+anyway would let the two halt each other. And a peer that restarts forgets its proofs; on its disk they would last only until it lost that.
 
 **Reports.** Any report of trouble made the condition `stalled`, and so `/readyz` 503, while the head saved. Ignoring reports would hide a peer
 that has lost its ledger from an idle head. Testing each with a round would close that head, as the round would stall. So a peer is believed

@@ -3,8 +3,14 @@
 //! A peer that says "another process has your place" must prove it. An incarnation is no such proof,
 //! as its process may have died long ago, with its clock ahead. A [`Succession`] is.
 
+use std::collections::VecDeque;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, SecretKey, Signature, hash_of};
+use headwater_mutants::mutant;
+
+/// How many restarts a process can sleep through, and still be refused when it wakes.
+const KEPT_PREDECESSORS: usize = 8;
 
 /// The later start wins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,5 +86,32 @@ impl Succession {
 
     fn digest(process: (u64, u64), head: HeadId) -> Hash {
         hash_of("succession", &(head, process))
+    }
+}
+
+/// The processes of one peer that others have displaced, each with the proof of that once it has come.
+#[derive(Default)]
+pub(crate) struct Predecessors(VecDeque<(Incarnation, Option<Succession>)>);
+
+impl Predecessors {
+    pub fn on_displaced(&mut self, old: Incarnation, new: &Incarnation) {
+        self.0.retain(|(it, _)| it.process() != new.process());
+        self.0.push_front((old, None));
+        self.0.truncate(if mutant("keep-one-predecessor") { 1 } else { KEPT_PREDECESSORS });
+    }
+
+    pub fn on_proof(&mut self, proof: Succession) {
+        let ended = self.0.iter_mut().filter(|(it, _)| proof.ends(it));
+        ended.for_each(|(_, kept)| *kept = Some(proof));
+    }
+
+    pub fn proof_against(&self, process: &Incarnation) -> Option<Succession> {
+        self.0.iter().filter_map(|(_, proof)| *proof).find(|proof| proof.ends(process))
+    }
+
+    /// Those that `newest` has yet to end. Between a group's leaders, the term decides.
+    pub fn unended_by(&self, newest: &Incarnation) -> impl Iterator<Item = Incarnation> {
+        let unended = self.0.iter().filter(|(_, proof)| proof.is_none()).map(|(it, _)| *it);
+        unended.filter(|it| it.term.is_none() || newest.term.is_none())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use headwater_mutants::mutant;
 
 use crate::config::{Identity, LinkId};
-use crate::incarnation::{Incarnation, Succession};
+use crate::incarnation::{Incarnation, Predecessors, Succession};
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -26,8 +26,7 @@ struct Peer {
     newest: Option<(LinkId, Incarnation)>,
     /// It has handed back all that it has of this member's, since this member began to recover.
     has_synced: bool,
-    /// For the process that its newest has displaced, should that one dial again.
-    succession: Option<Succession>,
+    predecessors: Predecessors,
 }
 
 impl Peer {
@@ -35,7 +34,8 @@ impl Peer {
         let Some(link) = &mut self.link else { return };
         note(link);
         let has_come = |in_bulk| in_bulk <= link.handed_back || mutant("sync-ahead-of-parcels");
-        self.has_synced |= link.in_bulk.is_some_and(has_come);
+        let is_alone = link.proofs_under_way == 0 || mutant("sync-ahead-of-fence");
+        self.has_synced |= link.in_bulk.is_some_and(has_come) && is_alone;
     }
 }
 
@@ -50,6 +50,8 @@ struct Link {
     /// The parcels that the peer's greeting hands back as bulk data: how many it says, and have come.
     in_bulk: Option<u32>,
     handed_back: u32,
+    /// Until the peer has these, a displaced process can give it seals that its greeting lacks.
+    proofs_under_way: u32,
 }
 
 impl Link {
@@ -63,6 +65,7 @@ impl Link {
             silent_pings: 0,
             in_bulk: None,
             handed_back: 0,
+            proofs_under_way: 0,
         }
     }
 }
@@ -98,7 +101,7 @@ impl Links {
         if incarnation.term == Some(0) {
             return Err("it only tried the path");
         }
-        if let Some(proof) = self.peers[peer].succession.filter(|it| it.ends(&incarnation)) {
+        if let Some(proof) = self.peers[peer].predecessors.proof_against(&incarnation) {
             out.push(Effect::Send { links: vec![id], message: Message::Superseded(proof) });
             return Err("a later process has its head key");
         }
@@ -120,8 +123,14 @@ impl Links {
             if is_later_term == Some(true) {
                 self.send(peer, Message::LaterTerm(incarnation), out);
             } else if !is_same_process {
-                out.push(Effect::Send { links: vec![id], message: Message::Displaced(known) });
+                self.peers[peer].predecessors.on_displaced(known, &incarnation);
             }
+        }
+        // On every link, as an earlier one may have broken before the proof came.
+        let is_known = self.peers[peer].newest.is_some_and(|(_, known)| known == incarnation);
+        let asks = |_: &_| !(is_known && mutant("ask-for-proof-once"));
+        for other in self.peers[peer].predecessors.unended_by(&incarnation).filter(asks) {
+            out.push(Effect::Send { links: vec![id], message: Message::Displaced(other) });
         }
         self.disconnect(peer, "a newer link replaces it", out);
         self.peers[peer].newest = Some((id, incarnation));
@@ -156,8 +165,23 @@ impl Links {
         self.peers[peer].newest.is_some_and(|(_, incarnation)| incarnation.term.is_some())
     }
 
-    pub fn on_succession(&mut self, peer: usize, proof: Succession) {
-        self.peers[peer].succession = Some(proof);
+    /// `peer` has known `other` by this member's key.
+    pub fn on_displaced(&mut self, peer: usize, other: &Incarnation, out: &mut Outbox) {
+        let Identity { incarnation, head, key, .. } = &*self.identity;
+        let Some(proof) = incarnation.supersede(other, *head, key) else { return };
+        self.send(peer, Message::Supersedes(proof), out);
+        self.peers[peer]
+            .note_greeting(|link| link.proofs_under_way = link.proofs_under_way.saturating_add(1));
+    }
+
+    pub fn on_succession(&mut self, peer: usize, proof: Succession, out: &mut Outbox) {
+        self.peers[peer].predecessors.on_proof(proof);
+        self.send(peer, Message::Fenced, out);
+    }
+
+    pub fn on_fenced(&mut self, peer: usize) {
+        self.peers[peer]
+            .note_greeting(|link| link.proofs_under_way = link.proofs_under_way.saturating_sub(1));
     }
 
     pub fn on_synced(&mut self, peer: usize, in_bulk: u32) {

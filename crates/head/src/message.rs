@@ -77,6 +77,8 @@ pub enum Message {
     Superseded(Succession),
     /// Every member's, for the sender's oldest uncertified round.
     Seals(Vec<(Seal, Signature)>),
+    /// The reply to `Supersedes`: the process that it names gets no more links.
+    Fenced,
 }
 
 impl Message {

@@ -272,7 +272,7 @@ impl World {
     }
 
     /// Resets the connections between two nodes. Each end loses some of what was on its way.
-    pub(crate) fn reset_links(&mut self, node: usize, peer: usize) {
+    pub fn reset_links(&mut self, node: usize, peer: usize) {
         let sockets = self.network.open_sockets(node);
         let sockets: Vec<_> = sockets.filter(|at| self.network.far_node(*at) == peer).collect();
         for (index, _) in sockets {

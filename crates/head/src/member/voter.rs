@@ -122,11 +122,9 @@ impl Voter {
                 stalls.silence.on_pong(peer, sent_us, out.now_us());
             }
             Message::LaterTerm(leader) => self.on_later_term(leader, keeper)?,
-            Message::Displaced(other) => {
-                let proof = identity.incarnation.supersede(&other, identity.head, &identity.key);
-                proof.into_iter().for_each(|it| links.send(peer, Message::Supersedes(it), out));
-            }
-            Message::Supersedes(proof) => links.on_succession(peer, proof),
+            Message::Displaced(other) => links.on_displaced(peer, &other, out),
+            Message::Supersedes(proof) => links.on_succession(peer, proof, out),
+            Message::Fenced => links.on_fenced(peer),
             Message::Superseded(proof) => self.on_superseded(peer, proof, keeper)?,
             Message::Standing(standing) => stalls.standings.on_heard(peer, standing)?,
             Message::Fetch(asked) => keeper.serving.on_fetch(Some(peer), link, asked, out)?,

@@ -1,6 +1,6 @@
 //! Liars that try to stop a head in an honest member's name, or in nobody's.
 
-use headwater_format::{Answer, Terms};
+use headwater_format::Terms;
 use headwater_head::{Condition, Debt, Owed};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
@@ -9,7 +9,6 @@ use crate::script::{Script, funded, with_liar};
 
 const LIAR: usize = 2;
 const HONEST: [usize; 2] = [0, 1];
-const YEAR_MS: i64 = 365 * 86_400_000;
 
 fn lie(lie: Lie) -> Fault {
     Fault::Lie { head: 0, lie, victims: u16::MAX }
@@ -109,62 +108,6 @@ fn under_traffic_a_frozen_height_is_never_put_on_an_honest_member() {
             world.inject(lie(told))?;
             world.watch_names(told, 40)?;
         }
-        Ok(())
-    });
-}
-
-#[test]
-fn nothing_that_a_process_with_a_clock_ahead_has_left_behind_halts_a_later_one() {
-    assert_script_catches("fence-on-old-proof", || {
-        let mut world = with_liar()?;
-        let ahead = Fault::ClockJump { node: 0, by_ms: YEAR_MS };
-        world.inject(ahead)?;
-        world.restart(0)?;
-        world.run_blocks(2)?;
-        world.heal(ahead)?;
-        for _ in 0..3 {
-            world.inject(lie(Lie::ReplayedTwin))?;
-            world.restart(0)?;
-            world.run_blocks(4)?;
-            let status = world.status_of(0)?;
-            assert_eq!(status.halted, None);
-            world.heal(lie(Lie::ReplayedTwin))?;
-            world.trade(2)?;
-        }
-        Ok(())
-    });
-}
-
-#[test]
-fn of_two_live_processes_the_one_that_started_earlier_by_its_clock_is_fenced_off() -> Verdict {
-    let mut world = funded()?;
-    world.inject(Fault::ClockJump { node: 0, by_ms: YEAR_MS })?;
-    world.restart(0)?;
-    world.run_blocks(2)?;
-    world.start_twin(0, true)?;
-    world.run_blocks(4)?;
-    let twin = world.heads[0].seats[0];
-    assert!(world.status_of(twin)?.halted.is_some_and(|why| why.contains("newer process")));
-    assert!(matches!(world.pay(0, 8)?, Some(Answer::Saved { .. })));
-    Ok(())
-}
-
-#[test]
-fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
-    assert_script_catches("reseal-later", || {
-        let mut world = funded()?;
-        world.inject(Fault::ClockJump { node: 0, by_ms: YEAR_MS })?;
-        world.restart(0)?;
-        world.run_blocks(2)?;
-        world.inject(Fault::Pause { node: 0 })?;
-        world.start_twin(0, true)?;
-        world.run_blocks(2)?;
-        world.inject(Fault::Pause { node: 2 })?;
-        assert_eq!(world.pay(world.heads[0].seats[0], 1)?, None);
-        world.heal(Fault::Pause { node: 0 })?;
-        world.run_blocks(2)?;
-        world.heal(Fault::Pause { node: 2 })?;
-        assert!(matches!(world.pay(1, 8)?, Some(Answer::Saved { .. })));
         Ok(())
     });
 }

@@ -26,3 +26,4 @@ mod sole_honest;
 mod sources;
 mod stalls;
 mod transfers;
+mod twins;

@@ -170,8 +170,8 @@ fn random_worlds_notice_bytes_that_were_not_announced() {
 fn a_member_seals_nothing_before_the_heavy_parcels_that_are_handed_back_have_come() {
     assert_script_catches("sync-ahead-of-parcels", || {
         let (mut world, cut) = (relaying(2, 0)?, Fault::Cut { from: 1, to: 0 });
-        // Whether bulk data is overtaken is a matter of chance.
-        for _ in 0..20 {
+        // Only by chance is bulk data later than the round trip that fences the last process.
+        for _ in 0..300 {
             world.inject(cut)?;
             let payment = world.payment();
             world.send_transfer(0, &payment);
