@@ -29,8 +29,12 @@ The page, the overview and `headwater status` each had their own rules for what 
 ## Who closed
 
 The ledger checks that a member signed a `Close`, and keeps no name. Adding one would change its state and its view, and still give no reason.
-So each member tells its peers why it closed. That is only its word, a restart forgets it, and a watchtower or `headwater exit` says nothing.
+So each member tells its peers why it closed. That is only its word, and a watchtower or `headwater exit` says nothing.
 The page then says that nobody has owned to the close, and guesses no name.
+
+At first the reason was only in memory. Once the closer restarted, or its group changed leader, every member's page lost it, as a new link replaces what a peer has said.
+It is now a record of its own, just before `Closing`. A field in `Closing` would have changed a record that 0.4.0 and 0.5.0 wrote.
+A deposed leader can take back a close whose reason is already logged, so a reason counts only with a `Closing`, and each later close logs its own.
 
 ## A lost ledger
 

@@ -75,7 +75,7 @@ pub struct Status {
     pub withdrawals_in_transit: u128,
     /// Whether this member proposes to end the head.
     pub proposes_end: bool,
-    /// Those that say so, this one included. A restart forgets its own reason.
+    /// Those that say so, this one included.
     #[serde(default)]
     pub closed_by: Vec<Closer>,
     /// None at a lone node.

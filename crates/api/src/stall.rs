@@ -50,6 +50,7 @@ impl Owed {
     }
 }
 
+/// Logged by position, so new reasons go last.
 #[derive(
     Debug,
     Clone,

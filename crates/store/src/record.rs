@@ -41,6 +41,8 @@ pub enum Record {
     },
     /// What the member may have signed besides its log's rounds, and any doubt. Replaces the last.
     Marks(Vec<u8>),
+    /// The reason for the `Closing` that follows. Replaces the last.
+    CloseReason(Vec<u8>),
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -65,6 +67,9 @@ pub struct Summary {
     /// The newest `Marks` record, also past damage.
     #[borsh(skip)]
     pub marks: Option<Vec<u8>>,
+    /// The newest `CloseReason` record. It means nothing without `closing`.
+    #[borsh(skip)]
+    pub close_reason: Option<Vec<u8>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -103,6 +108,7 @@ impl Summary {
                 }
             }
             Record::Marks(marks) => self.marks = Some(marks.clone()),
+            Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

@@ -22,8 +22,8 @@ pub struct Opening {
 impl BorshSerialize for Opening {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
-        let Summary { group, least_to_publish, skipped, marks, .. } = &self.facts;
-        (group, least_to_publish, skipped, marks).serialize(writer)
+        let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
+        (group, least_to_publish, skipped, marks, close_reason).serialize(writer)
     }
 }
 
@@ -35,7 +35,8 @@ impl BorshDeserialize for Opening {
         let rest = &mut &rest[..];
         let (group, least_to_publish) = added_later(rest)?;
         let (skipped, marks) = (added_later(rest)?, added_later(rest)?);
-        let facts = Summary { group, least_to_publish, skipped, marks, ..facts };
+        let close_reason = added_later(rest)?;
+        let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged }),
             false => Err(crate::damaged("it has facts that this release does not know")),

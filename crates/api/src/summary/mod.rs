@@ -138,7 +138,7 @@ impl NodeStatus {
         if status.closed_by.is_empty() {
             return vec![
                 "No member says that it closed the head. A watchtower or `headwater exit` may \
-                 have, or a node that has restarted or is out of reach."
+                 have, or a node that is out of reach or has lost its disk."
                     .to_owned(),
             ];
         }

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Certificate, DepositId, HeadView};
+use headwater_format::{Certificate, DepositId, HeadView, decode, encode};
 use headwater_guard::{Guard, Knowledge};
-use headwater_store::Record;
+use headwater_store::{Record, Summary};
 
 use super::view::LedgerView;
 use crate::interface::Effect;
@@ -24,16 +24,16 @@ enum Close {
 pub(crate) struct Duties {
     guard: Guard,
     close: Close,
-    /// Why this process decided to close, unless it only followed another's close.
-    own_reason: Option<CloseReason>,
+    reason: Option<CloseReason>,
     has_reserve: bool,
     approvable: Vec<DepositId>,
 }
 
 impl Duties {
-    pub fn new(guard: Guard, was_closing: bool) -> Self {
+    pub fn new(guard: Guard, was_closing: bool, facts: &Summary) -> Self {
         let close = if was_closing { Close::Offered } else { Close::No };
-        Self { guard, close, own_reason: None, has_reserve: false, approvable: Vec::new() }
+        let reason = logged_reason(facts).filter(|_| was_closing);
+        Self { guard, close, reason, has_reserve: false, approvable: Vec::new() }
     }
 
     pub fn on_view(&mut self, view: &HeadView, entries: u64) {
@@ -70,18 +70,27 @@ impl Duties {
     }
 
     pub fn decide_to_close(&mut self, why: CloseReason, ledger: &LedgerView, out: &mut Outbox) {
-        self.own_reason =
-            Some(why).filter(|it| !matches!(it, CloseReason::OnLedger | CloseReason::Group));
+        // A follower has its leader's reason in the log already. Any other is logged, even
+        // `OnLedger`, to replace that of a close which was taken back.
+        if why != CloseReason::Group {
+            self.reason = Some(why);
+            out.append(Record::CloseReason(encode(&why)));
+        }
         let offer_at_us = out.now_us() + CLOSE_GRACE_US.min(ledger.block_us().unwrap_or(0) / 4);
         self.close = Close::Decided { logged_at: out.append(Record::Closing), offer_at_us };
     }
 
-    pub fn take_back_close(&mut self) {
-        (self.close, self.own_reason) = (Close::No, None);
+    pub fn on_group_closed(&mut self, facts: &Summary) {
+        self.reason = logged_reason(facts).or(self.reason);
     }
 
+    pub fn take_back_close(&mut self) {
+        (self.close, self.reason) = (Close::No, None);
+    }
+
+    /// Why this member decided to close, unless it only followed another's close.
     pub fn own_reason(&self) -> Option<CloseReason> {
-        self.own_reason
+        self.reason.filter(|why| *why != CloseReason::OnLedger)
     }
 
     /// Offers the ledger whatever is due. `knows.closing` is decided here.
@@ -98,4 +107,9 @@ impl Duties {
         let knows = Knowledge { closing: matches!(self.close, Close::Offered), ..knows };
         self.guard.offers(view, &knows).into_iter().for_each(|it| out.push(Effect::Offer(it)));
     }
+}
+
+/// None in an earlier release's log.
+fn logged_reason(facts: &Summary) -> Option<CloseReason> {
+    decode(facts.close_reason.as_ref()?).ok()
 }

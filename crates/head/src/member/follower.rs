@@ -195,6 +195,7 @@ impl Keeper {
         self.proposes_end = facts.ending;
         if facts.closing {
             self.close(CloseReason::Group);
+            self.duties.on_group_closed(facts);
         }
     }
 

@@ -71,7 +71,7 @@ impl Keeper {
             skipped: SkippedCopying::default(),
             serving: Serving::default(),
             ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
-            duties: Duties::new(guard, life.is_closing()),
+            duties: Duties::new(guard, life.is_closing(), &summary),
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
             proposes_end: summary.ending,
             life,

@@ -2,6 +2,7 @@
 
 mod answers;
 mod assertions;
+mod closers;
 mod disputes;
 mod endpoints;
 mod excuses;

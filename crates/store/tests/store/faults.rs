@@ -225,6 +225,7 @@ fn the_logs_disk_use_is_bounded_and_sticky_facts_outlive_pruning() {
     let (mut facts, _) = Script::new(0).batch(&model);
     facts.truncate(1);
     let chunks = Chunk::pack([&encode(&transfer(0))[..]]);
+    facts.push(Record::CloseReason(vec![3]));
     facts.extend([Record::Closing, Record::Ending, Record::Pending { replaces: false, chunks }]);
     log.append(&facts).unwrap();
 

@@ -129,6 +129,7 @@ impl Model {
             }
             Record::Group(group) => self.facts.group = Some(group),
             Record::Marks(marks) => self.facts.marks = Some(marks),
+            Record::CloseReason(why) => self.facts.close_reason = Some(why),
             Record::Skipped { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
