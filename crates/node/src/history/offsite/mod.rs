@@ -82,7 +82,7 @@ impl Offsite {
 
     fn report(&self, task: &'static str, error: Option<&anyhow::Error>) {
         let what = format!("the object store fails at {task}");
-        report(&self.db, task, &what, error.map(|error| format!("{error:#}")));
+        report(&self.db, task, &what, error.map(in_words));
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -143,4 +143,20 @@ impl Offsite {
             self.findings.borrow_mut().suspects.insert(part);
         }
     }
+}
+
+/// The library's errors quote their causes, so the usual `{:#}` would say each several times.
+fn in_words(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |said, cause| match said.contains(&cause) {
+        true => said,
+        false => format!("{said}: {cause}"),
+    })
+}
+
+#[test]
+fn a_stores_error_says_each_cause_once() {
+    let source = io::Error::other("no room").into();
+    let error = anyhow::Error::from(object_store::Error::Generic { store: "folder", source });
+    assert_eq!(in_words(&error.context("a.part")), "a.part: Generic folder error: no room");
 }
