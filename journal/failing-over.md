@@ -20,3 +20,6 @@ the followers briefly `not_ready`, the call then sat on the frozen node for 32 s
 A raw WebSocket is not carried over: its caller holds the transfers, and opens another.
 
 The ledger's client had a policy of its own, and waited 30 s for a frozen URL. Both Rust clients now share `http/src/failover.rs`.
+
+The workload driver does not. `Failover` repeats one request, and the driver holds a stream. When that goes silent the driver cannot tell a frozen node from a stalled head,
+so it asks the others who leads, and still takes the old node's last answers. All that the two have in common is to try the next node after a failure.
