@@ -40,3 +40,8 @@ A deposed leader can take back a close whose reason is already logged, so a reas
 
 When the ledger is down nobody holds, so each member saw all its peers owing a hold, and named them. A member without its lease now names only peers with no link.
 That changes what it shows, and not when it closes.
+
+## A payment that gives up
+
+Only a read's error named the silent member. With `--id` or `--csv`, or at a group, whose reads need no peer, the command said just that the head was not saving.
+Carrying names in `pending` would have changed the answers that programs parse. So a command that fails asks for the status once, and prints its headline if the head is held up.

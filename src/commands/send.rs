@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use headwater_files::fingerprint;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs};
+use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls};
 use super::prepared::{Prepared, Purpose};
 use super::{deposit, sweep};
 use crate::output::Output;
@@ -32,7 +32,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (client, from) = (args.node.client()?, prepared.from);
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     out.start_logging();
-    super::block_on(async {
+    super::block_on(naming_stalls(&client.clone(), out, async {
         let manifest = client.manifest().await?;
         let head = fingerprint(prepared.head);
         ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
@@ -48,5 +48,5 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     .await
             }
         }
-    })
+    }))
 }

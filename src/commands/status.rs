@@ -80,6 +80,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
 fn condition(node: &NodeStatus) -> String {
     let status = &node.member;
     match status.condition {
+        _ if node.is_stopped() => "STOPPED: nothing is saved".into(),
         Condition::Recovering => "recovering: it must hear from every peer, and catch up".into(),
         Condition::Opening => "opening: waiting for the main ledger".into(),
         Condition::Saving => "saving".into(),

@@ -17,7 +17,7 @@ use headwater_wallet::engine::Memo;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, NodeArgs};
+use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls};
 use super::prepared::Prepared;
 use crate::output::Output;
 
@@ -85,11 +85,11 @@ impl fmt::Display for Moved {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    super::block_on(sweep(args, out))
+    let client = args.node.client()?;
+    super::block_on(naming_stalls(&client, out, sweep(client.clone(), args, out)))
 }
 
-async fn sweep(args: Args, out: Output) -> Result<()> {
-    let client = args.node.client()?;
+async fn sweep(client: Client, args: Args, out: Output) -> Result<()> {
     let head = client.manifest().await?.head_id();
     let from = args.from.in_head(head).context("--from")?;
     let to = args.to.in_head(head).context("--to")?;

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout_at};
 
-use super::client::{NodeArgs, PayerArgs, Payment, amount};
+use super::client::{NodeArgs, PayerArgs, Payment, amount, naming_stalls};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,7 +48,7 @@ struct Report {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let client = args.node.client()?;
-    super::block_on(async {
+    super::block_on(naming_stalls(&client, out, async {
         let Some(number) = args.follow else { return withdraw(&client, &args, out).await };
         let followed =
             timeout_at(args.payer.ledger_deadline(), follow(&client, number, args.no_wait, out));
@@ -56,7 +56,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             followed.await.context("it is not paid for good yet: run the same command again")??;
         out.result(&json!({ "withdrawal": withdrawal }), describe(&withdrawal));
         Ok(())
-    })
+    }))
 }
 
 async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {

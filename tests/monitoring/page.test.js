@@ -88,6 +88,15 @@ test("a paused member is named, with the countdown and the funds in transit", as
   await page.locator("#countdown").waitFor({ state: "hidden" });
 });
 
+// A group reads without its peers, so it is the transfer that waits.
+test("a payment that times out at a group names the paused member", async () => {
+  const payment = ["pay", payee.address, "2"];
+  await whilePaused(third, () =>
+    assert.rejects(headwater(...payment, "--timeout", "3"), /Stalled: waiting for member 2$/m),
+  );
+  await headwater(...payment);
+});
+
 test("a group shows its nodes, and warns when it has no slack", async (context) => {
   const page = await open(context, me.status_page, PHONE);
   await sees(page, "#nodes li", "leader");
@@ -119,9 +128,9 @@ test("a group with no leader says so, also in the overview", async (context) => 
   const overview = await open(context, await serveOverview(context, [["Pool", me]]));
   await whilePaused({ nodes: me.nodes.slice(1) }, async () => {
     await sees(page, "#headline", /^Stopped: the group has no leader$/);
-    await sees(overview, "tr[data-tone=bad]", "the group has no leader");
+    await sees(overview, "tr[data-tone=bad]", /stopped[^]*the group has no leader/);
     await looksWhole(page, "no-leader");
-    assert.match(await headwater("status"), /ALARM +the group has no leader/);
+    assert.match(await headwater("status"), /condition +STOPPED.*\nALARM +the group has no leader/);
   });
   await sees(page, "#headline", /^Saving$/);
 });

@@ -88,6 +88,22 @@ test("a payment that cannot read names the paused member, as every page does", a
   await sees(page, "#headline", /^Saving$/);
 });
 
+test("every way to pay names the paused member when it gives up", async (context) => {
+  const { members, me, headwater } = await startHead(context, 3);
+  const [, payee, paused] = members;
+  writeFileSync(inFolder(me, "wages.csv"), `id,to,amount\nrow,${payee.address},3\n`);
+  const commands = [
+    ["pay", payee.address, "1", "--id", "payment"],
+    ["withdraw", "1000", "--id", "withdrawal"],
+    ["pay", "--csv", inFolder(me, "wages.csv")],
+  ];
+  await whilePaused(paused, async () => {
+    for (const command of commands) {
+      await assert.rejects(headwater(...command, "--timeout", "3"), /waiting for member 2$/m);
+    }
+  });
+});
+
 test("a stall of 16 members is said once, under its countdown", async (context) => {
   const { members, me, headwater } = await startHead(context, 16);
   const page = await open(context, me.status_page, PHONE);

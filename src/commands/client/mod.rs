@@ -2,6 +2,7 @@
 
 mod named;
 mod payer;
+mod stall;
 
 use std::path::PathBuf;
 
@@ -12,6 +13,7 @@ use headwater_ledger_net::LedgerClient;
 
 pub use named::{saved_by, why_unpaid};
 pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, amount};
+pub use stall::naming_stalls;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

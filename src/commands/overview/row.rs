@@ -61,6 +61,7 @@ impl Row {
             },
             condition: match status.condition {
                 Condition::Closing if node.has_paid() => "paid out".to_owned(),
+                _ if node.is_stopped() => "stopped".to_owned(),
                 condition => format!("{condition:?}").to_lowercase(),
             },
             waiting_for: node.few_named(node.awaited()),

@@ -10,7 +10,7 @@ use headwater_client::Journal;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
 
-use super::client::{NodeArgs, PayerArgs, amount};
+use super::client::{NodeArgs, PayerArgs, amount, naming_stalls};
 use crate::output::Output;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
@@ -52,7 +52,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             return Ok(());
         }
         let client = node.client()?;
-        return super::block_on(async {
+        return super::block_on(naming_stalls(&client, out, async {
             let batch = batch::Batch::new(&rows, &payer, &client).await?;
             let due = batch.review(allow_repeats, out).await?;
             if check {
@@ -60,15 +60,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 return Ok(());
             }
             batch.pay(out).await
-        });
+        }));
     }
     let (to, amount) = to.zip(amount).context("give an address and an amount")?;
     let reference = reference.unwrap_or_default().into_bytes();
     let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
-    let (payment, journal) = super::block_on(async {
-        let client = node.client()?;
+    let client = node.client()?;
+    let (payment, journal) = super::block_on(naming_stalls(&client, out, async {
         payer.pay((&client, &payer.verifier(&client).await?), to, output, out).await
-    })?;
+    }))?;
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));
     out.result(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"));

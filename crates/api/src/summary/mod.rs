@@ -85,6 +85,12 @@ impl NodeStatus {
             || self.member.ledger.as_ref().is_some_and(|ledger| ledger.paid_height.is_some())
     }
 
+    /// Its group has no leader, and nothing graver is to be said of it.
+    pub fn is_stopped(&self) -> bool {
+        self.lacks_leader()
+            && !matches!(self.member.condition, Condition::Closing | Condition::Halted)
+    }
+
     fn state(&self) -> (Tone, &'static str, String) {
         let status = &self.member;
         let (tone, state, meaning) = match status.condition {
@@ -106,7 +112,7 @@ impl NodeStatus {
                 let why = status.halted.as_deref().unwrap_or("see its log");
                 return (Tone::Bad, "Halted", format!("This member has stopped signing: {why}."));
             }
-            _ if self.lacks_leader() => (Tone::Bad, "Stopped", "Nothing is saved."),
+            _ if self.is_stopped() => (Tone::Bad, "Stopped", "Nothing is saved."),
             Condition::Recovering => {
                 (Tone::Warn, "Recovering", "This member must hear from every peer, and catch up.")
             }

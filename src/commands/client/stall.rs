@@ -1,0 +1,33 @@
+//! An answer such as `pending` names nobody, so a command that gives up asks whom the head waits for.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use headwater_client::Client;
+use headwater_client::api::Condition;
+use tokio::time::timeout;
+
+use crate::output::Output;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Runs `work`. If that fails while the head is held up, it also prints the page's headline.
+pub async fn naming_stalls<T>(
+    client: &Client,
+    out: Output,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = work.await;
+    if result.is_err()
+        && let Ok(Ok(status)) = timeout(PATIENCE, client.status()).await
+        && !matches!(
+            status.member.condition,
+            Condition::Saving | Condition::Closing | Condition::Settled
+        )
+    {
+        // A node's words must not reach the terminal as control codes.
+        let headline = status.summary().headline.replace(char::is_control, " ");
+        out.progress(format_args!("the member's status is: {headline}"));
+    }
+    result
+}
