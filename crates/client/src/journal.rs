@@ -92,6 +92,11 @@ impl Journal {
         path.try_exists().with_context(|| path.display().to_string())
     }
 
+    /// Whether a release before 0.6.0, which asked for no proofs, began this payment with an id.
+    pub fn is_old(&self) -> bool {
+        self.id.is_some() && self.path.parent() == self.lock_path.parent()
+    }
+
     /// What an earlier run signed.
     pub fn recall(&self) -> Result<Option<Signed>> {
         if !self.path.try_exists().with_context(|| self.path.display().to_string())? {

@@ -7,7 +7,7 @@ const SEEDS: u64 = 1000;
 const MOST_SEEDS_FOR_A_MUTANT: u64 = 20_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 18] = [
+const PATHS: [&str; 19] = [
     "wallet: a command leaves an account to the service",
     "wallet: a damaged cache is set aside",
     "wallet: a feed does not add up",
@@ -18,6 +18,7 @@ const PATHS: [&str; 18] = [
     "wallet: an id ended under a former key",
     "wallet: an id is sent again for another account",
     "wallet: an id that was paid is stopped",
+    "wallet: an old ending is corrected",
     "wallet: an order is refused, as history is gone",
     "wallet: another spender took its entries",
     "wallet: history is not here yet",

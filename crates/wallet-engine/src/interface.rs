@@ -5,7 +5,7 @@ use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, HeadId, Output, SecretKey, Transfer, TransferId};
 
 use crate::memo::LOAN;
-use crate::{Ending, IdHash, Memo, Order, Task};
+use crate::{Ending, IdHash, Memo, Order, Record, Task};
 
 /// With this many ids pending, a new one is refused.
 pub const MAX_PENDING: usize = 65_536;
@@ -314,6 +314,8 @@ pub enum Notice {
     },
     /// The member's listing or feed does not fit all the rounds that it has shown.
     FalseListing(Address),
+    /// An older release's cache had this, and history shows otherwise.
+    Corrected(Box<Record>),
     /// A pending id was given up, as it may have ended in history that is gone.
     Dropped {
         id: String,
@@ -339,7 +341,8 @@ pub struct Counts {
     /// Times that another spender took the wallet's entries.
     pub conflicts: u64,
     pub merges: u64,
-    /// Pages of a feed that got further, but not to its end.
+    pub corrected: u64,
+    /// Pages of a feed that got further, but not to its end, and those of an older release's cache.
     pub old_pages: u64,
 }
 

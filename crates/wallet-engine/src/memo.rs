@@ -120,6 +120,10 @@ impl Earmarks {
         self.0.insert(entry, (id, output_hash(output)));
     }
 
+    pub fn extend(&mut self, others: Self) {
+        self.0.extend(others.0);
+    }
+
     /// The ids that `spend` ended. It needs to have read the spends that made its inputs.
     pub fn read(&mut self, spend: Spend) -> Vec<(IdHash, Record)> {
         let Spend { from, transfer, snapshot, inputs, outputs } = spend;

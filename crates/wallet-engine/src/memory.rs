@@ -24,15 +24,50 @@ pub struct Memory {
     /// Ids that release 0.4.0 called unpaid before history showed it. They share that row.
     #[borsh(skip)]
     pub told_early: BTreeSet<IdHash>,
+    /// Until an older release's cache has been held against history. It shares that row too.
+    #[borsh(skip)]
+    pub(crate) rechecked: Option<KeptHistory>,
+}
+
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct KeptHistory {
+    /// Its first snapshot, or 0 if none is gone.
+    pub first: u64,
+    pub gone_until_ms: u64,
 }
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        let (bookmarks, payouts, lineages, told_early) = Default::default();
-        Self { head, bookmarks, gone_until_ms: None, payouts, lineages, told_early }
+        let (bookmarks, payouts, lineages, told_early, rechecked) = Default::default();
+        Self { head, bookmarks, gone_until_ms: None, payouts, lineages, told_early, rechecked }
     }
 
-    /// Has every feed read again that a command of release 0.5.0 read. It looked for no service and
+    /// Makes an older release's memory that of a new cache. Every feed is read again, and what the
+    /// old cache had read stands only for history that is gone.
+    pub fn for_recheck(mut self) -> Self {
+        for bookmark in self.bookmarks.values_mut() {
+            if let Some(cursor) = bookmark.cursor.take() {
+                let read = read_through(&cursor).unwrap_or(0);
+                bookmark.known_through = bookmark.known_through.max(read);
+                bookmark.earmarks = Earmarks::default();
+            }
+        }
+        Self { payouts: Payouts::default(), rechecked: Some(KeptHistory::default()), ..self }
+    }
+
+    pub fn awaits_old_cache(&self) -> bool {
+        self.rechecked.is_some()
+    }
+
+    /// With its records goes its word on history that is gone.
+    pub fn lose_old_cache(&mut self) {
+        self.rechecked = None;
+        self.rewind();
+    }
+
+    /// A command of release 0.5.0 vouches for no history that is gone. It looked for no service and
     /// no change of key, and stepped over what 0.4.0 had pruned without a note.
     pub fn rewind_for_lineages(&mut self) {
         for (address, bookmark) in &mut self.bookmarks {

@@ -23,12 +23,13 @@ use crate::Verifier;
 use crate::claims::Claims;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
+use crate::report::explain_correction;
 use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Takes a line for the user.
-type Say = Box<dyn Fn(String) + Send + Sync>;
+type Say = Arc<dyn Fn(String) + Send + Sync>;
 
 pub struct Command {
     client: Client,
@@ -102,10 +103,11 @@ impl Command {
             .map(|key| Err(claimed.refusal(key).unwrap_or(Refusal::CatchingUp)))
             .collect();
         let has_signed = Arc::new(AtomicBool::new(false));
-        let signs = has_signed.clone();
+        let (signs, say) = (has_signed.clone(), self.say.clone());
         let keeper = Box::new(move |_: &mut _, effects: &Effects| {
             signs.fetch_or(!effects.signed.is_empty(), Relaxed);
             effects.signed.iter().for_each(&mut signed);
+            say_corrections(&say, effects);
             Ok(())
         });
         let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
@@ -125,6 +127,14 @@ impl Command {
         let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
         self.claims.release(&free_ids(&keys, &replies, is_unsigned))?;
         outcome.map(|()| replies)
+    }
+}
+
+fn say_corrections(say: &Say, effects: &Effects) {
+    for notice in &effects.notices {
+        if let Notice::Corrected(old) = notice {
+            say(explain_correction(old));
+        }
     }
 }
 

@@ -17,6 +17,7 @@ use tracing::{error, info, warn};
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
 use crate::questions::{Caught, Members};
+use crate::report::explain_correction;
 use crate::time::Uptime;
 use crate::verifier::lie;
 use crate::{Time, Verifier};
@@ -98,7 +99,8 @@ impl Core {
         let accounts = signers.iter().map(|signer| signer.address).collect();
         let may_have_forgotten = contents.may_have_forgotten;
         let config = Config { role, signers, seed: rand::random(), may_have_forgotten };
-        let wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
+        let mut wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
+        contents.old_cache.map(|old| wallet.recheck(old)).transpose()?;
         Ok(Self { wallet, accounts, keeper, waiting: HashMap::new() })
     }
 
@@ -221,6 +223,7 @@ impl Core {
                 let lie = lie(format!("its history of {address} does not add up to its entries"));
                 outlets.caught.send_replace(Some(Caught { member: None, lie }));
             }
+            Notice::Corrected(old) => error!("{}", explain_correction(&old)),
             Notice::Dropped { id } => {
                 error!(id, "a pending order is given up, as history that is gone may have paid it")
             }

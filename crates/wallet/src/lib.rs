@@ -25,7 +25,7 @@ mod webhook;
 pub use command::Command;
 pub use config::Setup;
 pub use headwater_wallet_engine as engine;
-pub use journal::Journal;
+pub use journal::{Journal, Store};
 pub use remote::RemoteWallet;
 pub use report::{STOPPED, explain_refusal};
 pub use service::Service;

@@ -135,6 +135,15 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
     }
 }
 
+pub(crate) fn explain_correction(&Record { ref id, ending, snapshot, .. }: &Record) -> String {
+    let (status, ..) = describe(&State::Ended { ending, snapshot, payout: None });
+    let id = id.as_ref().map_or("an id that no caller has named".into(), |id| format!("id {id}"));
+    format!(
+        "the journal was damaged: an older release took {id} for `{status}`, and history shows \
+         otherwise. Ask about it again, and correct your books"
+    )
+}
+
 fn explain_delay(delay: Delay) -> String {
     match delay {
         Delay::CatchingUp => "it waits for the wallet to catch up with the head",

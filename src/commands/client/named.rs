@@ -27,7 +27,7 @@ impl PayerArgs {
         let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
         let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
         let signer = Signer { key, address, formers };
-        let say = Box::new(move |line| out.progress(line));
+        let say = Arc::new(move |line| out.progress(line));
         let head = (verifier.clone(), self.names_head());
         Command::open(client.clone(), head, signer, &folder, deadline, say).await
     }

@@ -276,7 +276,17 @@ async fn follow_up(
     out: Output,
 ) -> Result<Answer> {
     if let Some(snapshot) = *saved_in {
-        return Ok(Answer::Saved { snapshot });
+        let saved = Answer::Saved { snapshot };
+        let Some(verifier) = verifier.filter(|_| journal.is_old()) else { return Ok(saved) };
+        let stands = verifier.bears_out(client, transfer.id(), snapshot).await;
+        if stands.map_err(|cause| still_open(transfer.id(), cause))? {
+            return Ok(saved);
+        }
+        out.progress(format_args!(
+            "the journal was damaged: an older release took transfer {} for saved in snapshot \
+             {snapshot}, and history shows otherwise",
+            transfer.id()
+        ));
     }
     let bytes = format::encode(transfer);
     let answer = match split {

@@ -24,5 +24,6 @@ mod closed;
 mod fixture;
 mod forged;
 mod format_2;
+mod lied_to;
 mod open;
 mod pruned;

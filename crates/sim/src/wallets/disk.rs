@@ -18,6 +18,8 @@ pub struct Disk {
     synced: Table,
     unsynced: Vec<Table>,
     pub orders: Vec<u8>,
+    /// An older release's cache, which is only read.
+    pub old: Option<SharedDisk>,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
     pub seal: Option<Option<u128>>,
 }

@@ -9,6 +9,7 @@ mod keys;
 mod liar;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod world;
 
 use headwater_format::{Address, Body, Entry, Output};
@@ -177,6 +178,9 @@ impl World {
     }
 
     fn restart(&mut self, wallet: usize) {
+        if self.has_upgrades && self.dice.percent(50) {
+            self.make_journal_old(wallet);
+        }
         let role = self.dice.one_of(&[Role::Service, Role::Service, Role::Standby, Role::Command]);
         self.start(wallet, role);
     }

@@ -17,11 +17,11 @@ use crate::dice::Dice;
 use crate::findings::Fingerprint;
 use crate::{Paths, Verdict, cast};
 
-const HEAD: HeadId = HeadId([3; 32]);
+pub const HEAD: HeadId = HeadId([3; 32]);
 const START_MS: u64 = 1_800_000_000_000;
 const TICK_US: u64 = 100_000;
 pub const VALID_BLOCKS: u64 = 180;
-const ENGINE_WORKS: &str = "a cache that has opened can be read";
+pub const ENGINE_WORKS: &str = "a cache that has opened can be read";
 
 /// One run of one wallet's process.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +66,7 @@ pub struct World {
     /// The keys that accounts had before, and whether history shows each change.
     pub old_keys: Vec<(Signer, bool)>,
     pub loses_history: bool,
+    pub has_upgrades: bool,
     pub wallets: Vec<Wallet>,
     pub backups: Vec<Disk>,
     /// What now and then comes on top of a message's delay.
@@ -103,6 +104,7 @@ impl World {
                 .collect(),
             old_keys: Vec::new(),
             loses_history: false,
+            has_upgrades: seed % 8 == 5,
             wallets: (0..dice.one_of(&[1, 2, 2, 3, 3])).map(|_| Wallet::default()).collect(),
             hiccup_us: dice.up_to(1_000_000),
             page_items: dice.one_of(&[1, 3, 1000]),
@@ -167,7 +169,11 @@ impl World {
             wallet.disk.0.borrow_mut().forget_rows();
             Cache::open(wallet.disk.clone()).expect("an empty cache opens")
         });
-        let mut memory = cache.memory().expect(ENGINE_WORKS).unwrap_or_else(|| Memory::new(HEAD));
+        let old = wallet.disk.0.borrow().old.clone().map(|it| Cache::open(it).expect(ENGINE_WORKS));
+        let memory_of = |cache: &Cache<_>| cache.memory().expect(ENGINE_WORKS);
+        let memory = memory_of(&cache).or_else(|| Some(memory_of(old.as_ref()?)?.for_recheck()));
+        let mut memory = memory.unwrap_or_else(|| Memory::new(HEAD));
+        let old = old.filter(|_| memory.awaits_old_cache());
         if role == Role::Command {
             memory.rewind_for_lineages();
         }
@@ -178,7 +184,9 @@ impl World {
             wallet.disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
         wallet.accounts = signers.iter().map(|signer| signer.address).collect();
         let config = Config { role, signers, seed, may_have_forgotten };
-        wallet.engine = Some(Engine::new(config, cache, memory, tasks).expect(ENGINE_WORKS));
+        let engine = Engine::new(config, cache, memory, tasks).expect(ENGINE_WORKS);
+        let engine = wallet.engine.insert(engine);
+        old.into_iter().for_each(|old| engine.recheck(old).expect(ENGINE_WORKS));
         (wallet.runs, wallet.commits, wallet.is_frozen) = (wallet.runs + 1, 1, false);
         wallet.role = Some(role);
         let run = Run { wallet: index, number: wallet.runs };
@@ -413,6 +421,8 @@ impl World {
         }
         for notice in notices {
             self.check_accusation(&notice)?;
+            let is_lie = !matches!(notice, Notice::Corrected(_)) || !self.loses_history;
+            require!(W2, is_lie, "a true ending is taken back: {notice:?}");
             self.paths.reach(match notice {
                 Notice::CaughtUp => "wallet: caught up",
                 Notice::OtherSpender { .. } => "wallet: another spender took its entries",
@@ -422,6 +432,7 @@ impl World {
                 Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
                 Notice::ReadsWhole { .. } => "wallet: a feed does not add up",
                 Notice::FalseListing(_) => "wallet: a listing does not fit whole history",
+                Notice::Corrected(_) => "wallet: an old ending is corrected",
                 Notice::Dropped { .. } => "wallet: a pending order is given up",
             });
         }

@@ -192,11 +192,25 @@ impl<R: Rows> Cache<R> {
 
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.
     pub fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
+        self.join(key, record, |new, known| known.joined_with(new))
+    }
+
+    /// For an ending that came before any that is known.
+    pub(crate) fn add_earlier(&mut self, key: IdHash, record: Record) -> io::Result<Record> {
+        Ok(self.join(key, record, Record::joined_with)?.0)
+    }
+
+    fn join(
+        &mut self,
+        key: IdHash,
+        record: Record,
+        joined: impl Fn(Record, Record) -> Record,
+    ) -> io::Result<(Record, bool)> {
         let row = encode(&(RECORD, key));
         let old = self.get(&row)?;
         // Only a bucket that was not checked can have a bad row.
         let known = old.as_deref().and_then(|old| parse::<Record>(old).ok());
-        let record = known.clone().into_iter().fold(record, |new, old| old.joined_with(new));
+        let record = known.clone().into_iter().fold(record, joined);
         if known.as_ref() != Some(&record) {
             let place = Place::of(key, &record).row();
             if old.is_none() || self.get(&place)?.is_none() {
@@ -230,12 +244,17 @@ impl<R: Rows> Cache<R> {
     pub fn memory(&self) -> io::Result<Option<Memory>> {
         let memory = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
         let newer = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
-        let (lineages, told_early) = newer.unwrap_or_default();
-        Ok(memory.map(|memory| Memory { lineages, told_early, ..memory }))
+        let (lineages, told_early, rechecked) = newer.unwrap_or_default();
+        Ok(memory.map(|memory| Memory { lineages, told_early, rechecked, ..memory }))
+    }
+
+    /// Whether release 0.5.0 wrote it.
+    pub fn is_old(&self) -> io::Result<bool> {
+        Ok(self.get(MEMORY_KEY)?.is_some() && self.get(LINEAGES_KEY)?.is_none())
     }
 
     pub fn set_memory(&mut self, memory: &Memory) -> io::Result<()> {
-        self.put(LINEAGES_KEY.into(), &(&memory.lineages, &memory.told_early))?;
+        self.put(LINEAGES_KEY.into(), &(&memory.lineages, &memory.told_early, memory.rechecked))?;
         self.put(MEMORY_KEY.into(), memory)
     }
 

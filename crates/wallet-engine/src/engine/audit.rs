@@ -173,6 +173,12 @@ impl<R: Rows> Engine<R> {
             let from = start.as_deref().and_then(read_through).unwrap_or(0) + 1;
             self.effects.notices.push(Notice::ReadsWhole { address, from });
         }
+        self.read_again(index);
+    }
+
+    /// From every round since the tally began.
+    pub(super) fn read_again(&mut self, index: usize) {
+        let (address, start) = (self.accounts[index].address, self.tally(index).start.clone());
         // The feed may have left out a move that came before the first spend.
         self.lineage(address).has_spent &= start.is_some();
         self.tally(index).restart(start.clone());

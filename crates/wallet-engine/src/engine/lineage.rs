@@ -24,12 +24,8 @@ impl<R: Rows> Engine<R> {
     }
 
     fn add_account(&mut self, address: Address, heir: usize) {
-        let start = self.memory.bookmarks.entry(address).or_default().cursor.clone();
-        self.memory.lineages.entry(address).or_insert_with(|| {
-            let mut lineage = Lineage { has_spent: start.is_some(), ..Lineage::default() };
-            lineage.tally.restart(start);
-            lineage
-        });
+        self.memory.bookmarks.entry(address).or_default();
+        self.memory.lineages.entry(address).or_default();
         let (purse, queue, feed, listed) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
         self.accounts.push(Account {

@@ -5,6 +5,7 @@ mod gap;
 mod lineage;
 mod presence;
 mod reading;
+mod recheck;
 mod signing;
 mod sweeping;
 mod tasks;
@@ -79,6 +80,7 @@ pub struct Engine<R> {
     cache: Cache<R>,
     memory: Memory,
     gap_check: GapCheck,
+    recheck: Option<recheck::Recheck<R>>,
     save_due_ms: u64,
     now_ms: u64,
     status: Option<HeadStatus>,
@@ -126,6 +128,7 @@ impl<R: Rows> Engine<R> {
             cache,
             memory,
             gap_check: GapCheck::Due,
+            recheck: None,
             save_due_ms: 0,
             now_ms: 0,
             status: None,
@@ -186,6 +189,7 @@ impl<R: Rows> Engine<R> {
     /// Call it after each batch, and some twenty times a second.
     pub fn poll(&mut self, now_ms: u64) -> io::Result<Effects> {
         self.now_ms = now_ms;
+        self.compare_old_records()?;
         self.advance()?;
         if matches!(self.phase, Phase::Paying) {
             self.sign_all();

@@ -78,7 +78,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub fn has_read_all(&self, read: u64) -> bool {
-        self.accounts.iter().all(|account| account.feed.has_read(read))
+        self.recheck.is_none() && self.accounts.iter().all(|account| account.feed.has_read(read))
     }
 
     /// The last snapshot that has been read whole, for every account.
@@ -92,6 +92,9 @@ impl<R: Rows> Engine<R> {
         first: Place,
         limit: usize,
     ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
+        if self.recheck.is_some() {
+            return Ok(Vec::new());
+        }
         let last = if matches!(self.phase, Phase::Ended) { u64::MAX } else { self.read_through() };
         let found = self.cache.list(first, last, limit)?.into_iter();
         Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
@@ -209,7 +212,11 @@ impl<R: Rows> Engine<R> {
             self.on_saved(tag, spend.snapshot)?;
         }
         let is_own = self.accounts[index].feed.unread.remove(&transfer);
-        for (key, record) in self.bookmark(spend.from).earmarks.read(spend) {
+        let mut ended = self.bookmark(spend.from).earmarks.read(spend);
+        if ended.is_empty() {
+            ended.extend(self.doubted_payment(spend));
+        }
+        for (key, record) in ended {
             if self.believes(index, key, &record) {
                 if record.is_paid() {
                     self.lineage(spend.from).last_paid = Some((transfer, key));
@@ -266,6 +273,7 @@ impl<R: Rows> Engine<R> {
             }
             self.note_gap(until_ms);
         }
+        self.recall_before(index, first, until_ms);
         self.tally(index).restart(Some(first.to_string()));
         self.tally(index).skipped_until_ms = Some(until_ms);
         self.bookmark(address).cursor = Some(first.to_string());

@@ -188,6 +188,8 @@ impl<R: Rows> Engine<R> {
             && self.accounts.iter().all(|account| account.feed.has_tried(read))
             && self.now_ms >= self.attempts.not_before_ms
             && self.status.is_some()
+            // With held entries, a feed may wait for the listing.
+            && (!self.is_comparing() || self.has_held_entries())
             && !self.stop_if_barred()
         {
             self.attempts.sweeps += 1;
@@ -214,6 +216,7 @@ impl<R: Rows> Engine<R> {
         }
         if let Phase::Reading { read } = self.phase
             && self.accounts.iter().all(|account| account.feed.has_read(read))
+            && !self.is_comparing()
             && self.passes_audit()
             && !self.stop_if_barred()
         {
@@ -236,6 +239,7 @@ impl<R: Rows> Engine<R> {
         self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
         self.attempts.has_caught_up = true;
         self.effects.notices.push(Notice::CaughtUp);
+        self.end_recheck()?;
         self.take_up_tasks()
     }
 

@@ -16,6 +16,8 @@ impl<R: Rows> Engine<R> {
             let report = self.amend(key, &request.action);
             let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
             if may_have_ended { Err(Refusal::CatchingUp) } else { Ok(report) }
+        } else if self.is_unchecked(key)? {
+            Err(self.refusal_to_stand_by().unwrap_or(Refusal::CatchingUp))
         } else if let Some(record) = self.named_record(key, &request.id)? {
             // A crash can keep a record, and lose the memory that it is to be followed.
             self.memory.follow(&record);
@@ -87,7 +89,7 @@ impl<R: Rows> Engine<R> {
     fn refuse(&mut self, task: &Task, is_look: bool) -> Option<Refusal> {
         let doubt = self.doubt(task).filter(|_| task.verdict.is_none());
         match self.standing() {
-            Standing::StandingBy { .. } => self.bar.clone().or(Some(Refusal::StandingBy)),
+            Standing::StandingBy { .. } => self.refusal_to_stand_by(),
             Standing::CatchingUp if is_look || doubt.is_some() || self.may_have_forgotten => {
                 Some(Refusal::CatchingUp)
             }
@@ -99,6 +101,11 @@ impl<R: Rows> Engine<R> {
             }
             _ => (self.open.len() >= MAX_PENDING).then_some(Refusal::Busy),
         }
+    }
+
+    fn refusal_to_stand_by(&self) -> Option<Refusal> {
+        let stands_by = matches!(self.phase, Phase::StandingBy { .. });
+        stands_by.then(|| self.bar.clone().unwrap_or(Refusal::StandingBy))
     }
 
     /// History has ended without the id, which shows as much as a memo would. It is listed last.

@@ -9,7 +9,7 @@ use headwater_format::{Output, TransferId, encode};
 use headwater_wallet_engine::*;
 use tokio::time::sleep;
 
-use super::{Command, PAUSE, Progress, free_ids};
+use super::{Command, PAUSE, Progress, free_ids, say_corrections};
 use crate::core::{Core, Handle};
 use crate::journal::Store;
 
@@ -60,7 +60,11 @@ impl Command {
             let available = core.inspect(|it| it.summary().accounts[0].available).await;
             Ok(Survey { replies, repeats, available: available.context("the wallet stopped")? })
         };
-        let keeper = Box::new(|_: &mut _, _: &Effects| Ok(()));
+        let say = self.say.clone();
+        let keeper = Box::new(move |_: &mut _, effects: &Effects| {
+            say_corrections(&say, effects);
+            Ok(())
+        });
         let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
         let survey = core.run(vec![self.client], self.verifier, work).await?;
         self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;

@@ -19,10 +19,12 @@ use headwater_wallet_engine::order_log::{self, Damage};
 use headwater_wallet_engine::{Cache, Memory, Task};
 
 use seal::Seal;
-pub(crate) use store::Store;
+pub use store::Store;
 
 const ORDERS_FILE: &str = "orders";
 pub(crate) const CACHE_FOLDER: &str = "cache";
+/// An older release's cache, until the start after the one that has held it against history.
+const OLD_CACHE_FOLDER: &str = "old-cache";
 /// The file of orders is written afresh once it has grown by this much, and has doubled.
 const ORDERS_GROWTH_BYTES: usize = 16 << 20;
 
@@ -40,6 +42,7 @@ pub struct Journal {
 /// What a folder holds.
 pub(crate) struct Contents {
     pub cache: Cache<Store>,
+    pub old_cache: Option<Cache<Store>>,
     pub memory: Memory,
     pub tasks: Vec<Task>,
     /// The cache may have lost endings that callers were told.
@@ -84,7 +87,8 @@ impl Journal {
             released::upgrade(folder, head, accounts)?;
         }
         let mut contents = Contents::of_cache(folder, head)?;
-        if contents.damage.is_empty() && contents.cache.memory()?.is_none() {
+        let is_empty = contents.old_cache.is_none() && contents.cache.memory()?.is_none();
+        if contents.damage.is_empty() && is_empty {
             contents
                 .damage
                 .push("its cache was missing or empty, and is filled from history".into());
@@ -92,6 +96,7 @@ impl Journal {
         let seal = Seal::open(folder, contents.damage.is_empty().then(|| contents.cache.sum()))?;
         contents.may_have_forgotten = seal.is_broken();
         contents.read_orders(folder, head)?;
+        contents.drop_old_orders()?;
         for Task { id, order, .. } in &contents.tasks {
             if let Some(from) = order.as_ref().map(|it| it.from).filter(|it| !accounts.contains(it))
                 && contents.cache.record(headwater_wallet_engine::IdHash::of(id))?.is_none()
@@ -141,27 +146,45 @@ impl Contents {
         head: HeadId,
         check: impl Fn(Store) -> io::Result<Cache<Store>>,
     ) -> Result<Self> {
-        let (path, mut damage) = (folder.join(CACHE_FOLDER), Vec::new());
-        let open = || {
-            let cache = check(Store::open(&path, CACHE_FOLDER)?)?;
-            io::Result::Ok((cache.memory()?, cache))
-        };
-        let opened = open().or_else(|error| {
-            if error.kind() != ErrorKind::InvalidData {
-                return Err(error);
+        let (path, old_path) = (folder.join(CACHE_FOLDER), folder.join(OLD_CACHE_FOLDER));
+        let mut damage = Vec::new();
+        let (mut cache, mut memory) = open_cache(&path, &check, &mut damage)?;
+        memory.iter().try_for_each(|it| check_head(folder, it.head, head))?;
+        if cache.is_old()? {
+            cache.write(true)?;
+            drop(cache);
+            move_folder(&path, &old_path)?;
+            (cache, memory) = open_cache(&path, &check, &mut damage)?;
+        }
+        let mut old_cache = None;
+        if memory.as_ref().map_or(old_path.exists(), Memory::awaits_old_cache) {
+            match open_cache(&old_path, Cache::open, &mut damage)? {
+                (old, Some(old_memory)) => {
+                    old_cache = Some(old);
+                    memory.get_or_insert(old_memory.for_recheck());
+                }
+                (_, None) => {
+                    memory.iter_mut().for_each(Memory::lose_old_cache);
+                    damage.push("an older release's cache is lost: history is read again".into());
+                }
             }
-            let aside = set_aside(&path)?;
-            damage.push(format!(
-                "its cache was damaged ({error}), and is filled again from history. \
-                 The old one is in {}, and can be deleted",
-                aside.display()
-            ));
-            open()
-        });
-        let (memory, cache) = opened.with_context(|| format!("cannot open {}", path.display()))?;
+        } else if old_path.exists() {
+            fs::remove_dir_all(&old_path)?;
+        }
         let memory = memory.unwrap_or_else(|| Memory::new(head));
         check_head(folder, memory.head, head)?;
-        Ok(Self { cache, memory, tasks: Vec::new(), may_have_forgotten: false, damage })
+        Ok(Self { cache, old_cache, memory, tasks: Vec::new(), may_have_forgotten: false, damage })
+    }
+
+    /// A caller who was told a false ending may have paid another way, so its order is not taken up.
+    fn drop_old_orders(&mut self) -> io::Result<()> {
+        let Some(old) = &self.old_cache else { return Ok(()) };
+        for task in std::mem::take(&mut self.tasks) {
+            if old.record(task.key)?.is_none() {
+                self.tasks.push(task);
+            }
+        }
+        Ok(())
     }
 
     fn read_orders(&mut self, folder: &Path, head: HeadId) -> Result<()> {
@@ -197,12 +220,37 @@ fn write_orders(folder: &Path, head: HeadId, tasks: &[Task]) -> Result<(File, us
     Ok((File::options().append(true).open(path)?, ORDERS_GROWTH_BYTES.max(bytes.len())))
 }
 
-fn set_aside(path: &Path) -> io::Result<PathBuf> {
-    let aside = path.with_extension("damaged");
-    if aside.exists() {
-        fs::remove_dir_all(&aside)?;
+fn open_cache(
+    path: &Path,
+    check: impl Fn(Store) -> io::Result<Cache<Store>>,
+    damage: &mut Vec<String>,
+) -> Result<(Cache<Store>, Option<Memory>)> {
+    let open = || {
+        let cache = check(Store::open(path, CACHE_FOLDER)?)?;
+        cache.memory().map(|memory| (cache, memory))
+    };
+    let opened = open().or_else(|error| {
+        if error.kind() != ErrorKind::InvalidData {
+            return Err(error);
+        }
+        let aside = path.with_extension("damaged");
+        move_folder(path, &aside)?;
+        damage.push(format!(
+            "its cache was damaged ({error}), and is filled again from history. \
+             The old one is in {}, and can be deleted",
+            aside.display()
+        ));
+        open()
+    });
+    opened.with_context(|| format!("cannot open {}", path.display()))
+}
+
+fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
+    if to.exists() {
+        fs::remove_dir_all(to)?;
     }
-    fs::rename(path, &aside).map(|()| aside)
+    fs::rename(from, to)?;
+    to.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 fn check_head(folder: &Path, found: HeadId, head: HeadId) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Turns the journal of release 0.4.0 into a cache and a file of orders.
+//! Turns the journal of release 0.4.0 into an old cache and a file of orders.
 //!
 //! Its signed transfers are dropped: the first sweep kills those that history does not show.
 
@@ -11,10 +11,10 @@ use borsh::BorshDeserialize;
 use headwater_files::remove;
 use headwater_format::{Address, EntryId, HeadId, Rejection, Transfer, TransferId, decode};
 use headwater_wallet_engine::{
-    Ending, IdHash, Memo, Order, Record, Rows, Task, Unpaid, short_hash,
+    Cache, Ending, IdHash, Memo, Memory, Order, Record, Rows, Task, Unpaid, short_hash,
 };
 
-use super::{Contents, Store, check_head, in_use, try_lock, write_orders};
+use super::{OLD_CACHE_FOLDER, Store, check_head, in_use, open_cache, try_lock, write_orders};
 
 const VERSION: u8 = 2;
 const TABLES_FOLDER: &str = "tables";
@@ -51,6 +51,12 @@ enum EndingRow {
     Rejected(Rejection),
 }
 
+struct Upgraded {
+    cache: Cache<Store>,
+    memory: Memory,
+    tasks: Vec<Task>,
+}
+
 pub fn is_in(folder: &Path) -> bool {
     folder.join(COMMITS_FILE).exists()
 }
@@ -67,12 +73,13 @@ pub fn upgrade(folder: &Path, head: HeadId, accounts: &[Address]) -> Result<()> 
     });
     let (open, ended, its_head) = tables?;
     check_head(folder, its_head, head)?;
-    let mut contents = Contents::of_cache(folder, head)?;
+    let (cache, _) = open_cache(&folder.join(OLD_CACHE_FOLDER), Cache::open, &mut Vec::new())?;
+    let mut contents = Upgraded { cache, memory: Memory::new(head), tasks: Vec::new() };
     let owed = read_open(&open, accounts, &mut contents)?;
     read_ended(&ended, &owed, &mut contents)?;
     drop((open, ended));
 
-    let Contents { mut cache, memory, tasks, .. } = contents;
+    let Upgraded { mut cache, memory, tasks } = contents;
     cache.set_memory(&memory)?;
     cache.write(true)?;
     write_orders(folder, head, &tasks)?;
@@ -116,7 +123,7 @@ fn for_each_row(table: &Store, mut visit: impl FnMut(Row, &[u8]) -> Result<()>) 
 }
 
 /// Returns the ids whose endings history had yet to show.
-fn read_open(table: &Store, accounts: &[Address], into: &mut Contents) -> Result<HashSet<IdHash>> {
+fn read_open(table: &Store, accounts: &[Address], into: &mut Upgraded) -> Result<HashSet<IdHash>> {
     let by_key: HashMap<AccountKey, _> =
         accounts.iter().map(|it| (short_hash("wallet account", it), *it)).collect();
     let account = |key| {
@@ -170,7 +177,7 @@ fn read_open(table: &Store, accounts: &[Address], into: &mut Contents) -> Result
     Ok(owed)
 }
 
-fn read_ended(table: &Store, owed: &HashSet<IdHash>, into: &mut Contents) -> Result<()> {
+fn read_ended(table: &Store, owed: &HashSet<IdHash>, into: &mut Upgraded) -> Result<()> {
     for_each_row(table, |row, value| {
         let (key, id) = match row {
             Row::Payment(id) => (IdHash::of(id), Some(id.to_owned())),
@@ -191,7 +198,6 @@ fn read_ended(table: &Store, owed: &HashSet<IdHash>, into: &mut Contents) -> Res
             }
             (_, id) => {
                 let record = Record { id, order, ..Record::new(ending, snapshot) };
-                into.memory.follow(&record);
                 into.cache.add(key, record)?;
                 into.cache.write(false)?;
             }

@@ -64,7 +64,7 @@ fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
         anyhow::Ok(contents)
     };
     // Damage that shows only in a look-up stops the wallet once.
-    let Contents { cache, memory, tasks, may_have_forgotten, damage } =
+    let Contents { cache, memory, tasks, may_have_forgotten, damage, .. } =
         use_it().or_else(|_| use_it()).unwrap();
     let has_all = IDS.iter().all(|id| cache.record(IdHash::of(id)).unwrap().is_some());
     assert!(has_all || may_have_forgotten, "{file:?} would have an ended id called pending");

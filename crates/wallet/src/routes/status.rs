@@ -70,7 +70,12 @@ impl ServiceState {
     pub(super) async fn status(&self) -> Result<Status> {
         let Summary { standing, pending, counts, gone_until_ms, accounts, .. } =
             self.inspect(|wallet| wallet.summary()).await?;
-        let Counts { saved, cancelled, failed, conflicts, merges, .. } = counts;
+        let Counts { saved, cancelled, failed, conflicts, merges, corrected, .. } = counts;
+        let corrections = (corrected > 0).then(|| {
+            format!(
+                "history contradicts {corrected} of an older release's endings: the log names them"
+            )
+        });
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
         let account = |((name, &address), summary): ((&String, &Address), _)| {
@@ -107,7 +112,7 @@ impl ServiceState {
             conflicts,
             merges,
             history_gone_until: gone_until_ms.map(Time),
-            journal_damage: self.damage.clone(),
+            journal_damage: self.damage.iter().cloned().chain(corrections).collect(),
             accounts: self.accounts.iter().zip(accounts).map(account).collect(),
         })
     }

@@ -2,11 +2,12 @@
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{Condition, WithdrawalProgress};
+use headwater_client::api::{Condition, ErrorCode, WithdrawalProgress};
 use headwater_format::{Address, Answer, Body, TransferId};
 use headwater_store::{Movement, MovementKind};
 
 use super::{Verifier, lie};
+use crate::questions::api_error;
 
 impl Verifier {
     /// For a transfer with no memo, which release 0.4.0 signed. Fails if a final answer is not proven.
@@ -17,6 +18,21 @@ impl Verifier {
             }
             Answer::Rejected(_) => self.check_rejection(client, body).await,
             _ => Ok(()),
+        }
+    }
+
+    /// For what an older release took on a member's word. That stands where history is gone.
+    pub async fn bears_out(&self, client: &Client, id: TransferId, snapshot: u64) -> Result<bool> {
+        match self.rounds(client, snapshot..=snapshot).await {
+            Ok(rounds) if !rounds[0].ids.contains(&id) => Ok(false),
+            Ok(_) => self.require_saved(client, snapshot, id).await.map(|()| true),
+            Err(error) if api_error(&error).is_some_and(|it| it.code == ErrorCode::Pruned) => {
+                Ok(true)
+            }
+            Err(_) if !(1..=self.latest_header(client).await?.number).contains(&snapshot) => {
+                Ok(false)
+            }
+            Err(error) => Err(error),
         }
     }
 
