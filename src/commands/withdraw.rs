@@ -69,9 +69,16 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     out.progress(&payment.answer.message);
     let following = async {
         let number = number_of(client, &payment, from).await?;
-        let progress = follow(client, number, args.no_wait, out).await?;
-        if let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) {
-            verifier.check_withdrawal(client, (from, snapshot, payment.id()), &progress).await?;
+        let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) else {
+            return follow(client, number, args.no_wait, out).await;
+        };
+        verifier.check_withdrawal(client, (from, snapshot, payment.id()), number).await?;
+        let mut progress = follow(client, number, args.no_wait, out).await?;
+        while progress.is_final && !verifier.shows_paid(client, number).await? {
+            match args.no_wait {
+                true => progress.is_final = false,
+                false => sleep(POLL_INTERVAL).await,
+            }
         }
         Ok(progress)
     };

@@ -81,6 +81,8 @@ pub enum State {
 pub enum Delay {
     CatchingUp,
     StandingBy,
+    /// See [`HeadStatus::needs_ledger`].
+    Ledger,
     /// A saved header's time has yet to reach its `created_at`.
     Clock,
     /// A free entry, to pay with or to write its ending with.
@@ -108,6 +110,8 @@ pub enum Refusal {
     Busy,
     CatchingUp,
     StandingBy,
+    /// See [`HeadStatus::needs_ledger`].
+    NeedsLedger,
     /// There is no entry to write an ending with.
     NoMoney,
     /// The id may have ended in history that is gone, which reaches up to this time.
@@ -163,6 +167,8 @@ impl State {
 pub struct HeadStatus {
     /// For good, so that nothing more can be saved.
     pub is_settled: bool,
+    /// The member says that it has settled, and only the main ledger could show that.
+    pub needs_ledger: bool,
     /// The interval for a transfer that is signed now.
     pub valid_from: u64,
     pub valid_until: u64,

@@ -243,8 +243,12 @@ mod tests {
     fn paying(folder: &std::path::Path, signer: Signer, keeper: Keeper) -> Core {
         let contents = Contents::of_cache(folder, HeadId([1; 32])).unwrap();
         let mut core = Core::new(Role::Service, vec![signer], contents, keeper).unwrap();
-        let mut events =
-            vec![Event::Status(HeadStatus { is_settled: false, valid_from: 0, valid_until: 9 })];
+        let mut events = vec![Event::Status(HeadStatus {
+            is_settled: false,
+            needs_ledger: false,
+            valid_from: 0,
+            valid_until: 9,
+        })];
         let deposit = Coin { id: EntryId([2; 32]), amount: 100 };
         let (transfer, kind) = (TransferId([2; 32]), ItemKind::Entry(deposit));
         let (mut unread, mut saved) = (vec![Item { snapshot: 1, transfer, kind }], 1);

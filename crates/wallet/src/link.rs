@@ -20,6 +20,7 @@ use tracing::{info, warn};
 
 use crate::core::Handle;
 use crate::questions::Caught;
+use crate::report::NEEDS_LEDGER;
 use crate::verifier::Lie;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -125,12 +126,15 @@ async fn use_member(
                 saved: status.saved,
                 complaint: None,
             });
-            let is_settled =
-                condition == Condition::Settled && core.members.verifier.has_settled().await?;
-            let may_stay =
-                is_settled || condition != Condition::Settled || began.elapsed() < SHORTEST_TURN;
-            ensure!(may_stay, "it says that the head has settled, and the main ledger does not");
-            core.tell(Event::Status(HeadStatus { is_settled, valid_from, valid_until })).await;
+            let (verifier, is_said) = (&core.members.verifier, condition == Condition::Settled);
+            let is_settled = is_said && verifier.has_settled(client).await?;
+            let needs_ledger = is_said && !is_settled && !verifier.has_ledger();
+            if is_said && !is_settled && began.elapsed() >= SHORTEST_TURN {
+                ensure!(!needs_ledger, NEEDS_LEDGER);
+                bail!("it says that the head has settled, and the main ledger does not");
+            }
+            let status = HeadStatus { is_settled, needs_ledger, valid_from, valid_until };
+            core.tell(Event::Status(status)).await;
             sleep(STATUS_INTERVAL).await;
         }
     };

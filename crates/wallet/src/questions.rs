@@ -203,7 +203,7 @@ fn page(Feed { movements, through, is_last }: Feed) -> Page {
 async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
     let header = verifier.latest_header(&client).await?;
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
-    while final_below < count && verifier.is_paid_for_good(&client, final_below).await? {
+    while final_below < count && verifier.is_paid_for_good(final_below).await? {
         final_below += 1;
     }
     Ok(Event::Payouts { snapshot: header.number, count, final_below })

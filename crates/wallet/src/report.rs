@@ -15,6 +15,9 @@ const MAX_ID_CHARS: usize = 128;
 pub const STOPPED: &str = "this id will not be paid from now on, but history that is gone may have \
      paid it: look it up in a statement from an archive, and use a new id only if it is unpaid";
 
+pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
+     which only the main ledger can show: set `ledger` in the wallet's file, or a command's --ledger";
+
 /// The caller's name for a payment. It needs no escaping in a URL.
 #[derive(Debug, Clone, DeserializeFromStr)]
 pub struct PaymentId(pub String);
@@ -114,7 +117,8 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
             let message = match payout.map(|payout| payout.is_final) {
                 None => "paid",
                 Some(false) => {
-                    "it has left the head, and the main ledger has yet to pay it for good"
+                    "it has left the head, and the main ledger has yet to pay it for good. Once \
+                     the head has stopped, only a wallet with `ledger` set learns of that"
                 }
                 Some(true) => "paid on the main ledger",
             };
@@ -148,6 +152,7 @@ fn explain_delay(delay: Delay) -> String {
     match delay {
         Delay::CatchingUp => "it waits for the wallet to catch up with the head",
         Delay::StandingBy => "this wallet stands by, so send it to the one that is paying",
+        Delay::Ledger => NEEDS_LEDGER,
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
         Delay::Entries => "it waits for free entries, or for money to reach the wallet",
         Delay::Head { is_ending_unpaid: true, .. } => {
@@ -190,6 +195,7 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             "this wallet stands by while another has its accounts: send it to that one. \
              If there is none, start this one again",
         ),
+        Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
         Refusal::NoMoney => not_ready(
             "every account is empty, so the head could not record how this ends: \
              pay something in, and send it again",

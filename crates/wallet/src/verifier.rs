@@ -22,6 +22,7 @@ use headwater_reconcile::{Chain, fetch_rounds};
 use headwater_store::{Cursor, Movement, MovementKind, Party, movements};
 use tokio::task::spawn_blocking;
 
+use crate::report::NEEDS_LEDGER;
 use recent::{Recent, Round};
 
 /// Rounds this close together are read in one request, with those between them.
@@ -42,14 +43,14 @@ pub fn lie(what: impl ToString) -> Lie {
 pub struct Verifier {
     manifest: Manifest,
     head: HeadId,
-    /// The main ledger signs nothing. Without a way to it, the members' word stands for its own.
+    /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
     ledger: Option<LedgerClient>,
     /// Reads every round, so that no feed can hide even money that the wallet never meets. Off by
     /// default, as it costs all of the head's traffic. Turn it on for members that are other firms'.
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
-    /// The last snapshot, once `ledger` has shown that.
+    /// No later snapshot can be saved.
     settled: OnceLock<u64>,
     recent: Recent,
 }
@@ -233,8 +234,10 @@ impl Verifier {
         let saved = match receipt.verify(&self.manifest, None) {
             Err(BadReceipt::NeedsSettlement) => {
                 let is_settled = client.status().await?.member.condition == Condition::Settled;
-                ensure!(is_settled && self.has_settled().await?, "it has no holds for {id}");
-                self.settled.get().copied().unwrap_or(snapshot)
+                // Even a `last` certificate may be hidden, and the head settled on an earlier one.
+                ensure!(!is_settled || self.has_ledger(), NEEDS_LEDGER);
+                ensure!(is_settled && self.has_settled(client).await?, "it has no holds for {id}");
+                self.settled.get().copied().unwrap_or(0)
             }
             verdict => verdict.map_err(lie)?,
         };
@@ -249,12 +252,21 @@ impl Verifier {
         Ok(())
     }
 
-    /// Call it when a member says so.
-    pub(crate) async fn has_settled(&self) -> Result<bool> {
-        let Some(ledger) = self.ledger.as_ref().filter(|_| self.settled.get().is_none()) else {
+    pub fn has_ledger(&self) -> bool {
+        self.ledger.is_some()
+    }
+
+    /// Call it when a member says so. With no ledger, only an end that all agreed to can be shown.
+    pub(crate) async fn has_settled(&self, client: &Client) -> Result<bool> {
+        if self.settled.get().is_some() {
             return Ok(true);
+        }
+        let header = match &self.ledger {
+            Some(ledger) => ledger.settled_header(self.head).await?,
+            None => {
+                Some(self.certified(client.exit_kit().await?.certificate)?).filter(|it| it.last)
+            }
         };
-        let header = ledger.settled_header(self.head).await?;
         Ok(header.map(|header| self.settled.get_or_init(|| header.number)).is_some())
     }
 
@@ -273,11 +285,9 @@ impl Verifier {
     }
 
     /// For a withdrawal that no header shows as paid. A head that has stopped takes in no news.
-    pub(crate) async fn is_paid_for_good(&self, client: &Client, withdrawal: u64) -> Result<bool> {
-        Ok(match &self.ledger {
-            Some(ledger) => ledger.withdrawal_is_final(self.head, withdrawal).await? == Some(true),
-            None => client.withdrawal(withdrawal).await?.is_final,
-        })
+    pub(crate) async fn is_paid_for_good(&self, withdrawal: u64) -> Result<bool> {
+        let Some(ledger) = &self.ledger else { return Ok(false) };
+        Ok(ledger.withdrawal_is_final(self.head, withdrawal).await? == Some(true))
     }
 }
 

@@ -120,6 +120,9 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
         Err(refusal @ (Refusal::Moved(_) | Refusal::Served | Refusal::Elsewhere(_))) => {
             explain_refusal(id, refusal).to_string()
         }
+        Err(refusal @ Refusal::NeedsLedger) => {
+            format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_refusal(id, refusal))
+        }
         Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),
     }
 }

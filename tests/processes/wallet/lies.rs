@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use headwater_client::Journal;
-use headwater_client::api::{Payment, PaymentKind};
+use headwater_client::api::{Condition, Payment, PaymentKind};
 use headwater_format::{Answer, Body, EntryId, Output, Rejection, TransferId};
 use headwater_wallet::Time;
 use headwater_wallet::engine::{IdHash, Memo};
@@ -192,4 +192,55 @@ async fn a_withdrawal_is_final_on_the_ledgers_word() {
     liar.tell(Lie::PaysAtOnce);
     let withdraw = format!("withdraw 7 --id out --ledger {}", firm.net.plan().ledger_url());
     assert_refused(command(&firm, &liar, &withdraw), "the main ledger does not");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_no_ledger_a_withdrawal_is_final_only_in_a_certificate() {
+    let (firm, liar) = firm_with_liar().await;
+    let ledger = firm.net.ledger_admin().unwrap();
+    ledger.set_block_ms(60_000).await.unwrap();
+    liar.tell(Lie::PaysAtOnce);
+    assert_eq!(command(&firm, &liar, "withdraw 7 --id out --no-wait").unwrap()["final"], false);
+    assert_refused(command(&firm, &liar, "withdraw 7 --id out --timeout 3"), "not final yet");
+
+    let (firm, order) = (firm.started().await, json!({ "id": "out", "amount": "7" }));
+    let path = "/v1/withdrawals?wait_ms=2000";
+    let saved = firm.until(Method::POST, path, &order, |it| it["status"] == "saved").await;
+    assert_eq!(saved["final"], false);
+    ledger.set_block_ms(50).await.unwrap();
+    firm.until(Method::POST, path, &order, |it| it["final"] == true).await;
+    assert_eq!(command(&firm, &liar, "withdraw 7 --id out").unwrap()["final"], true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_no_ledger_no_id_fails_on_a_members_word() {
+    let (mut firm, liar) = firm_with_liar().await;
+    let paid = pay(&firm, &liar, "before", "").unwrap();
+    liar.tell(Lie::Settled);
+    assert_refused(pay(&firm, &liar, "rent", ""), "--ledger");
+    assert_eq!(pay(&firm, &liar, "before", "--journal new").unwrap()["id"], paid["id"]);
+
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let firm = firm.started().await;
+    let is_told = |it: &Value| it["final"] == true || it.to_string().contains("set `ledger`");
+    let order = firm.order("rent", 7);
+    assert_ne!(
+        firm.until(Method::POST, "/v1/payments?wait_ms=0", &order, is_told).await["status"],
+        "failed"
+    );
+    liar.tell(Lie::None);
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_one_members_close_an_id_fails_once_the_ledger_is_given() {
+    let (firm, honest) = firm_with_liar().await;
+    let (net, manifest) = (&firm.net, &firm.net.plan().manifests[0]);
+    net.client(member(1)).unwrap().close(manifest.head_id()).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Closing).await;
+    net.ledger_admin().unwrap().mine(manifest.terms.window_blocks).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_refused(pay(&firm, &honest, "rent", ""), "--ledger");
+    let ledger = format!("--ledger {}", net.plan().ledger_url());
+    assert_refused(pay(&firm, &honest, "rent", &ledger), "nothing was paid");
 }

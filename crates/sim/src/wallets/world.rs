@@ -281,6 +281,7 @@ impl World {
                 let (is_settled, height) = (self.head.is_settled, self.head.height);
                 let status = HeadStatus {
                     is_settled,
+                    needs_ledger: false,
                     valid_from: height,
                     valid_until: height + VALID_BLOCKS,
                 };

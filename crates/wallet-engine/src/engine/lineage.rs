@@ -156,7 +156,8 @@ impl<R: Rows> Engine<R> {
             || mutant("wallet-believes-a-thief")
     }
 
-    /// Whether ids may be paid from an account that this wallet does not read.
+    /// Whether ids may be paid from an account that this wallet does not read, or a command would
+    /// wait in vain.
     pub(super) fn find_bar(&self) -> Option<Refusal> {
         let lineage = |account: &Account| &self.memory.lineages[&account.address];
         let moved = self.paying_accounts().iter().find_map(|account| {
@@ -166,8 +167,10 @@ impl<R: Rows> Engine<R> {
         let is_served = self.role == Role::Command
             && self.accounts.iter().any(|account| lineage(account).is_served)
             && !mutant("wallet-command-pays-for-a-service");
+        let is_stuck = self.role == Role::Command && self.needs_ledger();
         moved
             .filter(|_| !mutant("wallet-pays-after-moving"))
             .or(is_served.then_some(Refusal::Served))
+            .or(is_stuck.then_some(Refusal::NeedsLedger))
     }
 }

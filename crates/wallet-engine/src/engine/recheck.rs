@@ -106,7 +106,7 @@ impl<R: Rows> Engine<R> {
     fn adopt(&mut self, key: IdHash, old: &Record) -> io::Result<bool> {
         let (shown, kept) = (self.cache.record(key)?, self.memory.rechecked.unwrap_or_default());
         let cannot_be_shown = match old.snapshot {
-            _ if old.ending == SETTLED => matches!(self.phase, Phase::Ended),
+            _ if old.ending == SETTLED => shown.is_none() && matches!(self.phase, Phase::Ended),
             Some(snapshot) => snapshot < kept.first,
             None => kept.first > 1 || !old.is_paid(),
         };

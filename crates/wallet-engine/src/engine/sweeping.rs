@@ -101,6 +101,10 @@ impl<R: Rows> Engine<R> {
         self.status.is_some_and(|status| status.is_settled)
     }
 
+    pub(super) fn needs_ledger(&self) -> bool {
+        self.status.is_some_and(|status| status.needs_ledger && !status.is_settled)
+    }
+
     /// The one answer to every surprise. What is signed so far may yet be saved, until the next
     /// sweep kills it. History then tells.
     pub(super) fn start_again(&mut self) {

@@ -31,6 +31,10 @@ impl<R: Rows> Engine<R> {
         } else {
             self.take(key, &request)?
         };
+        // A command asks again until it has read all, as history may show the id paid.
+        if reply == Err(Refusal::CatchingUp) && self.needs_ledger() && self.role != Role::Command {
+            return Ok(Err(Refusal::NeedsLedger));
+        }
         Ok(request.action.checked(reply))
     }
 
@@ -252,6 +256,7 @@ impl<R: Rows> Engine<R> {
         let Open { task, flight, .. } = &self.open[&key];
         let delay = match (self.standing(), flight.and_then(|it| self.flights.get(it))) {
             (Standing::StandingBy { .. }, _) => Delay::StandingBy,
+            _ if self.needs_ledger() => Delay::Ledger,
             (Standing::CatchingUp, _) => Delay::CatchingUp,
             (_, Some(flight)) => {
                 let answer = self.flights.split_before(flight).unwrap_or(flight).answer;

@@ -2,12 +2,13 @@
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{Condition, ErrorCode, WithdrawalProgress};
+use headwater_client::api::{Condition, ErrorCode};
 use headwater_format::{Address, Answer, Body, TransferId};
 use headwater_store::{Movement, MovementKind};
 
 use super::{Verifier, lie};
 use crate::questions::api_error;
+use crate::report::NEEDS_LEDGER;
 
 impl Verifier {
     /// For a transfer with no memo, which release 0.4.0 signed. Fails if a final answer is not proven.
@@ -39,7 +40,8 @@ impl Verifier {
     /// Reads every round that the member has.
     async fn check_rejection(&self, client: &Client, body: &Body) -> Result<()> {
         let (status, id) = (client.status().await?.member, body.id());
-        let is_settled = status.condition == Condition::Settled && self.has_settled().await?;
+        let is_said = status.condition == Condition::Settled;
+        let is_settled = is_said && self.has_settled(client).await?;
         let newest = self.latest_header(client).await?;
         let is_over = body.valid_until.is_some_and(|last| last < newest.ledger_height)
             || (is_settled && Some(&newest.number) >= self.settled.get());
@@ -59,6 +61,7 @@ impl Verifier {
                 next += 1;
             }
         }
+        ensure!(is_over || !is_said || self.has_ledger(), NEEDS_LEDGER);
         ensure!(
             is_over && has_read_all,
             "the member rejects it, and its history does not show why"
@@ -66,12 +69,12 @@ impl Verifier {
         Ok(())
     }
 
-    /// Fails unless this is the withdrawal of that payer's transfer, and is as far as it says.
+    /// Fails unless this is the withdrawal of that payer's transfer.
     pub async fn check_withdrawal(
         &self,
         client: &Client,
         (payer, snapshot, id): (Address, u64, TransferId),
-        &WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress,
+        number: u64,
     ) -> Result<()> {
         let is_it = |it: &Movement| {
             it.id == id
@@ -80,12 +83,22 @@ impl Verifier {
         if !self.movements(client, payer, [snapshot].into()).await?.iter().any(is_it) {
             Err(lie(format!("transfer {id} did not make withdrawal {number}")))?;
         }
-        if is_final {
-            let newest = self.certified(client.exit_kit().await?.certificate)?;
-            let is_paid = number < newest.withdrawals.first_unpaid
-                || self.is_paid_for_good(client, number).await?;
-            ensure!(is_paid, "the member calls it final, and the main ledger does not");
-        }
         Ok(())
+    }
+
+    /// For a withdrawal that the member calls final. False if a later header may still show that.
+    pub async fn shows_paid(&self, client: &Client, number: u64) -> Result<bool> {
+        // Asked first, so that the header is a stopped head's last.
+        let condition = client.status().await?.member.condition;
+        let newest = self.certified(client.exit_kit().await?.certificate)?;
+        if number < newest.withdrawals.first_unpaid || self.is_paid_for_good(number).await? {
+            return Ok(true);
+        }
+        ensure!(!self.has_ledger(), "the member calls it final, and the main ledger does not");
+        ensure!(
+            !matches!(condition, Condition::Closing | Condition::Settled),
+            "the head has stopped, so only the main ledger can show that it is paid: add --ledger"
+        );
+        Ok(false)
     }
 }
