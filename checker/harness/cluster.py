@@ -218,6 +218,11 @@ class Cluster:
         await tower.insist("/readyz")
         tower.token = Path(shutil.copy(tower.folder / "data/token", tower.folder)).read_text().strip()
 
+    def give_ledger_to(self, wallet: Service) -> None:
+        """Without it, ids stay pending after a close that not all agreed to. Older releases refuse the setting."""
+        file = wallet.folder / "wallet.toml"
+        file.write_text(f'ledger = "{self.ledger.url}"\n{file.read_text()}')
+
     def ledger_url(self, node: Node) -> str:
         return f"http://127.0.0.1:{self.ledger_links[node.index].port}"
 

@@ -87,6 +87,7 @@ class Upgrade:
             async with service.turn:
                 await service.stop()
                 service.command = [self.cluster.new_binary, *service.command[1:]]
+                self.cluster.give_ledger_to(service)
                 await service.start()
         self.cluster.recorder.write("upgrade", process="wallet", before={}, after={})
         self.cluster.recorder.write("wallets_are_new")

@@ -34,8 +34,8 @@ class WalletCallers:
         (home / "token").write_text(self.rng.randbytes(24).hex())
         for service in self.services:
             service.token = (home / "token").read_text()
-            self.configure(service)
             service.command = [cluster.binary, "wallet", "serve"]
+            self.configure(service)
             await self.make_journal(service)
             await service.start()
 
@@ -60,6 +60,8 @@ class WalletCallers:
             partner = next(other for other in self.services if other is not service)
             lines += ["[partner]", f'url = "{partner.url}"', f'token_file = "{home}/token"']
         (service.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
+        if service.command[0] == cluster.new_binary:
+            cluster.give_ledger_to(service)
 
     async def make_journal(self, service: Service) -> None:
         await self.cluster.cli(service.folder, "wallet", "init", binary=service.command[0])
