@@ -319,7 +319,7 @@ components:
           type: [string, "null"]
           format: date-time
           description: If set, a new id needs a later `created_at`.
-        journal_damage: { type: array, items: { type: string }, description: What was wrong with the journal at the start. }
+        journal_damage: { type: array, items: { type: string }, description: What was wrong with the journal that the wallet started on. }
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
     Account:
       type: object

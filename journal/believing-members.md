@@ -12,7 +12,7 @@ node (`tests/processes/wallet/lies.rs`) reproduced the first three rows, the dat
 | A listing with entries that are spent | Took history that is gone for empty | That excuse stands only once a round shows those entries spent after the gap. |
 | History is gone, and ended long ago | Paid an id from the gap again | The date is the first kept header's. It may be a little later than the true one. |
 | The head's time, or its paid withdrawals | Signed early, or said `final` | From a certificate |
-| The head has settled, or the ledger has paid | Said `failed`, or `final` | From the ledger, if it has one |
+| The head has settled, or the ledger has paid | Said `failed`, or `final` | From the ledger, or from a certificate |
 | Another manifest, to a command | Took any history. Transfers name no head, so they ran in the true one. | `--manifest`, or a head that the journal knows |
 | `rejected`, for a transfer that 0.4.0 left open | Paid again, as that has no memo | The rounds must show a rival, or its whole interval without it. |
 | That it is saving, and dropped all | Waited for ever | It is left after 10 to 20 s with no id ended. |
@@ -75,15 +75,67 @@ The second row is the price of proofs by whole rounds: an account pays for all t
 
 An answer waits for two requests side by side: the round, and one receipt. One pair serves all the answers that came meanwhile, so the cost is per round. The feed then finds those rounds at hand.
 
+## Journals of older releases
+
+0.5.0 and 0.4.0 believed their member, so their journals may have endings that never were, and lack some that were.
+
+| Option | Verdict |
+|---|---|
+| Believe them | The first choice, as it spares the upgrade any reading. A lie told to 0.5.0 then stays true for ever. |
+| Start afresh | Loses the ids' text, and all endings from history that is gone. |
+| Mark each record as proven, in place | Needs deletion from a cache that has none, and a mark that stays with every id. |
+| **Put the cache aside, and fill a new one** | Chosen. A false ending is simply never copied. |
+
+An old ending is copied if the feeds show it, or if its snapshot is gone. Absence from a feed proves nothing, so any other has every kept round read, where a payment with no memo is found by its transfer.
+What is still missing after the audit is dropped and named. Its order is not taken up, as the caller may have paid another way. If that was a payment and some history is gone, only its snapshot may be false, so the journal
+no longer vouches for that history. A command's file for one id is held against its round at each use.
+
+The price is that of a new journal, once: some 20 µs a payment, and all kept rounds if the members have dropped history. Meanwhile orders wait, and old ids are told as they are confirmed.
+
+One seed in eight of the simulator now turns journals into old ones, with records left out and made up. 120,000 seeds found one hole: a false `head_settled` outlived the memo that contradicted it, once the head had settled in truth.
+
+## A wallet with no ledger
+
+It took its member's word that the head had settled, and that a withdrawal was paid. One liar could have it say `failed`, and free ids that were then paid.
+
+| Option | Verdict |
+|---|---|
+| Require `ledger` | Stops every existing wallet and script at the upgrade. |
+| Believe all listed members together | A command lists one, and all that a wallet lists may lie. That is enough for history that is gone only because the wallet then refuses to pay. |
+| Believe the owner's own member | A member's API does not prove which member it is. |
+| **Tell only what a certificate shows** | Chosen. |
+
+A `last` header shows that nothing later can be saved, so a cooperative end needs no ledger. A running head's headers show its paid withdrawals.
+What breaks is the time after any other close, and a withdrawal that is paid while the head stalls or ends. Those ids stay open until `ledger` is set, and their replies say so. A command fails with the same advice.
+
+## Why `read_all` is not the default
+
+Nothing that is signed ties an address to its rounds, so only a round's transfers show that it has none of the address's.
+
+| Cheaper idea | Why it fails |
+|---|---|
+| Read only the headers, and the rounds in which the owner's total moved | A payment between one owner's accounts moves no total, nor does money that comes and goes in one round. |
+| Read whole only from the journal's start | The ids at risk were paid before it. |
+| Sample the rounds | Finds a hidden one with the sample's own probability. |
+| Chain each sweep's memo to the last | An account that has paid out its last unit has no entry to chain from. Keeping a unit back would refuse a payment of the whole balance, and a liar could still show the account as new. |
+
+The sweep from a stolen key could be guarded in part, by believing a former key's cancellations only after the audit. That is not built. A standby never sweeps, so it could never list them. It would not help once
+the swept money is all paid out, and the thief can write the same memos before the sweep.
+
+## Choosing a member
+
+Each member's nodes are reached through the shared `Failover`. The choice among members is the wallet's own, as it answers another question. `Failover` is for copies of one server: a refusal is final, one error stands
+for all, and a slow server is left after 250 ms. Members may lie. So no refusal is final, history is gone only if every one says so, and reads follow the member that has the wallet's transfers, which is left for what it does.
+
 ## The other conditions
 
 | Condition | Can code enforce it? |
 |---|---|
 | A resend keeps its `created_at` | Partly, and now it does: a wallet notes the date of an id that it refuses or gives up. One that never saw the id, with the history gone, has nothing to compare. |
 | A wallet is told of each account | No. Two keys share no fact but those that it already checks. |
-| The ledger's word | No. It signs nothing. Needing `ledger` would stop every existing wallet at its upgrade, and move the trust only to that URL. |
-| A command's first manifest | No. Some first fact must come from the user. Needing it would break every script. |
-| Older journals | Not where their history is gone, and a false status that they told cannot be taken back. Reading all kept history again would find an id that was hidden from 0.5.0, but would stop every service at its upgrade for over 20 µs a payment. `wallet init` does that for whoever wants it. |
+| The ledger's word | No. It signs nothing. |
+| A command's first manifest | Wherever the user names the head: by `--manifest`, or by a payer's or payee's address as the commands print it, which has 64 bits of the head's id. With plain addresses and a new journal, all that the command knows came from its member. A member's funds key as the owner is no anchor: a made-up manifest leaves that card out, and the payer then looks like any outside owner. Refusing such a run would stop every script of 0.5.0's that pays a plain address. |
+| Older journals | Not where history is gone, and a false status that they told cannot be taken back. |
 | One honest member, or node with the data; a copy of history | No. They say who is left. |
 | No twins, and no retired node with its folder | No: [a node that is cut off cannot know](group-rules.md#slack-watchtowers-and-twins). Those that it can see are reported. |
 | Finality, inclusion, floods, and reaching the ledger | No. They are the ledger's and the network's. An erased final block stops the member. |
