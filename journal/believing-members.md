@@ -90,7 +90,7 @@ An old ending is copied if the feeds show it, or if its snapshot is gone. Absenc
 What is still missing after the audit is dropped and named. Its order is not taken up, as the caller may have paid another way. If that was a payment and some history is gone, only its snapshot may be false, so the journal
 no longer vouches for that history. A command's file for one id is held against its round at each use.
 
-The price is that of a new journal, once: some 20 µs a payment, and all kept rounds if the members have dropped history. Meanwhile orders wait, and old ids are told as they are confirmed.
+The price is paid once. A service that 0.5.0 had left with 200,000 payments was paying after 12.5 s (one run, `quick` profile, busy machine). If the members have dropped history, it reads all kept rounds, as a new journal would. Meanwhile orders wait, and old ids are told as they are confirmed.
 
 One seed in eight of the simulator now turns journals into old ones, with records left out and made up. 120,000 seeds found one hole: a false `head_settled` outlived the memo that contradicted it, once the head had settled in truth.
 

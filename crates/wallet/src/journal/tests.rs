@@ -138,6 +138,25 @@ fn a_journal_that_is_missing_foreign_or_in_use_is_refused() {
 }
 
 #[test]
+fn an_old_cache_vouches_for_history_only_while_it_is_there() {
+    let folder = paid_journal();
+    let old = folder.path().join(OLD_CACHE_FOLDER);
+    open(folder.path()).unwrap().0.append(&[task(IDS[0])]).unwrap();
+    fs::rename(folder.path().join(CACHE_FOLDER), &old).unwrap();
+    let vouched = |memory: &Memory| memory.bookmarks.values().map(|it| it.known_through).max();
+
+    let (journal, mut contents) = open(folder.path()).unwrap();
+    assert_eq!((vouched(&contents.memory), &contents.tasks), (Some(3), &vec![task("pending")]));
+    contents.cache.set_memory(&contents.memory).unwrap();
+    contents.cache.write(true).unwrap();
+    drop((journal, contents));
+
+    fs::remove_dir_all(old).unwrap();
+    let (_, contents) = open(folder.path()).unwrap();
+    assert_eq!((vouched(&contents.memory), contents.damage.len()), (Some(0), 1));
+}
+
+#[test]
 fn orders_outlast_the_rewriting_of_their_file() {
     let folder = paid_journal();
     let (mut journal, _) = open(folder.path()).unwrap();
