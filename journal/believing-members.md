@@ -92,7 +92,7 @@ no longer vouches for that history. A command's file for one id is held against 
 
 The price is paid once. A service that 0.5.0 had left with 200,000 payments was paying after 12.5 s (one run, `quick` profile, busy machine). If the members have dropped history, it reads all kept rounds, as a new journal would. Meanwhile orders wait, and old ids are told as they are confirmed.
 
-One seed in eight of the simulator now turns journals into old ones, with records left out and made up. 120,000 seeds found one hole: a false `head_settled` outlived the memo that contradicted it, once the head had settled in truth.
+One seed in eight of the simulator now turns journals into old ones, with records left out and made up. 120,000 seeds found one hole: a false `head_settled` outlived the memo that contradicted it, once the head had settled in truth. After that, 240,000 passed.
 
 ## A wallet with no ledger
 
