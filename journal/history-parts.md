@@ -80,7 +80,7 @@ and with a group each lost parts under a clean status. The choices below were re
 | Only a group's node with `keep_days` gets its own folder | Remembering who uploaded what | Mates cut the very same parts, so both would have "stored" one object. |
 | The same | A folder for every node; or a claim from each, and deleting below the lowest | The first triples what a default group stores. With the second, a mate that has no store blocks deletion for good. |
 | A damaged object's sound blocks come back as a damaged local part | A second path of repair | Filling in and mending then do the rest. |
-| Behind a part that nobody has, a new disk restores nothing | Taking older parts on their certificates | Only the header above ties a part to this member's chain, and a round can be signed anew. Those snapshots get the final answer `history_gone`. |
+| Behind a part that nobody has, a new disk restores nothing | Taking older parts on their certificates | Only the header above ties a part to this member's chain, and a round can be signed anew. Those snapshots get the final answer `history_gone`. At first the status stayed clean, as a new disk has no record of the lost part. It now names the gap, if an older or a damaged object shows that there is one. |
 
 ### Whose clock expires history
 

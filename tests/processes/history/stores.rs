@@ -118,6 +118,32 @@ async fn what_nobody_has_is_gone_until_the_store_has_it_again() {
 }
 
 #[tokio::test]
+async fn a_new_disk_says_that_its_store_has_a_gap_until_that_is_mended() {
+    let mut pair = Pair::start(store_in).await;
+    pair.trade_until(|pair| pair.left().len() >= 2).await;
+    let left = pair.left();
+    pair.store_all_that_the_logs_lack().await;
+    pair.trade(300).await;
+    // Only the object before it shows that the second was ever there.
+    for (name, is_cut) in [(&left[0], true), (&left[1], false)] {
+        let object = stored_folder(&pair.net).join(name);
+        let bytes = fs::read(&object).unwrap();
+        pair.net.member(member(0)).kill();
+        if is_cut {
+            fs::write(&object, &bytes[..bytes.len() / 2])
+        } else {
+            fs::remove_file(&object)
+        }
+        .unwrap();
+        pair.lose_all_but_the_store();
+        pair.wait_for_trouble("it lacks snapshots").await;
+        fs::write(object, bytes).unwrap();
+        pair.assert_remembers(0).await;
+        wait_for_history(&pair.net, 0, |history| history.troubles.is_empty()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_new_disk_finds_a_store_that_is_mounted_late() {
     let mut pair = Pair::start(store_in).await;
     pair.store_all_that_the_logs_lack().await;

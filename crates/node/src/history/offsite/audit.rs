@@ -1,6 +1,7 @@
 //! Compares the store with what this member believes it has, and deletes what is of no more use.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -26,6 +27,8 @@ pub struct Findings {
     pub damaged: BTreeSet<PartName>,
     /// Parts that the store has lost, until their rounds are at hand again.
     lost: Vec<PartName>,
+    /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
+    pub gap: Option<Range<u64>>,
 }
 
 impl Offsite {
@@ -102,12 +105,17 @@ impl Offsite {
     }
 
     fn report_lost(&self) {
-        let lost = &mut self.findings.borrow_mut().lost;
+        let Findings { lost, gap, .. } = &mut *self.findings.borrow_mut();
         lost.retain(|part| self.db.lacks_any(&part.rounds()));
         let count = lost.len();
         let error = lost.first().map(|first| {
             anyhow!("nobody has sent {count} parts that it has lost, among them {first}")
         });
+        let is_gone =
+            |gap: &Range<u64>| self.db.lacks_any(gap) && gap.end <= self.db.history_from();
+        let error = error.or(gap.clone().filter(is_gone).map(|Range { start, end }| {
+            anyhow!("it lacks snapshots {start} to {}, and nobody has sent them", end - 1)
+        }));
         self.report("giving history back", error.as_ref());
     }
 }

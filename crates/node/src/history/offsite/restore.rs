@@ -29,6 +29,7 @@ impl Offsite {
         self.repeat("restoring", async || {
             let Some(hole) = self.db.newest_hole() else {
                 listing = None;
+                self.findings.borrow_mut().gap = None;
                 self.db.object_store_cannot_give(0..0, false);
                 return Ok(false);
             };
@@ -58,6 +59,13 @@ impl Offsite {
             None => {
                 self.require_own_store().await?;
                 self.db.object_store_cannot_give(stored_until..hole.end, true);
+                let findings = &mut *self.findings.borrow_mut();
+                // A store that never had so old a part has lost nothing.
+                let had_them = newest
+                    .iter()
+                    .chain(&findings.damaged)
+                    .any(|part| part.rounds().start < hole.end);
+                findings.gap = had_them.then(|| stored_until.max(hole.start)..hole.end);
             }
         }
         *kept = Some(listing);
