@@ -78,7 +78,8 @@ impl Handover {
         if self.silent == 0 {
             self.silent_since_us = now_us;
         }
-        self.silent = if self.handed_over_at == Some(certified) { 0 } else { silent };
+        let has_tried = self.handed_over_at == Some(certified) && !mutant("hand-over-for-ever");
+        self.silent = if has_tried { 0 } else { silent };
         self.certified = certified;
     }
 

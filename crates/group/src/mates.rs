@@ -256,7 +256,7 @@ impl Mates {
             let Some(link) = mate.and_then(|mate| mate.link.as_mut()) else { continue };
             if !std::mem::replace(&mut link.is_greeted, true) {
                 let hello = Body::Hello { run: self.run, roster: self.roster.clone(), standing };
-                if can_sync {
+                if can_sync && !mutant("hello-before-sync") {
                     out.send_after_sync(link.id, hello)
                 } else {
                     out.send(link.id, hello)
@@ -342,8 +342,22 @@ impl Mates {
 #[cfg(test)]
 mod tests {
     use headwater_mutants::with_mutant;
+    use headwater_store::Record;
 
     use super::*;
+    use crate::{Effect, Message};
+
+    const HEALTH: Health = Health {
+        role: NodeRole::Follower,
+        term: 1,
+        trouble: None,
+        peers: 0,
+        certified: 0,
+        synced: 0,
+        has_both_mates: false,
+        is_tower_out: false,
+        twins: 0,
+    };
 
     fn roster(names: [&str; 3]) -> Roster {
         let mut roster = Roster::default();
@@ -400,23 +414,34 @@ mod tests {
         let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
         let mut mates = Mates::new(config, 0, Roster::default(), out);
         mates.on_link_up(7, "d", Standing::default(), out);
-        let health = Health {
-            role: NodeRole::Follower,
-            term: 1,
-            trouble: None,
-            peers: 0,
-            certified: 0,
-            synced: 0,
-            has_both_mates: false,
-            is_tower_out: false,
-            twins: 0,
-        };
         let drops_it = |&report: &u32| {
             out.set_time(u64::from(report) * HEALTH_US);
-            mates.report(Standing::default(), health, true, out);
-            out.take().iter().any(|it| matches!(it, crate::Effect::Disconnect { link: 7, .. }))
+            mates.report(Standing::default(), HEALTH, true, out);
+            out.take().iter().any(|it| matches!(it, Effect::Disconnect { link: 7, .. }))
         };
         assert_eq!((0..20).filter(drops_it).collect::<Vec<_>>(), [UNANSWERED_REPORTS]);
+    }
+
+    /// Whether node a greets b before its last write is synced, and whether it does so after.
+    fn greets() -> [bool; 2] {
+        let out = &mut Dispatch::default();
+        let config = Config { name: "a".into(), nodes: roster(["a", "b", "c"]).seated().clone() };
+        let mut mates = Mates::new(config, 0, Roster::default(), out);
+        mates.on_link_up(7, "b", Standing::default(), out);
+        out.append(Record::Group(Vec::new()));
+        mates.report(Standing::default(), HEALTH, true, out);
+        [0, 1].map(|durable| {
+            out.on_durable(durable);
+            let is_hello =
+                |it| matches!(it, Effect::Send { message: Message(Body::Hello { .. }), .. });
+            out.take().into_iter().any(is_hello)
+        })
+    }
+
+    #[test]
+    fn a_node_names_its_nodes_only_once_its_disk_has_them() {
+        assert_eq!(greets(), [false, true]);
+        assert_eq!(with_mutant("hello-before-sync", greets), Some([true, false]));
     }
 
     #[test]

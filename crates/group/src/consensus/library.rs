@@ -93,7 +93,9 @@ impl Library {
     pub fn waits_for_disk(kind: Kind) -> bool {
         match kind {
             Kind::Appended => !mutant("acknowledge-before-sync"),
-            kind => matches!(kind, Kind::AskVote | Kind::Vote),
+            Kind::AskVote => !mutant("stand-before-sync"),
+            Kind::Vote => !mutant("elect-before-sync"),
+            _ => false,
         }
     }
 

@@ -100,8 +100,9 @@ pub struct Consensus {
 impl Consensus {
     /// It casts no vote in `term` itself.
     pub fn new(term: u64, position: Position, floor: Floor, now_us: u64) -> Self {
+        let vote = if mutant("vote-again-after-a-start") { raft::INVALID_ID } else { ME };
         Self {
-            raft: Library::new(term, ME, position),
+            raft: Library::new(term, vote, position),
             floor: Some(floor),
             stance: Stance::default(),
             timers: Timers::new(0, now_us),

@@ -34,6 +34,8 @@ enum Event {
     Reconnect,
     PowerLoss,
     DiskLoss,
+    /// All three lose power, and this node its disk too. The next node then stands.
+    Blackout,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -111,7 +113,7 @@ impl World {
                 Propose | HandOver => node.may_propose(),
                 Confirm | StepDown => node.is_leader(),
                 Wait => node.is_handing_over(),
-                Reconnect | PowerLoss | DiskLoss => true,
+                Reconnect | PowerLoss | DiskLoss | Blackout => true,
             };
             steps.extend(events.iter().filter(is_possible).map(|&event| Step::At(at, event)));
         }
@@ -183,6 +185,13 @@ impl World {
                 (shell.disk, shell.has_lost_disk) = (Default::default(), true);
                 self.restart(at);
             }
+            Blackout => {
+                self.shells[at].has_lost_disk = true;
+                self.shells[at].disk = Default::default();
+                NODES.into_iter().for_each(|node| self.boot(node, &[]));
+                NODES.into_iter().for_each(|node| self.restart(node));
+                self.take(Step::At((at + 1) % 3, TimeOut));
+            }
         }
     }
 
@@ -203,9 +212,14 @@ impl World {
             let (term, position) = (self.nodes[far].term(), self.nodes[far].position());
             (NodeId(far as u64), Some(Standing { term, position, pair: None }))
         });
+        self.boot(at, &others);
+    }
+
+    /// It keeps only its disk, and what the others have told it.
+    fn boot(&mut self, at: usize, others: &[(NodeId, Option<Standing>)]) {
         let Shell { disk, has_lost_disk, now_us, .. } = take(&mut self.shells[at]);
         let own = Standing { term: disk.0, position: end_of(&disk.1), pair: None };
-        let (term, floor) = terms_of_entry((NodeId(at as u64), own), &others).unwrap();
+        let (term, floor) = terms_of_entry((NodeId(at as u64), own), others).unwrap();
         self.nodes[at] = Consensus::new(term, own.position, floor, now_us);
         self.shells[at] =
             Shell { log: disk.1.clone(), disk, has_lost_disk, now_us, ..Shell::default() };
@@ -410,6 +424,7 @@ fn a_lost_link_or_machine_at_any_step_of_an_election() {
     assert_safe(&[TimeOut, Reconnect]);
     assert_safe(&[TimeOut, PowerLoss]);
     assert_safe(&[TimeOut, DiskLoss]);
+    assert_safe(&[TimeOut, Blackout]);
 }
 
 #[test]
@@ -422,7 +437,9 @@ fn an_entry_an_election_and_a_fault_at_once() {
 
 #[test]
 fn what_makes_the_departures_safe_is_needed() {
-    let cases: [(_, &[_], _); 3] = [
+    let cases: [(_, &[_], _); 5] = [
+        ("stand-before-sync", &[TimeOut, Blackout], "a term has one leader"),
+        ("elect-before-sync", &[TimeOut, Blackout], "a term has one leader"),
         ("acknowledge-before-sync", &[TimeOut, Propose], "two disks have a commit"),
         ("commit-before-own-entry", &[TimeOut, Propose], "two disks have a commit"),
         ("echoes-confirm-the-term", &[TimeOut, Confirm], "a deposed leader is not confirmed"),

@@ -60,6 +60,23 @@ fn a_leader_forgets_what_a_follower_acknowledged_on_an_earlier_link() {
     assert_eq!(without, Some(true));
 }
 
+/// Whether a candidate wins with the vote of a node that may have voted in that term before it started.
+fn wins_with_a_second_vote() -> bool {
+    let mut candidate = fresh();
+    let mut voter = fresh();
+    pass(&mut candidate, &mut voter, START_US);
+    pass(&mut voter, &mut candidate, START_US);
+    let mut voter = Consensus::new(candidate.term(), voter.position(), Floor::default(), START_US);
+    talk(&mut candidate, &mut voter, START_US);
+    candidate.is_leader()
+}
+
+#[test]
+fn a_node_casts_no_vote_in_the_term_that_it_starts_in() {
+    assert!(!wins_with_a_second_vote());
+    assert_eq!(with_mutant("vote-again-after-a-start", wins_with_a_second_vote), Some(true));
+}
+
 #[test]
 fn a_confirmation_needs_an_answer_to_a_question_that_was_asked_after_it() {
     let (mut leader, mut follower) = leader_and_follower();

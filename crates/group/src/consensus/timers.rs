@@ -1,6 +1,7 @@
 //! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
 
 use headwater_head::backed_off_us;
+use headwater_mutants::mutant;
 
 use crate::timing::{
     ELECTION_US, LOOK_US, LOYALTY_US, OVERSLEPT_US, RELUCTANCE_US, SILENCE_US, STAND_AGAIN_US,
@@ -31,7 +32,11 @@ impl Timers {
     pub fn on_leader_heard(&mut self, now_us: u64) {
         self.loyal_until_us = now_us + LOYALTY_US;
         self.stand_from_us = now_us + SILENCE_US;
-        (self.tries, self.elections) = (0, 0);
+        self.tries = 0;
+        match mutant("double-with-unrest") {
+            true => self.stand_from_us = now_us + backed_off_us(SILENCE_US, self.elections),
+            false => self.elections = 0,
+        }
     }
 
     /// Its leader's beat is as late as loyalty lasts.

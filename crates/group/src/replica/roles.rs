@@ -130,7 +130,8 @@ impl Replica {
             if let Some(term) = higher.filter(|&it| Some(it) > outranked.unzip().0) {
                 *outranked = Some((term, consensus.confirm()));
             }
-            if let Some((term, _)) = outranked.take_if(|(_, it)| *it <= consensus.confirmed()) {
+            let is_confirmed = |it| it <= consensus.confirmed() || mutant("outrank-unconfirmed");
+            if let Some((term, _)) = outranked.take_if(|(_, it)| is_confirmed(*it)) {
                 self.out.notify(Notice::Outranked { term });
                 return consensus.step_down(term, now_us);
             }

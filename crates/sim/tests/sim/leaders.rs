@@ -1,6 +1,7 @@
 //! When a group replaces its leader, and what that costs. Times are virtual.
 
 use headwater_head::{Request, Tuning};
+use headwater_mutants::with_mutant;
 use headwater_sim::{Fault, GroupFault, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
@@ -53,6 +54,48 @@ fn a_frozen_leader_costs_no_more_after_a_rolling_restart() -> Verdict {
     world.inject(Fault::Pause { node: leader })?;
     assert!(wait_us(&mut world, entrance)? < 300 * MS);
     world.heal_and_finish()
+}
+
+#[test]
+fn a_frozen_leader_costs_no_more_after_hand_overs() {
+    assert_script_catches("double-with-unrest", || {
+        let (mut world, ..) = grouped(setup())?;
+        for _ in 0..3 {
+            let (leader, _) = roles(&world);
+            world.ask(leader, Request::HandOver);
+            world.run_us(500 * MS)?;
+            assert_ne!(roles(&world).0, leader);
+        }
+        let (leader, [entrance, _]) = roles(&world);
+        wait_us(&mut world, entrance)?;
+        world.inject(Fault::Pause { node: leader })?;
+        assert!(wait_us(&mut world, entrance)? < 300 * MS);
+        world.heal_and_finish()
+    });
+}
+
+/// How often a leader stands above a term, once peers have told it of its successor's.
+fn outranks_its_successor() -> Verdict<u64> {
+    let (mut world, old, followers) = grouped(setup())?;
+    cut_off(&mut world, old, &followers)?;
+    wait_us(&mut world, followers[0])?;
+    let leading = |world: &mut World| {
+        let (leader, _) = roles(world);
+        Ok((leader, world.status_of(leader)?.group.map(|group| group.term)))
+    };
+    let successor = leading(&mut world)?;
+    world.heal_all()?;
+    world.require_level_groups(0)?;
+    assert_eq!(leading(&mut world)?, successor);
+    world.heal_and_finish()?;
+    Ok(world.paths.count("group: stood above a term that a peer remembered"))
+}
+
+/// The successor stays even without the rule, as the old leader lacks its first entry.
+#[test]
+fn a_deposed_leader_does_not_take_its_successors_term_for_a_forgotten_one() {
+    assert_eq!(outranks_its_successor(), Ok(0));
+    assert_eq!(with_mutant("outrank-unconfirmed", outranks_its_successor), Some(Ok(1)));
 }
 
 #[test]
@@ -169,4 +212,25 @@ fn a_peer_that_is_only_held_up_causes_no_hand_over() -> Verdict {
         assert_eq!(world.leader_of(GROUP), Some(leader));
     }
     world.heal_and_finish()
+}
+
+#[test]
+fn a_peer_that_answers_only_followers_gets_one_hand_over_from_each_node() {
+    assert_script_catches("hand-over-for-ever", || {
+        let (mut world, mut leader, [entrance, _]) = grouped(setup())?;
+        cut_off(&mut world, leader, &[0])?;
+        let payment = world.payment();
+        world.send_transfer(entrance, &payment);
+        let until_us = world.now_us() + 20_000 * MS;
+        while world.now_us() < until_us {
+            world.run_us(200)?;
+            if let Some(next) = world.leader_of(GROUP).filter(|&it| it != leader) {
+                world.heal_all()?;
+                cut_off(&mut world, next, &[0])?;
+                leader = next;
+            }
+        }
+        assert!((1..=3).contains(&world.paths.count("group: handed over for a peer")));
+        world.heal_and_finish()
+    });
 }
