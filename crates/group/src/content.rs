@@ -18,6 +18,9 @@ use crate::pair::Pair;
 /// Certified rounds stay in memory for followers that are this far behind. Others fetch theirs.
 const KEPT_ROUNDS: usize = 512;
 const KEPT_BYTES: usize = 32 << 20;
+/// A follower gains this much with each portion.
+const PORTION_ROUNDS: usize = KEPT_ROUNDS / 32;
+const PORTION_BYTES: usize = KEPT_BYTES / 32;
 
 /// One entry of the group's log, or an image of all that a follower lacks.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -128,7 +131,7 @@ impl Content {
         }
     }
 
-    /// Whether an image starts at or before the end of this log.
+    /// Whether an image or a portion starts at or before the end of this log.
     pub fn is_followed_by(&self, image: &[Record]) -> bool {
         let mut last = self.last_round();
         image.iter().all(|record| match record {
@@ -143,17 +146,33 @@ impl Content {
         })
     }
 
-    /// The records that make a log which reaches so far equal to this one, if memory has them.
-    pub fn image(&self, reach: Reach) -> Option<Vec<Record>> {
+    /// The next certified rounds for a log that reaches so far, and as many more as this one has
+    /// `gained` since the portion before. None if that is all of them, or memory lacks them.
+    pub fn portion(&self, reach: Reach, gained: u64) -> Option<Vec<Record>> {
+        let (mut last, mut bytes) = (reach.certified, 0);
+        while bytes < PORTION_BYTES && last - reach.certified < PORTION_ROUNDS as u64 {
+            (last, bytes) = (last + 1, bytes + encoded_len(self.round(last + 1)?));
+        }
+        let last = Some(self.next_certified(last + gained)).filter(|&it| it < self.certified)?;
+        self.lacking_rounds(reach, last)
+    }
+
+    fn lacking_rounds(&self, reach: Reach, last: u64) -> Option<Vec<Record>> {
         let is_shared = |&(number, hash): &(u64, Hash)| {
             self.round(number).is_some_and(|round| round.header.hash() == hash)
         };
         let shared = reach.uncertified.filter(is_shared).map_or(0, |(number, _)| number);
         let mut records = Vec::new();
-        for (round, certificate) in self.rounds(reach.certified + 1..=u64::MAX)? {
+        for (round, certificate) in self.rounds(reach.certified + 1..=last)? {
             records.extend((round.header.number > shared).then_some(Record::Round(round)));
             records.extend(certificate.map(Record::Certified));
         }
+        Some(records)
+    }
+
+    /// The records that make a log which reaches so far equal to this one, if memory has them.
+    pub fn image(&self, reach: Reach) -> Option<Vec<Record>> {
+        let mut records = self.lacking_rounds(reach, u64::MAX)?;
         records.push(Record::Rewind(self.last_round()));
         let Summary { best, first, holds, pending, closing, ending, .. } = self.facts.clone();
         records.extend(first.map(Record::Certified));
@@ -287,7 +306,36 @@ impl GroupLog for Content {
 
 #[cfg(test)]
 mod tests {
+    use headwater_format::{Header, LedgerId, Manifest, RoundInputs, RoundResults, Terms, VERSION};
+
     use super::*;
+
+    /// A round of a little over 256 KiB, and its certificate.
+    fn large_round(number: u64) -> [Record; 2] {
+        let (ledger, nonce, terms) = (LedgerId([1; 32]), Hash::default(), Terms::default());
+        let manifest = Manifest { version: VERSION, ledger, nonce, terms, members: Vec::new() };
+        let header = Header { number, ..Header::first(&manifest) };
+        let (parcels, events, forged, signatures, unpaid) = Default::default();
+        let inputs = RoundInputs { number, parcels, events, forged };
+        let results = RoundResults { ids: vec![Default::default(); 8 << 10], ..Default::default() };
+        let round = Round { header: header.clone(), inputs, results };
+        let certificate = Certificate { header, signatures, unpaid };
+        [Record::Round(Arc::new(round)), Record::Certified(Arc::new(certificate))]
+    }
+
+    #[test]
+    fn large_rounds_go_a_mebibyte_at_a_time_and_the_image_has_the_rest() {
+        let [mut leader, mut follower] = [(); 2].map(|()| Content::new(Summary::default(), 0));
+        (1..=14).flat_map(large_round).for_each(|mut record| _ = leader.admit(&mut record));
+        let mut reached = Vec::new();
+        while let Some(mut portion) = leader.portion(follower.reach(), 0) {
+            portion.iter_mut().for_each(|it| assert_eq!(follower.admit(it), Admitted::New));
+            reached.push(follower.certified());
+        }
+        assert_eq!(reached, [4, 8, 12]);
+        leader.image(follower.reach()).unwrap().iter_mut().for_each(|it| _ = follower.admit(it));
+        assert_eq!((follower.reach(), follower.facts()), (leader.reach(), leader.facts()));
+    }
 
     #[test]
     fn an_image_has_the_marks_of_a_node_that_was_a_lone_member() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Answer, Certificate};
 use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Target, Ticket};
+use headwater_store::Record;
 
 use crate::calls::Calling;
 use crate::consensus::{Position, RaftMessage};
@@ -112,6 +113,11 @@ pub(crate) enum Body {
     Image {
         position: Position,
         batch: Batch,
+    },
+    /// The next certified rounds that the follower lacks. It logs them, and asks to join again.
+    Portion {
+        term: u64,
+        records: Vec<Record>,
     },
     /// The follower gets no entries until it has reached the target, and joined again.
     Behind {

@@ -83,6 +83,8 @@ pub struct Node {
     pub(crate) has_slow_disk: bool,
     /// How long its syncs take, if a script says.
     pub sync_us: Option<u64>,
+    /// The bytes of the longest message that it has sent within its group.
+    pub longest_to_mate: usize,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -125,6 +127,7 @@ impl Node {
             false_view: None,
             has_slow_disk: false,
             sync_us: None,
+            longest_to_mate: 0,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

@@ -3,11 +3,15 @@
 //! A follower joins with one image of what it lacks, and then gets each entry as it is proposed.
 //! One that is further behind than the leader's memory goes first fetches certified rounds, or a
 //! checkpoint, as any member does. Those are true whatever the term.
+//!
+//! The head would wait while a leader encodes and sends all that its memory holds. So while the
+//! other follower keeps the head going, most of the certified rounds go ahead in small portions.
 
 use std::sync::Arc;
 
 use headwater_format::{Certificate, decode};
 use headwater_head::{GroupLog, GroupNews, Mate, NodeRole, Target};
+use headwater_mutants::mutant;
 use headwater_store::Record;
 
 use super::Replica;
@@ -23,11 +27,13 @@ pub(super) struct Copying {
     /// The term whose leader has yet to answer this node's `Join`.
     joining: Option<u64>,
     join_at_us: u64,
+    /// By seat: this node's newest certified round, when it sent that follower a portion.
+    portioned_at: [Option<u64>; 2],
 }
 
 impl Copying {
-    pub fn on_link_lost(&mut self) {
-        self.joining = None;
+    pub fn on_link_lost(&mut self, seat: Seat) {
+        (self.joining, self.portioned_at[seat.index()]) = (None, None);
     }
 }
 
@@ -59,10 +65,23 @@ impl Replica {
         let is_in = !self.shuts_out(seat);
         let leader =
             self.consensus.as_mut().filter(|it| it.is_leader() && it.term() == term && is_in);
-        let Some((consensus, records)) = leader.zip(self.log.content().image(reach)) else {
-            return self.turn_away(seat);
-        };
+        let portioned_at = self.copying.portioned_at[seat.index()].take();
+        let Some(consensus) = leader else { return self.turn_away(seat) };
         consensus.forget_follower(seat);
+        let content = self.log.content();
+        let can_wait = Seat::BOTH.into_iter().any(|other| consensus.acknowledged(other).is_some())
+            || mutant("portions-while-the-head-waits");
+        // Or a follower with a slow disk would never get nearer.
+        let gained = portioned_at.filter(|_| !mutant("portions-of-one-size"));
+        let gained = gained.map_or(0, |then| content.certified().saturating_sub(then));
+        if can_wait
+            && !mutant("image-at-once")
+            && let Some(records) = content.portion(reach, gained)
+        {
+            self.copying.portioned_at[seat.index()] = Some(content.certified());
+            return self.mates.send(seat, Body::Portion { term, records }, &mut self.out);
+        }
+        let Some(records) = content.image(reach) else { return self.turn_away(seat) };
         let position = consensus.open_stream(seat);
         let (proposes_close, pair) = (self.log.proposes_close(), self.log.standing().pair);
         let batch = Batch { records, proposes_close, pair };
@@ -104,14 +123,32 @@ impl Replica {
         (self.copying.joining, self.copying.join_at_us) = (None, self.now.mono_us + JOIN_AGAIN_US);
     }
 
-    pub(super) fn on_image(&mut self, seat: Seat, position: Position, batch: Batch) {
-        let is_current = self.consensus.as_ref().is_some_and(|it| it.term() == position.term);
-        if !is_current || self.copying.joining.take_if(|term| *term == position.term).is_none() {
-            return;
+    /// Whether these records answer this node's `Join`, and fit its log.
+    fn take_answer(&mut self, term: u64, records: &[Record]) -> bool {
+        let is_current = self.consensus.as_ref().is_some_and(|it| it.term() == term);
+        if !is_current || self.copying.joining.take_if(|asked| *asked == term).is_none() {
+            return false;
         }
         // A member that was loading may have cut the log since this node asked.
-        if !self.log.content().is_followed_by(&batch.records) {
-            return self.leave();
+        let fits = self.log.content().is_followed_by(records);
+        if !fits {
+            self.leave();
+        }
+        fits
+    }
+
+    pub(super) fn on_portion(&mut self, term: u64, records: Vec<Record>) {
+        // It may have asked twice, and joined on the first answer. The leader has ended that stream.
+        let current = self.consensus.iter_mut().filter(|it| it.term() == term);
+        current.filter(|_| !mutant("stay-joined-after-a-portion")).for_each(Consensus::leave);
+        if self.take_answer(term, &records) && self.log_records(records) {
+            self.copying.join_at_us = self.now.mono_us;
+        }
+    }
+
+    pub(super) fn on_image(&mut self, seat: Seat, position: Position, batch: Batch) {
+        if !self.take_answer(position.term, &batch.records) {
+            return;
         }
         self.log_batch(batch);
         self.consensus.iter_mut().for_each(|it| it.take_image(seat, position, self.now.mono_us));
@@ -129,17 +166,27 @@ impl Replica {
     }
 
     fn log_batch(&mut self, batch: Batch) {
-        for record in batch.records {
+        if self.log_records(batch.records) {
+            self.log.set_proposes_close(batch.proposes_close);
+            self.log.set_pair(batch.pair);
+            self.tell(GroupNews::Logged);
+        }
+    }
+
+    /// False if this node has had to start again.
+    fn log_records(&mut self, records: Vec<Record>) -> bool {
+        for record in records {
             match self.log.add(record, &mut self.out) {
                 Admitted::GoesBackTo(last) => self.tell(GroupNews::Rewound { last }),
                 // It has fetched certified rounds that its leader lacks, so both have lost data.
-                Admitted::Stray => return self.start_again(),
+                Admitted::Stray => {
+                    self.start_again();
+                    return false;
+                }
                 Admitted::New | Admitted::Known => {}
             }
         }
-        self.log.set_proposes_close(batch.proposes_close);
-        self.log.set_pair(batch.pair);
-        self.tell(GroupNews::Logged);
+        true
     }
 
     pub(super) fn feed_member(&mut self) {

@@ -222,6 +222,7 @@ impl Replica {
             }
             Body::Join { term, reach, best } => self.on_join(seat, term, reach, best),
             Body::Image { position, batch } => self.on_image(seat, position, batch),
+            Body::Portion { term, records } => self.on_portion(term, records),
             Body::Behind { target, newest } => self.on_behind(seat, target, newest),
             Body::Call { term, calling } => self.on_forwarded(link, term, calling),
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),

@@ -87,7 +87,10 @@ impl World {
                 if self.survives_step(node) {
                     let to = self.network.peer_on(link);
                     trace!(self, "node {node}: to mate {to:?}: {:.160}", format!("{message:?}"));
-                    self.send_bytes(link, encode(&message));
+                    let (bytes, longest) =
+                        (encode(&message), &mut self.nodes[node].longest_to_mate);
+                    *longest = bytes.len().max(*longest);
+                    self.send_bytes(link, bytes);
                 }
             }
             Effect::Disconnect { link, why } => {

@@ -19,6 +19,7 @@ mod mutants;
 mod owed_header;
 mod relays;
 mod restarts;
+mod returns;
 mod rivals;
 mod schemes;
 mod script;
