@@ -116,7 +116,7 @@ ten seconds, which is every checkpoint. For two or three seconds the rate falls 
 a queue that grows for two seconds is what the admission rule calls an overload. In between, the p99 is about 170 ms.
 
 So rarer checkpoints raised the average, and left each dip as deep. With one every million transfers, 20 s at 210,000 had a p99 of 504 ms. Spreading was judged
-above only by the peak, and may well win here. Listing the image without the state's lock would remove the cause. Neither was tried at this rate.
+above only by the peak, and may well win here. Listing the image without the state's lock would remove the cause. [checkpoints-give-way.md](checkpoints-give-way.md) goes on from here.
 
 The same rate limits recovery from a pause. Two seconds leave 40,000 transfers, and some resends, which take at least 160 ms at the peak rate, and then a round's 30 to 50. The six
 backlogs took 207 to 329 ms.
