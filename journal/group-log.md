@@ -32,6 +32,7 @@ The network's and the log's threads took 15% together, with TLS and the writes, 
 Raft's storage holds only the term of each entry. The records go straight to the member's log, with a mark that gives their
 position. Raft cuts off a log's tail, and the member's log only appends. So a follower joins each leader with an *image*,
 which rewinds its rounds and replaces its facts in one append, and then takes entries as they come.
+A long backlog goes ahead of it [in portions](group-speed.md#a-follower-that-returns).
 
 Followers run only certified rounds, so a rewind seldom costs a reload. A new leader runs the few that are left.
 

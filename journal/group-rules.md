@@ -86,3 +86,22 @@ and it leads only once a follower has its log. The checker left a group without 
 
 Nodes of a group do not lie, and write a checkpoint only for a certified round. The winner would sign on top of that state anyway.
 Pieces are still checked against the digest, so damage does not spread.
+
+## Rules that had no mutant
+
+We went through the rules in `docs/groups.md` and the library's departures, and found six without one.
+
+| Rule | Mutant | Without it |
+|---|---|---|
+| Time-outs forget earlier elections | `double-with-unrest` | After three hand-overs, a frozen leader costs more than the 300 ms that the story allows. |
+| A vote, and a request for one, wait for the disk | `elect-before-sync`, `stand-before-sync` | The model finds two leaders in one term, for each. |
+| A leader confirms its term before it stands above another | `outrank-unconfirmed` | A deposed leader takes its successor's term for a forgotten one, and says so. |
+| A starting node's vote counts as cast | `vote-again-after-a-start` | It elects a candidate in a term in which it may have voted. |
+| A `Hello` waits for the disk | `hello-before-sync` | It names nodes that a restart could forget. A unit test sees only the early message. |
+| One hand-over for a peer in a stall | `hand-over-for-ever` | A peer that answers only followers keeps the group changing leaders. |
+
+**The rule for starting nearly covers the votes' syncs.** A voter that forgets its term hears it again from the candidate, and the other way round. So the model, which restarted one node
+at a time, could not miss them. It takes a blackout in which one of the two also loses its disk. The model now has that event, and passes it in 56,075 states.
+
+**The confirmation is no safety rule.** A successor speaks only once its first entry is on two nodes, and a leader that has not heard of it is the third. Both others refuse that log in any term.
+Under the mutant the story's successor keeps its office and its term, and every promise holds. The rule only spares the operator a false notice, and the test counts those.

@@ -54,7 +54,43 @@ run each, and the slower fell on a host that may have been busier. Five hand-ove
 Sixteen groups now add 41 to 58 ms. The heir must still win, dial 15 peers and recover before anything is saved. Dialling ahead was not built.
 
 On 13 separate machines, each with three or four of the 48 nodes, one run of `failover.toml` had a calm median of 52 ms and a usual longest wait of 102. Its two faults of followers
-showed 292 and 306 ms, each in a single second: 5 and 1 s after the node came back. Catching up beside other members' leaders may be the cause. We did not trace it.
+showed 292 and 306 ms, each in a single second: 5 and 1 s after the node came back. We traced [what a leader does then](#a-follower-that-returns).
+
+## A follower that returns
+
+It fetches from the other follower until its leader's memory reaches back to it, and then asks for an image. So the image could be all of that memory: 512 rounds or 32 MiB.
+The leader encoded it on the voting thread, and sent it in one burst through the interface that carries its votes. That happens once, as a catch-up ends, which fits a spike in a single second.
+
+We logged each frame over 900 kB with its thread's CPU time. Three groups traded 20,000/s with 400,000 entries, in memory, while a follower was frozen for 10 s, put on an old disk, or emptied.
+The first run showed nothing: its rounds were so short that no image passed 2 MB. With 16 ms between members they are about as long as those of 16 groups. Five runs of each build:
+
+| | One image | **Portions** |
+|---|---|---|
+| The leader's largest frame | 30 MB; over 11 in 9 of 15 returns | 2.9 MB |
+| The voting thread's CPU for one frame, at most | 34 ms | 0.7 ms |
+| Longest waits while the machine was calm, where 53 was usual | 54 to 85 ms, in two runs | 55 to 89, in one |
+
+**So waits on one machine show no gain, and the spikes are not proved gone.** Encoding explains 34 ms of 200. Sending 30 MB takes 240 ms at 1 Gbit/s, and loopback hides that.
+We do not know those machines' bandwidth, and have not run there again.
+
+A portion is 1 MiB or 16 certified rounds, and the follower asks for the next once it has synced the last. Small rounds count too, so that the simulator meets portions: 19 of its first 150 group seeds do.
+
+| Option | Result |
+|---|---|
+| Encode the image on a network thread | Not built. The burst stays, and that thread also serves the follower that counts. |
+| Turn the follower away until it is nearer | Not built. It can fetch only once its state has loaded, and so would count later. |
+| Portions of one size | A follower with 100 ms syncs had not joined after 4 s of simulated trade. Each now also has the rounds certified since the last. |
+| Portions even when no other follower counts | The simulated head waited 1.5 s for such a disk. That follower now gets the rest at once. |
+
+Our first version had a race. A follower that asked twice could join on an image, and ignore the portion with which its leader then ended the stream. A portion now always makes it leave.
+
+| Also suspected | Found |
+|---|---|
+| The leader reads the backlog from its disk | In 4 of 33 returns it served all the fetches, off its voting thread but for the encoding. Probably its link came up first, and a source keeps its turn while its replies are full. Not mended. |
+| The two followers share a link or a queue | Each has its own. They share the network threads. |
+| The returning node counts too early | A commit takes the faster follower, and ending a pair needs only the two. |
+| The other follower serves fetches while the head depends on it | It reads on a pool of its own, and encodes one reply of 4 MiB at a time on its main thread: 0.9 ms at the median, and 9 at most. |
+| Catching up is not paced | True, and left so. It takes about 130 MB/s from that follower, and writes more. On a thin link, or a disk that other members share, that may cost too. |
 
 ## A head that never recovered
 
