@@ -76,7 +76,7 @@ round cannot be mended afterwards, as members have signed them.
 
 | Option | Verdict |
 |---|---|
-| A peer refuses the process that it has just displaced, for a while | A guess at a time, and a partition outlasts it. |
+| A peer refuses the process that it has just displaced, for a while | A guess at a time, and a partition outlasts it. (See below for what was right in it.) |
 | A greeting counts only while its link is up | The new process learns late that its link is gone, and may have sealed by then. |
 | A peer refuses a displaced process for good, with no proof | Needs no clock. But two that start together can each be refused somewhere, and a twin that dies at once shuts out the survivor. |
 | Seal only while linked to every peer | With one member dead nobody seals, so nobody is owed a seal, and the debts name no one. |
@@ -87,8 +87,16 @@ Writing down why that is enough showed two more holes. A peer asked for the proo
 process that slept through its twin's restart was welcome too. It now asks on every link, and keeps the last eight. Each of the three rules has a mutant, and a script in
 `crates/sim/tests/sim/twins.rs` that stalls without it. 20,000 random hand-overs with cut and reset links passed.
 
-Two cases are left, and both need two live processes and a second fault. A new process whose clock is before the old one's start can give no proof; letting it sign
-anyway would let the two halt each other. And a peer that restarts forgets its proofs; on its disk they would last only until it lost that.
+We then wrote that only a wrong clock or a peer's restart could still do it. An independent reader reproduced three more ways within minutes: a peer that never met the old process,
+a peer group that changed its leader (4 seeds of 60), and nine restarts. All are a peer with no proof. Keeping proofs on disk, or passing them on, would each mend only some.
+But a peer needs no proof while it has a link to the later process, as that shows it to be alive. So an earlier process no longer displaces such a link, and the later one is asked for a proof.
+The price: after a machine vanishes, a replacement whose clock dates its start before the old one's waits up to 20 s for the dead link to be given up.
+
+What is left needs two live processes, a peer that has no proof, and that peer having lost its link to the later one, as when that one is paused and the other's clock is behind. No rule at that peer can help: it cannot
+tell this from a restart with a mended clock.
+
+The same reader found an older fault. A group's node keeps its start and nonce in every term, so a liar could get the leader to sign against a live mate, and halt that mate when it next led. Only the
+youngest node was safe. A leader now signs only against a lone node, and checks the signature on that word. The simulator's liar had sent only backdated starts, and now sends true ones too.
 
 **Reports.** Any report of trouble made the condition `stalled`, and so `/readyz` 503, while the head saved. Ignoring reports would hide a peer
 that has lost its ledger from an idle head. Testing each with a round would close that head, as the round would stall. So a peer is believed

@@ -179,6 +179,7 @@ impl Content {
         records.extend(best.map(Record::Best));
         records.extend([Record::Holds(holds), Record::Pending { replaces: true, chunks: pending }]);
         records.push(Record::Skipped { replaces: true, transfers: self.facts.skipped.clone() });
+        records.extend(self.facts.close_reason.clone().map(Record::CloseReason));
         records.extend(closing.then_some(Record::Closing));
         records.extend(ending.then_some(Record::Ending));
         let owed = self.facts.least_to_publish.filter(|_| !mutant("image-without-loss"));
@@ -210,6 +211,7 @@ impl Content {
             Record::Holds(holds) => new_if(!holds.is_empty() && *holds != facts.holds),
             Record::Pending { replaces, chunks } => new_if(!*replaces || *chunks != facts.pending),
             Record::Skipped { replaces: true, transfers } => new_if(*transfers != facts.skipped),
+            Record::CloseReason(why) => new_if(Some(&*why) != facts.close_reason.as_ref()),
             Record::Closing => new_if(!facts.closing),
             Record::Ending => new_if(!facts.ending),
             Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
@@ -339,7 +341,8 @@ mod tests {
 
     #[test]
     fn an_image_has_the_marks_of_a_node_that_was_a_lone_member() {
-        let facts = Summary { marks: Some(vec![7]), ..Summary::default() };
+        let facts =
+            Summary { marks: Some(vec![7]), close_reason: Some(vec![1]), ..Summary::default() };
         let (old, mut new) = (Content::new(facts, 0), Content::new(Summary::default(), 0));
         old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
         assert_eq!(new.facts(), old.facts());

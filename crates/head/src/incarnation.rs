@@ -38,6 +38,12 @@ impl Incarnation {
         Claim { domain: Domain::Link, hash, key, signature }.is_valid()
     }
 
+    /// A group's nodes never replace each other: any of them may lead again.
+    pub(crate) fn replaces(&self, other: &Self) -> bool {
+        let are_mates = self.term.is_some() && other.term.is_some() && !mutant("replace-a-mate");
+        self.process() > other.process() && !are_mates
+    }
+
     /// None unless this process has the better right.
     pub(crate) fn supersede(
         &self,
@@ -45,7 +51,9 @@ impl Incarnation {
         head: HeadId,
         key: &SecretKey,
     ) -> Option<Succession> {
-        (self.process() > other.process()).then(|| Succession::new(other, head, key))
+        // A liar could otherwise pass a mate off as a lone node.
+        let is_true = || other.is_signed_by(head, key.public()) || mutant("replace-on-hearsay");
+        (self.replaces(other) && is_true()).then(|| Succession::new(other, head, key))
     }
 
     fn process(&self) -> (u64, u64) {
@@ -75,7 +83,7 @@ impl Succession {
         Self { process, signature: key.sign(Domain::Link, &Self::digest(process, head)) }
     }
 
-    pub(crate) fn ends(&self, incarnation: &Incarnation) -> bool {
+    pub fn ends(&self, incarnation: &Incarnation) -> bool {
         self.process == incarnation.process()
     }
 
@@ -95,7 +103,7 @@ pub(crate) struct Predecessors(VecDeque<(Incarnation, Option<Succession>)>);
 
 impl Predecessors {
     pub fn on_displaced(&mut self, old: Incarnation, new: &Incarnation) {
-        self.0.retain(|(it, _)| it.process() != new.process());
+        self.0.retain(|(it, _)| ![old.process(), new.process()].contains(&it.process()));
         self.0.push_front((old, None));
         self.0.truncate(if mutant("keep-one-predecessor") { 1 } else { KEPT_PREDECESSORS });
     }
@@ -109,9 +117,9 @@ impl Predecessors {
         self.0.iter().filter_map(|(_, proof)| *proof).find(|proof| proof.ends(process))
     }
 
-    /// Those that `newest` has yet to end. Between a group's leaders, the term decides.
+    /// Those that `newest` can end, and has yet to.
     pub fn unended_by(&self, newest: &Incarnation) -> impl Iterator<Item = Incarnation> {
         let unended = self.0.iter().filter(|(_, proof)| proof.is_none()).map(|(it, _)| *it);
-        unended.filter(|it| it.term.is_none() || newest.term.is_none())
+        unended.filter(|it| newest.replaces(it))
     }
 }

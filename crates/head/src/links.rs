@@ -113,6 +113,15 @@ impl Links {
                 out.push(Effect::Send { links: vec![id], message: Message::LaterTerm(known) });
                 return Err("its group has had a later leader");
             }
+            // A link that is up shows that the later process lives, unless sending on it fails.
+            if known.replaces(&incarnation)
+                && self.is_linked(peer)
+                && !mutant("displace-a-later-one")
+            {
+                self.peers[peer].predecessors.on_displaced(incarnation, &known);
+                self.send(peer, Message::Displaced(incarnation), out);
+                return Err("a later process with its head key has a link");
+            }
             // A slow handshake from a process that has since died must not displace its successor.
             if id < newest
                 && is_later_term != Some(true)
@@ -165,10 +174,7 @@ impl Links {
         self.peers[peer].newest.is_some_and(|(_, incarnation)| incarnation.term.is_some())
     }
 
-    /// `peer` has known `other` by this member's key.
-    pub fn on_displaced(&mut self, peer: usize, other: &Incarnation, out: &mut Outbox) {
-        let Identity { incarnation, head, key, .. } = &*self.identity;
-        let Some(proof) = incarnation.supersede(other, *head, key) else { return };
+    pub fn send_proof(&mut self, peer: usize, proof: Succession, out: &mut Outbox) {
         self.send(peer, Message::Supersedes(proof), out);
         self.peers[peer]
             .note_greeting(|link| link.proofs_under_way = link.proofs_under_way.saturating_add(1));

@@ -69,7 +69,7 @@ pub enum Message {
     Slice(Slice),
     /// Asks for the chunks that the receiver announced with these numbers.
     Want(Vec<u64>),
-    /// This link has taken the place of that process's, which has the receiver's head key too.
+    /// That process has the receiver's head key too, and this link stands in place of its own.
     Displaced(Incarnation),
     /// The reply of a process that started later.
     Supersedes(Succession),

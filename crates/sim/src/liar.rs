@@ -319,12 +319,15 @@ impl World {
         let (plot, member) = (&self.heads[self.nodes[node].head].plot, self.nodes[to].member);
         let mut messages = Vec::new();
         for &process in plot.processes.get(&member).into_iter().flatten() {
-            let mut backdated = process;
-            backdated.started_ms = 0;
-            messages.extend([Message::Displaced(backdated), Message::LaterTerm(process)]);
+            let (mut backdated, mut lone) = (process, process);
+            (backdated.started_ms, lone.term) = (0, None);
+            messages.extend([backdated, lone, process].map(Message::Displaced));
+            messages.push(Message::LaterTerm(process));
         }
-        let proofs = plot.successions.get(&member).into_iter().flatten().rev();
-        messages.into_iter().chain(proofs.take(1).map(|&it| Message::Superseded(it))).collect()
+        let proofs = plot.successions.get(&member).into_iter().flatten();
+        let victim = self.nodes[to].incarnation();
+        let best = proofs.max_by_key(|proof| victim.is_some_and(|it| proof.ends(&it)));
+        messages.into_iter().chain(best.map(|&it| Message::Superseded(it))).collect()
     }
 
     fn seal_as(&self, node: usize, seal: Seal) -> Message {

@@ -122,7 +122,7 @@ impl Voter {
                 stalls.silence.on_pong(peer, sent_us, out.now_us());
             }
             Message::LaterTerm(leader) => self.on_later_term(leader, keeper)?,
-            Message::Displaced(other) => links.on_displaced(peer, &other, out),
+            Message::Displaced(other) => self.on_displaced(peer, other, keeper),
             Message::Supersedes(proof) => links.on_succession(peer, proof, out),
             Message::Fenced => links.on_fenced(peer),
             Message::Superseded(proof) => self.on_superseded(peer, proof, keeper)?,
@@ -141,6 +141,14 @@ impl Voter {
             own.outranked_by = own.outranked_by.max(leader.term.filter(|&it| it >= own.number));
         }
         Ok(())
+    }
+
+    fn on_displaced(&self, peer: usize, other: Incarnation, keeper: &mut Keeper) {
+        let Identity { head, key, incarnation: own, .. } = &*keeper.identity;
+        let own = self.term.as_ref().map_or(*own, |term| own.in_term(term.number, *head, key));
+        if let Some(proof) = own.supersede(&other, *head, key) {
+            keeper.links.send_proof(peer, proof, &mut keeper.out);
+        }
     }
 
     fn on_superseded(

@@ -3,10 +3,13 @@
 use headwater_format::Answer;
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
+use crate::groups;
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded, with_liar};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
+/// Long enough for a peer to give a silent link up.
+const SILENT_BLOCKS: u64 = 50;
 
 #[test]
 fn nothing_that_a_process_with_a_clock_ahead_has_left_behind_halts_a_later_one() {
@@ -54,7 +57,7 @@ fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
         world.run_blocks(2)?;
         world.inject(Fault::Pause { node: 0 })?;
         world.start_twin(0, true)?;
-        world.run_blocks(2)?;
+        world.run_blocks(SILENT_BLOCKS)?;
         world.inject(Fault::Pause { node: 2 })?;
         assert_eq!(world.pay(world.heads[0].seats[0], 1)?, None);
         world.heal(Fault::Pause { node: 0 })?;
@@ -66,11 +69,11 @@ fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
 }
 
 /// Both processes get a payment while `faults` last, and so seal a round if they may.
-fn assert_saves_after_both_seal(world: &mut World, faults: &[Fault]) -> Verdict {
+fn assert_saves_after_both_seal(world: &mut World, faults: &[Fault], blocks: u64) -> Verdict {
     let twin = world.heads[0].seats[0];
     world.pay(0, 0)?;
     world.pay(twin, 0)?;
-    world.run_blocks(2)?;
+    world.run_blocks(blocks)?;
     faults.iter().try_for_each(|&fault| world.heal(fault))?;
     world.run_blocks(10)?;
     assert!(matches!(world.pay(twin, 40)?, Some(Answer::Saved { .. })));
@@ -78,13 +81,13 @@ fn assert_saves_after_both_seal(world: &mut World, faults: &[Fault]) -> Verdict 
 }
 
 /// It reaches only the peer that the new one cannot.
-fn assert_saves_after_the_old_one_wakes(world: &mut World) -> Verdict {
+fn assert_saves_after_the_old_one_wakes(world: &mut World, blocks: u64) -> Verdict {
     world.run_blocks(2)?;
     let twin = world.heads[0].seats[0];
     let cuts = [Fault::Cut { from: 2, to: 0 }, Fault::Cut { from: twin, to: 1 }];
     cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
     world.heal(Fault::Pause { node: 0 })?;
-    assert_saves_after_both_seal(world, &cuts)
+    assert_saves_after_both_seal(world, &cuts, blocks)
 }
 
 #[test]
@@ -99,7 +102,11 @@ fn a_process_seals_only_once_every_peer_refuses_the_one_that_it_replaces() {
             world.run_us(after_us)?;
             let new_is_unheard = Fault::Cut { from: world.heads[0].seats[0], to: 1 };
             world.inject(new_is_unheard)?;
-            assert_saves_after_both_seal(&mut world, &[old_is_unwarned, new_is_unheard])?;
+            assert_saves_after_both_seal(
+                &mut world,
+                &[old_is_unwarned, new_is_unheard],
+                SILENT_BLOCKS,
+            )?;
         }
         Ok(())
     });
@@ -114,7 +121,7 @@ fn a_proof_that_is_lost_with_its_link_is_asked_for_again() {
             world.start_twin(0, true)?;
             world.run_us(after_us)?;
             world.reset_links(world.heads[0].seats[0], 1);
-            assert_saves_after_the_old_one_wakes(&mut world)?;
+            assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)?;
         }
         Ok(())
     });
@@ -131,8 +138,44 @@ fn a_process_that_sleeps_through_restarts_of_its_twin_is_refused_when_it_wakes()
             world.run_blocks(2)?;
             world.restart(twin)?;
         }
-        assert_saves_after_the_old_one_wakes(&mut world)
+        assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
     });
+}
+
+#[test]
+fn a_peer_with_no_proof_refuses_the_earlier_process_while_the_later_is_linked() {
+    assert_script_catches("displace-a-later-one", || {
+        let mut world = funded()?;
+        world.inject(Fault::Pause { node: 0 })?;
+        world.start_twin(0, true)?;
+        world.run_blocks(2)?;
+        world.restart(1)?;
+        assert_saves_after_the_old_one_wakes(&mut world, 2)
+    });
+}
+
+/// The liar shows each leader its mates, and each mate whatever proof it has got for that.
+fn no_liar_halts_a_groups_node() -> Verdict {
+    const GROUP: usize = 1;
+    let mut world = World::funded(Setup { liars: 1, ..groups::setup() }, 1)?;
+    world.inject(Fault::Lie { head: 0, lie: Lie::ReplayedTwin, victims: u16::MAX })?;
+    for _ in 0..10 {
+        world.wait_for("a leader", |world| world.leader_of(GROUP).is_some())?;
+        let leader = world.leader_of(GROUP).expect("it has one");
+        world.run_blocks(2)?;
+        world.inject_for(Fault::Pause { node: leader }, 2_000_000)?;
+        world.run_blocks(8)?;
+    }
+    for node in world.machines(GROUP) {
+        assert_eq!(world.status_of(node)?.halted, None);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_signs_no_proof_against_a_mate() {
+    assert_script_catches("replace-a-mate", no_liar_halts_a_groups_node);
+    assert_script_catches("replace-on-hearsay", no_liar_halts_a_groups_node);
 }
 
 /// Links of both processes are cut, mended and reset at random, from the second one's start on.
@@ -157,7 +200,7 @@ fn trouble_a_hand_over(seed: u64) -> Verdict {
         let wait_us = world.dice.up_to(200_000);
         world.run_us(wait_us)?;
     }
-    assert_saves_after_both_seal(&mut world, &cuts)
+    assert_saves_after_both_seal(&mut world, &cuts, SILENT_BLOCKS)
 }
 
 #[test]
