@@ -94,11 +94,12 @@ impl CheckpointWriter {
         let writing = self.writing.as_mut().filter(|it| it.taken < pieces && !self.is_job_running);
         let Some(Writing { taken, first_age, .. }) = writing else { return };
         // It keeps the log from being cut, or the next checkpoint from falling due.
-        let is_in_the_way = is_log_over_limit || age >= 1.0;
+        let is_pressing = is_log_over_limit || age >= 1.0;
         let due = ((age - *first_age) / WRITING_SHARE * pieces as f64) as usize;
-        let owed = if is_in_the_way { usize::MAX } else { due.saturating_sub(*taken) };
-        let is_pressing = owed >= MAX_PIECES_PER_JOB;
-        if !(is_pressing || turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out)) {
+        let owed = if is_pressing { usize::MAX } else { due.saturating_sub(*taken) };
+        // One that is only behind skips its turns, but still gives way to rounds. Near the peak they
+        // have no time to spare: see `journal/checkpoints-give-way.md`.
+        if owed < MAX_PIECES_PER_JOB && !turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out) {
             return;
         }
         let (count, is_first) =

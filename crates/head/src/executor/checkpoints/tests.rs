@@ -59,6 +59,7 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
         writer.rest(age, is_log_over_limit, &mut out);
         for effect in out.take_effects() {
             let Effect::Run(Job(Task::WriteCheckpoint(job), _)) = effect else { continue };
+            assert_eq!(job.is_pressing, is_log_over_limit || age >= 1.0, "at age {age}");
             let (job, state) = (job.list().unwrap(), state.read());
             assert_eq!(job.is_first, writes == 0);
             (writes, written) = (writes + 1, written + job.pieces.len());
@@ -87,6 +88,13 @@ fn writing_keeps_up_with_any_traffic() {
         let (_, (_, age), _) = write_checkpoint(work_per_step, false);
         assert!((0.3..0.6).contains(&age), "{age} at {work_per_step}");
     }
+}
+
+/// [`write_checkpoint`] checks each job. These are all full, and the last comes too late.
+#[test]
+fn rounds_go_before_a_checkpoint_that_is_behind_until_it_is_in_the_way() {
+    let (writes, (_, age), _) = write_checkpoint(23_000, false);
+    assert!(writes == 4 && age >= 1.0, "{writes} {age}");
 }
 
 #[test]
