@@ -22,7 +22,7 @@ We put timers around the lock. This is one member in one run at 227,000 a second
 | Between checkpoints | 50% | 1% | 5% | 28% | | 75 to 101 |
 | During one | 49% | **33%** | 5% | 51% | 37% | 143 to 298 |
 
-So the guess was right. A piece takes about 550 µs, and a checkpoint has some 1,100. A writer that is 32 pieces behind its pace keeps the lock for
+So the guess was right. A piece takes about 550 µs, and a checkpoint has some 1,100. A writer that is 32 pieces behind its pace kept the lock for
 all 32, which is 17 ms. That looks like a rule for emergencies, but here the mean job had 28.
 
 We had also blamed the frozen state for dearer spends. A transfer took 2.26 µs with it and 2.19 without, so on these machines that is small.
@@ -34,7 +34,7 @@ and the host withheld up to 2.9 cores in the runs marked \*.
 
 | Variant | p99 at 227,000/s, ms | Thousands a second at the peak | On another machine: p99 at 202,000/s | At the peak |
 |---|---|---|---|---|
-| As it is, with a share of a third | 266, 167 | 252\* | 127 | 225\*, 235\* |
+| As it was, with a share of a third | 266, 167 | 252\* | 127 | 225\*, 235\* |
 | Giving way | | | 93, 125 | 258\*, 282 |
 | Giving way, with a share of 0.6 | | | 80 | |
 | Giving way, with 0.9 | 97 | | 75 | 292 |
@@ -77,5 +77,5 @@ The longer waits at 20,000/s follow the withheld cores run for run, and a writer
 
 ## Decision
 
-**Not kept.** We wanted a gain with no loss, and memory at the peak already misses its goal. The next thing to try is giving way together with a smaller `Kept`:
-it takes 72 bytes an item, in runs that may be half empty. Only separate machines can show whether that ends the refusals.
+**Kept,** though memory at the peak already misses its goal: shorter waits near the peak matter more. The next thing to try is a smaller `Kept`:
+it takes 72 bytes an item, in runs that may be half empty. Only separate machines can show whether giving way ends the refusals.
