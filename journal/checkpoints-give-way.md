@@ -73,7 +73,13 @@ The p99 near the peak falls by more than half, except in the run that lost most 
 **An overload takes about 20 MiB more, in every run.** Listing then gets only what rounds leave, so the image stays frozen about twice as long. We think that
 the spent entries kept for it are the difference, but took no heap profile.
 
-The longer waits at 20,000/s follow the withheld cores run for run, and a writer at that rate should seldom be 32 pieces behind. We take them for noise, but have not shown it.
+The longer waits at 20,000/s follow the withheld cores run for run, and a writer at that rate should seldom be 32 pieces behind. A second series, with all of the release's last changes, did not repeat them:
+
+| Four alternating runs | Before | After |
+|---|---|---|
+| 16 members at 20,000/s: p99, ms | 46, 38, 53, 35 | 38, 46, 32, 37 |
+| Offered 520,000/s: thousands saved a second | 262, 253, 246, 271 | 259, 258, 294, 274 |
+| The most memory in that, MiB | 624, 633, 615, 625 | 630, 650, 642, 639 |
 
 ## Decision
 
