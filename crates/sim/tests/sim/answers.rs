@@ -92,14 +92,18 @@ fn away_from_many_skipped() -> Verdict<(World, usize, BTreeMap<TransferId, Answe
         world.inject(stall)?;
         let crumb = Output { reference: vec![0; 36], ..Output::new(1, world.address(1)) };
         let (crumbs, rival) = (vec![crumb; 100], world.withdrawal(&[3]));
-        let mut chain = vec![world.spend(crumbs.clone())];
+        let mut chain = vec![world.spend(crumbs)];
         let mut wallets = world.wallets(0);
+        // Each spends all of the last one's outputs, as the model keeps every snapshot's entries.
         while chain.len() < 50 {
             let last = chain.last().expect("it has a first");
-            let coin = (EntryId::of_output(last.id(), 100), last.body.outputs[100].entry());
-            let change = Output::new(coin.1.amount - 100, coin.1.address);
-            let body = Body::new(vec![coin.0], [&crumbs[..], &[change]].concat());
-            chain.push(wallets.sign(body, &[coin]));
+            let (id, outputs) = (last.id(), last.body.outputs.clone());
+            let coins: Vec<_> = (0..)
+                .zip(&outputs)
+                .map(|(at, it)| (EntryId::of_output(id, at), it.entry()))
+                .collect();
+            let body = Body::new(coins.iter().map(|(id, _)| *id).collect(), outputs);
+            chain.push(wallets.sign(body, &coins));
         }
         let mut tickets = world.submit(roles(&world).0, chain.iter().map(encode).collect());
         tickets.push(world.send_transfer(1, &rival));
