@@ -1,6 +1,5 @@
 """The wallet service and `pay --id`. Each payment's reference is its id, so the chain shows how often it was made."""
 
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
@@ -78,7 +77,7 @@ def wallet_reports_are_true(truth: Truth) -> Iterator[str]:
 
 
 def withdrawals_end_on_the_ledger(truth: Truth) -> Iterator[str]:
-    """A wallet learns of a final payout from some node, whose next status must then show that block as final."""
+    """The ledger is asked for its final height right after a wallet has called a payout final."""
     if not truth.ledger:
         return
     numbers = {move.id: at for at, move in enumerate(each for each in truth.movements if each.kind == "withdrawal")}
@@ -92,11 +91,8 @@ def withdrawals_end_on_the_ledger(truth: Truth) -> Iterator[str]:
         shown = min(
             (each["height"] for each in truth.ledger["operations"] if each["withdrawals"] > number), default=inf
         )
-        later = ((timed, bisect_right(timed, (event["t"],))) for timed in truth.final_heights.values())
-        # The first may have been under way.
-        heights = [height for timed, at in later for _, height in timed[at : at + 2]]
-        if heights and max(heights) < shown:
-            yield f"{_said(event)}, when block {max(heights)} was final, and none before {shown} knew of it"
+        if event["final_height"] < shown:
+            yield f"{_said(event)}, when block {event['final_height']} was final, and none before {shown} knew of it"
 
 
 def wallet_remembers(truth: Truth) -> Iterator[str]:

@@ -77,7 +77,10 @@ class WalletCallers:
             body = {field: order[field] for field in ("id", "to", "amount", "account")} | {"reference": payment}
             path = "withdrawals" if order["withdrawal"] else "payments"
             reply = await service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
-        self.recorder.write("wallet", t0=t0, wallet=service.folder.name, id=payment, action=action, reply=reply)
+        told: Json = {"t0": t0, "t": self.recorder.now(), "wallet": service.folder.name, "reply": reply}
+        if reply.get("payout", {}).get("final"):
+            told["final_height"] = (await self.cluster.ledger.insist("/v1/info"))["final_height"]
+        self.recorder.write("wallet", id=payment, action=action, **told)
         if reply.get("final"):
             self._open.discard(payment)
         if action == "pay" and reply.get("status") == "saved":

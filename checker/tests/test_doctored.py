@@ -183,11 +183,11 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         {"journal_lost/+": JOURNAL_LOST, "wallet/1/reply": {"status": "cancelled", "final": True}},
     ),
     ("wallet_reports_are_true", "other details taken", {"wallet/1/action": "alter"}),
-    ("withdrawals_end_on_the_ledger", "too early", {"wallet/0/t": 5, "wallet/0/reply": PAID_OUT}),
+    ("withdrawals_end_on_the_ledger", "too early", {"wallet/0/final_height": 15, "wallet/0/reply": PAID_OUT}),
     (
         "withdrawals_end_on_the_ledger",
         "another's",
-        {"wallet/0/reply": PAID_OUT | {"payout": {"number": 1, "final": True}}},
+        {"wallet/0/final_height": 999, "wallet/0/reply": PAID_OUT | {"payout": {"number": 1, "final": True}}},
     ),
     ("wallet_finishes", "pending for ever", {"wallet/1/action": "last_look", "wallet/1/reply/status": "pending"}),
     ("wallet_remembers", "no longer final", {"wallet/1/reply": PENDING}),
