@@ -92,6 +92,9 @@ Our first version had a race. A follower that asked twice could join on an image
 | The other follower serves fetches while the head depends on it | It reads on a pool of its own, and encodes one reply of 4 MiB at a time on its main thread: 0.9 ms at the median, and 9 at most. |
 | Catching up is not paced | True, and left so. It takes about 130 MB/s from that follower, and writes more. On a thin link, or a disk that other members share, that may cost too. |
 
+One run of `failover.toml` with portions had only 9 machines for the 48 nodes, so its usual longest wait was 191 ms, and ordinary seconds reached 250. The two returns cost 254 and 264,
+which is 63 and 73 more than usual, against about 200 before. That is no proof, as a spike could hide in such noise. On those crowded machines a killed leader cost 594 ms and a frozen one 693.
+
 ## A head that never recovered
 
 Eight groups at 40,000/s fell to a third of that after a fault, and waits passed 20 s. We expected a storm of resends. But the processors were
