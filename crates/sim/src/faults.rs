@@ -196,7 +196,9 @@ impl World {
             Fault::Endpoint { node, is } => self.spoil_endpoint(node, is),
             Fault::Freeze { node } => {
                 let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
-                (this.paused, this.frozen_since_us) = (this.is_up(), Some(now_us));
+                // Or a later pause of its next process would set that one's clock back.
+                (this.paused, this.frozen_since_us) =
+                    (this.is_up(), this.is_up().then_some(now_us));
             }
             Fault::TowerDown { node } => self.set_tower_down(node, true),
             Fault::TowerLosesData { node, has_old_copy } => self.damage_tower(node, has_old_copy),
