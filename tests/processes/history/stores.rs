@@ -122,10 +122,10 @@ async fn a_new_disk_says_that_its_store_has_a_gap_until_that_is_mended() {
     let mut pair = Pair::start(store_in).await;
     pair.trade_until(|pair| pair.left().len() >= 2).await;
     let left = pair.left();
-    pair.store_all_that_the_logs_lack().await;
-    pair.trade(300).await;
     // Only the object before it shows that the second was ever there.
     for (name, is_cut) in [(&left[0], true), (&left[1], false)] {
+        // Last, or the logs could move past what is stored, and leave a second gap.
+        pair.store_all_that_the_logs_lack().await;
         let object = stored_folder(&pair.net).join(name);
         let bytes = fs::read(&object).unwrap();
         pair.net.member(member(0)).kill();
