@@ -31,7 +31,7 @@ A second reading found these. Each came from a mask that was a fixed answer, whe
 | Leak | Mend |
 |---|---|
 | A look-up gave the reason that a round logged, which tests a guess at an amount | An id does not name its inputs, so every failure looks up as a random id does |
-| Where history is gone, a spent entry gave `history_gone` and an unspent one `input_missing` | The mask is the verdict on the same transfer with a random input |
+| Where history is gone, a spent entry gave `history_gone` and an unspent one `input_missing` | The mask is the answer to the same transfer with random inputs |
 | A cursor had a payment's position in its round | It counts the address's own items in that snapshot |
 
 Encrypting the position was dropped, as cursors must be the same at every member. Cursors that readers stored under 0.5.0 must go on working, and

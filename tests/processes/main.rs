@@ -9,6 +9,7 @@ mod group;
 mod history;
 mod hosting;
 mod joining;
+mod limited_answers;
 mod limited_tokens;
 mod links;
 mod payment_files;

@@ -29,12 +29,14 @@ pub struct OwnerBalance {
     pub amount: u64,
 }
 
+#[serde_as]
 #[skip_serializing_none]
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PageQuery {
     /// The previous page's `next`.
-    pub after: Option<u64>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub after: Option<u128>,
     pub limit: Option<usize>,
 }
 
@@ -54,7 +56,7 @@ pub struct Entries {
     pub entries: Vec<Unspent>,
     /// None on the last page.
     #[serde_as(as = "Option<DisplayFromStr>")]
-    pub next: Option<u64>,
+    pub next: Option<u128>,
 }
 
 #[serde_as]
@@ -65,7 +67,7 @@ pub struct Accounts {
     pub accounts: Vec<Entry>,
     /// None on the last page.
     #[serde_as(as = "Option<DisplayFromStr>")]
-    pub next: Option<u64>,
+    pub next: Option<u128>,
 }
 
 /// What an owner who is not a member needs to be paid after the head settles.

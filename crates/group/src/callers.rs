@@ -25,10 +25,10 @@ impl Callers {
             self.next
         };
         match calling {
-            Calling::Submit { transfers, is_within_share } => {
+            Calling::Submit { transfers, sender } => {
                 let transfers =
                     transfers.into_iter().map(|(ticket, bytes)| (own(ticket), bytes)).collect();
-                Event::Submit { transfers, is_within_share }
+                Event::Submit { transfers, sender }
             }
             Calling::Request(ticket, request) => Event::Request { ticket: own(ticket), request },
         }

@@ -9,7 +9,7 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Answer, Flaw, Refusal, Transfer};
-use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Ticket, Tuning};
+use headwater_head::{Effect, Failure, LinkId, ReadValue, Reply, Request, Sender, Ticket, Tuning};
 use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
@@ -41,12 +41,12 @@ pub(crate) enum Route {
 /// A run of calls, in the order in which they came.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Calling {
-    Submit { transfers: Vec<(Ticket, Bytes)>, is_within_share: bool },
+    Submit { transfers: Vec<(Ticket, Bytes)>, sender: Sender },
     Request(Ticket, Request),
 }
 
 enum Open {
-    Transfer { bytes: Bytes, is_within_share: bool, sends: u32, is_pending: bool },
+    Transfer { bytes: Bytes, sender: Sender, sends: u32, is_pending: bool },
     Request(Request),
 }
 
@@ -100,15 +100,10 @@ impl Calls {
         self.open.values().filter(|open| matches!(open, Open::Transfer { .. })).count()
     }
 
-    pub fn submit(
-        &mut self,
-        transfers: Vec<(Ticket, Bytes)>,
-        is_within_share: bool,
-        out: &mut Dispatch,
-    ) {
+    pub fn submit(&mut self, transfers: Vec<(Ticket, Bytes)>, sender: Sender, out: &mut Dispatch) {
         let mut refused = Vec::new();
         // As at the member, one client's flood leaves room for the others.
-        let headroom = if is_within_share { 2 } else { 1 };
+        let headroom = if sender.is_within_share { 2 } else { 1 };
         for (ticket, bytes) in transfers {
             if self.open.len() / headroom >= self.tuning.max_open_transfers
                 || self.open_bytes / headroom > MAX_OPEN_BYTES
@@ -120,7 +115,7 @@ impl Calls {
             self.open_bytes += bytes.len();
             self.open.insert(
                 ticket,
-                Open::Transfer { bytes, is_within_share, sends: 0, is_pending: false },
+                Open::Transfer { bytes, sender: sender.clone(), sends: 0, is_pending: false },
             );
             self.unsent.push(ticket);
             self.transfer_deadlines.add(ticket, self.deadline_us(out));
@@ -196,17 +191,15 @@ impl Calls {
             match (self.open.get_mut(&ticket), runs.last_mut()) {
                 (None, _) => {}
                 (Some(Open::Request(it)), _) => runs.push(Calling::Request(ticket, it.clone())),
-                (Some(Open::Transfer { bytes, is_within_share, sends, .. }), run) => {
+                (Some(Open::Transfer { bytes, sender, sends, .. }), run) => {
                     *sends = sends.saturating_add(1);
                     match run {
-                        Some(Calling::Submit { transfers, is_within_share: same })
-                            if same == is_within_share =>
-                        {
+                        Some(Calling::Submit { transfers, sender: same }) if same == sender => {
                             transfers.push((ticket, bytes.clone()))
                         }
                         _ => runs.push(Calling::Submit {
                             transfers: vec![(ticket, bytes.clone())],
-                            is_within_share: *is_within_share,
+                            sender: sender.clone(),
                         }),
                     }
                 }
@@ -350,7 +343,11 @@ mod tests {
     fn given_up_ms_among(open: usize, had_leader: bool, answer: Answer) -> u64 {
         let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
         calls.send(had_leader.then_some(Route::Mate { link: 1, term: 1 }), out);
-        calls.submit((0..open as u64).map(|ticket| (ticket, Bytes::new())).collect(), true, out);
+        calls.submit(
+            (0..open as u64).map(|ticket| (ticket, Bytes::new())).collect(),
+            Sender::default(),
+            out,
+        );
         let has_ended = |&now_ms: &u64| {
             out.set_time(now_ms * 1000);
             if (1..=50).contains(&(now_ms / 100)) {

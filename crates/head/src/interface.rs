@@ -13,7 +13,7 @@ use crate::incarnation::Incarnation;
 use crate::jobs::{Done, Job};
 use crate::message::Message;
 use crate::notice::Notice;
-use crate::request::{Reply, Request, Ticket};
+use crate::request::{Reply, Request, Sender, Ticket};
 
 pub enum Event {
     /// A handshake showed that `peer`'s head key is at the other end.
@@ -36,8 +36,7 @@ pub enum Event {
     /// Encoded transfers, in the order that they must run.
     Submit {
         transfers: Vec<(Ticket, Bytes)>,
-        /// Their sender has no more waiting than its share, so an overload is not of its making.
-        is_within_share: bool,
+        sender: Sender,
     },
     Request {
         ticket: Ticket,

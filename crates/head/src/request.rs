@@ -1,5 +1,7 @@
 //! What clients and operators ask a member, apart from submitting transfers.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Status;
 use headwater_format::{
@@ -8,6 +10,15 @@ use headwater_format::{
 
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;
+
+/// What the member needs to know of the client that submitted some transfers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sender {
+    /// It has no more waiting than its share, so an overload is not of its making.
+    pub is_within_share: bool,
+    /// If given, its transfers may spend only at these addresses.
+    pub only_at: Option<Arc<[Address]>>,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {

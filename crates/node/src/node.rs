@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_files::fingerprint;
+use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::{Server, on_hangup};
@@ -119,6 +120,7 @@ async fn start(
         has_tower: tower.is_some(),
         tuning,
     };
+    let cursor_key = hash_of("cursor-key", &(head_key.seed(), head)).0;
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
     let mut beats = None;
     let (mut core, links_in_group) = match group {
@@ -174,6 +176,7 @@ async fn start(
         manifest,
         ledger,
         plain_cursors_until,
+        cursor_key,
         data_dir: config.data,
         link_bytes_sent: &crate::link::SENT_BYTES,
     };

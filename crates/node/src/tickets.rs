@@ -32,7 +32,7 @@ impl Tickets {
     pub fn admit(&mut self, call: Call) -> Event {
         let first = self.next;
         match call {
-            Call::Submit { mut transfers, answers, is_within_share, seats } => {
+            Call::Submit { mut transfers, answers, sender, seats } => {
                 let numbered = transfers.iter_mut().zip(first..);
                 let tags =
                     numbered.map(|((tag, _), ticket)| std::mem::replace(tag, ticket)).collect();
@@ -40,7 +40,7 @@ impl Tickets {
                 if !transfers.is_empty() {
                     self.submissions.insert(first, Submission { tags, seats, answers });
                 }
-                Event::Submit { transfers, is_within_share }
+                Event::Submit { transfers, sender }
             }
             Call::Request { request, reply } => {
                 self.next += 1;
@@ -107,7 +107,7 @@ mod tests {
             let (answers, received) = mpsc::unbounded_channel();
             let transfers = tags.iter().map(|&tag| (tag, Default::default())).collect();
             let seats = admission.admit(tags.iter().map(|_| 0), false, 0, Instant::now());
-            tickets.admit(Call::Submit { transfers, answers, is_within_share: false, seats });
+            tickets.admit(Call::Submit { transfers, answers, sender: Default::default(), seats });
             received
         };
         let (mut first, _, mut second) = (submit(&[70, 71]), submit(&[]), submit(&[70]));

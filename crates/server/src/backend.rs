@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use headwater_format::{Answer, Manifest};
-use headwater_head::{Reply, Request, Tuning};
+use headwater_head::{Reply, Request, Sender, Tuning};
 use headwater_ledger_net::LedgerClient;
 use headwater_store::Database;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,8 +18,7 @@ pub enum Call {
     Submit {
         transfers: Vec<(u64, Bytes)>,
         answers: mpsc::UnboundedSender<Vec<(u64, Answer)>>,
-        /// Their token has far fewer unanswered transfers than others.
-        is_within_share: bool,
+        sender: Sender,
         /// To be freed as the transfers are answered.
         seats: Seats,
     },
@@ -44,6 +43,8 @@ pub struct Backend {
     pub ledger: LedgerClient,
     /// Only for earlier snapshots was a limited token ever given cursors with positions.
     pub plain_cursors_until: u64,
+    /// Seals limited tokens' cursors. The same at all of a member's nodes, and known to no client.
+    pub cursor_key: [u8; 32],
     /// For reporting free disk space.
     pub data_dir: PathBuf,
     pub link_bytes_sent: &'static AtomicU64,

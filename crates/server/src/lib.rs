@@ -13,6 +13,7 @@ mod pace;
 mod routes;
 mod stream;
 mod submit;
+mod submit_one;
 
 use std::sync::Arc;
 

@@ -1,6 +1,7 @@
 //! What a token that is limited to some accounts may see and do. `docs/access.md` is the manual.
 
 mod answers;
+pub mod cursors;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use headwater_format::{Address, HeadAddress, Transfer, decode};
 use crate::access::Grant;
 use crate::extract::Path;
 use crate::problem::{Problem, Result};
+use crate::submit::OnlyAt;
 
 pub use answers::{mask_answer, mask_lookup, require_own_receipt};
 
@@ -45,13 +47,17 @@ pub async fn keep_to_accounts(
     Ok(next.run(request).await)
 }
 
-/// An owner's key would spend at all of its addresses, so it counts only where there is no other.
-pub fn require_own_witnesses(grant: &Grant, transfer: &[u8]) -> Result<()> {
-    let Some(accounts) = grant.accounts() else { return Ok(()) };
+/// Those of the token's addresses that this transfer's witnesses could spend at. One key can spend
+/// at many addresses, so the member has to hold the inputs to these.
+pub fn may_spend_at(grant: &Grant, transfer: &[u8]) -> Result<OnlyAt> {
+    let Some(accounts) = grant.accounts() else { return Ok(None) };
     let key_of = |address: &Address| address.account.unwrap_or(address.owner);
     let witnesses = decode::<Transfer>(transfer).map(|it| it.witnesses).unwrap_or_default();
-    let are_own = witnesses.iter().all(|by| accounts.iter().any(|own| key_of(own) == by.key));
-    if are_own { Ok(()) } else { Err(Problem::beyond_accounts()) }
+    if !witnesses.iter().all(|by| accounts.iter().any(|own| key_of(own) == by.key)) {
+        return Err(Problem::beyond_accounts());
+    }
+    let is_witnessed = |own: &&Address| witnesses.iter().any(|by| own.is_spendable_by(&by.key));
+    Ok(Some(accounts.iter().filter(is_witnessed).copied().collect()))
 }
 
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.

@@ -63,7 +63,7 @@ pub async fn converse(
     takes_advice: bool,
     cut_off: impl Future,
 ) {
-    let (submitter, mut unanswered) = submit::channel(&app);
+    let (submitter, mut unanswered) = submit::channel(&app, None);
     let (snapshots, followed) = mpsc::channel(1);
     let (submitting, subscriber) = (Fuse::terminated(), JoinSet::new());
     let snapshots = Some(snapshots);

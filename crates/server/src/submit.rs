@@ -6,7 +6,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use headwater_api::Outcome;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Answer, Invalid, Refusal};
+use headwater_format::{Address, Answer, Invalid, Refusal};
+use headwater_head::Sender;
 use headwater_state::check_transfers;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -23,6 +24,8 @@ const ANSWERS_AT_ONCE: usize = 4096;
 const SCREENED_AT_ONCE: usize = 64;
 
 pub type Answers = Vec<(u64, Answer)>;
+/// For a limited token, the only addresses at which its transfers may spend.
+pub type OnlyAt = Option<Arc<[Address]>>;
 
 /// Hands transfers to the member.
 #[derive(Clone)]
@@ -30,6 +33,7 @@ pub struct Submitter {
     app: Arc<App>,
     budget: Arc<Budget>,
     answers: mpsc::UnboundedSender<Answers>,
+    only_at: OnlyAt,
 }
 
 /// The transfers that still need an answer. The member knows each by its key here, as a client's
@@ -56,9 +60,10 @@ pub struct Listed {
 }
 
 /// For the caller of this request.
-pub fn channel(app: &Arc<App>) -> (Submitter, Unanswered) {
+pub fn channel(app: &Arc<App>, only_at: OnlyAt) -> (Submitter, Unanswered) {
     let (budget, (sender, answers)) = (app.budgets.of_caller(), mpsc::unbounded_channel());
-    let submitter = Submitter { app: app.clone(), budget: budget.clone(), answers: sender };
+    let submitter =
+        Submitter { app: app.clone(), budget: budget.clone(), answers: sender, only_at };
     (submitter, Unanswered { app: app.clone(), budget, open: Slab::new(), answers })
 }
 
@@ -97,7 +102,8 @@ impl Submitter {
             if !paid.is_empty() {
                 seats.free(seats.count() - paid.len());
                 let answers = self.answers.clone();
-                let call = Call::Submit { transfers: paid, answers, is_within_share, seats };
+                let sender = Sender { is_within_share, only_at: self.only_at.clone() };
+                let call = Call::Submit { transfers: paid, answers, sender, seats };
                 backend.calls.send(call).await.map_err(|_| Problem::stopping())?;
             }
         }

@@ -50,7 +50,7 @@ impl World {
         self.schedule(
             node,
             0,
-            Task::Event(Event::Submit { transfers: batch, is_within_share: false }),
+            Task::Event(Event::Submit { transfers: batch, sender: Default::default() }),
         );
         self.disregard_liar(node);
         tickets

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Entry, EntryId, Invalid, Transfer, TransferId, check_spend};
+use headwater_format::{Address, Entry, EntryId, Invalid, Transfer, TransferId, check_spend};
 use headwater_mutants::mutant;
 
 use crate::{Checked, Excerpt, Room};
@@ -38,11 +38,14 @@ impl OwnLane {
     ///
     /// It has place `index` in the `excerpt`. `final_height` is the member's own. An idle head's height lags behind it, so the transfer
     /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
+    ///
+    /// With `only_at`, an input at any other address counts as one that has no witness.
     pub fn judge(
         &self,
         excerpt: &Excerpt,
         index: usize,
         one: &Checked,
+        only_at: Option<&[Address]>,
         final_height: u64,
     ) -> Result<(), Objection> {
         let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
@@ -51,10 +54,12 @@ impl OwnLane {
         }
         let inputs = excerpt.inputs_of(index);
         let is_unknown = || inputs.iter().all(Option::is_none) && !mutant("reject-by-own-outputs");
-        self.check(excerpt, inputs, transfer, final_height).map_err(|objection| match objection {
-            // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
-            Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
-            objection => objection,
+        self.check(excerpt, inputs, transfer, only_at, final_height).map_err(|objection| {
+            match objection {
+                // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
+                Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
+                objection => objection,
+            }
         })
     }
 
@@ -63,13 +68,22 @@ impl OwnLane {
         excerpt: &Excerpt,
         inputs: &[Option<Entry>],
         transfer: &Transfer,
+        only_at: Option<&[Address]>,
         final_height: u64,
     ) -> Result<(), Objection> {
         let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
         let mut inputs = inputs.iter();
-        let find = |id: &EntryId| inputs.next()?.or_else(|| self.made.get(id).copied());
+        let mut is_permitted = true;
+        let find = |id: &EntryId| {
+            let entry = inputs.next()?.or_else(|| self.made.get(id).copied())?;
+            is_permitted &= only_at.is_none_or(|listed| listed.contains(&entry.address));
+            Some(entry)
+        };
         check_spend(transfer, soonest.max(excerpt.header().ledger_height), find)
             .map_err(Objection::Invalid)?;
+        if !is_permitted {
+            return Err(Objection::Invalid(Invalid::BadWitness));
+        }
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
             return Err(Objection::Late);

@@ -168,8 +168,8 @@ impl Replica {
     fn on_member_event(&mut self, event: head::Event) {
         match event {
             head::Event::Durable { records } => self.out.on_durable(records),
-            head::Event::Submit { transfers, is_within_share } => {
-                self.calls.submit(transfers, is_within_share, &mut self.out)
+            head::Event::Submit { transfers, sender } => {
+                self.calls.submit(transfers, sender, &mut self.out)
             }
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
             event => {

@@ -29,7 +29,7 @@ use crate::jobs::verdicts::{Asker, Question};
 use crate::lanes::SLICE_BYTES;
 use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
 use crate::outbox::Outbox;
-use crate::request::Ticket;
+use crate::request::{Sender, Ticket};
 
 /// A client that keeps within its share may go this far past the limits, which others have filled.
 const SHARE_HEADROOM: usize = 2;
@@ -88,7 +88,7 @@ impl Intake {
     fn on_submit(
         &mut self,
         transfers: Vec<Submission>,
-        is_within_share: bool,
+        Sender { is_within_share, only_at }: Sender,
         refusing: Refusing,
         evidence: Evidence,
         out: &mut Outbox,
@@ -100,7 +100,7 @@ impl Intake {
                 Refusing::All(refusal) => refusal,
                 Refusing::WhenFull(why) if self.is_full(is_within_share) => why,
                 Refusing::WhenFull(_) => {
-                    self.queue.push((ticket, bytes));
+                    self.queue.push((ticket, bytes), only_at.clone());
                     continue;
                 }
             };
@@ -136,9 +136,9 @@ impl Intake {
     /// Has new submissions checked, and judges those that have been.
     fn advance(&mut self, round_size: RoundSize, evidence: Evidence, out: &mut Outbox) {
         let (mut candidates, mut replies) = (Vec::new(), Replies::default());
-        for ((ticket, bytes), checked) in self.queue.release() {
+        for (((ticket, bytes), only_at), checked) in self.queue.release() {
             match checked.fault().map(Answer::for_invalid) {
-                None => candidates.push(Candidate::new(ticket, bytes, checked)),
+                None => candidates.push(Candidate::new(ticket, bytes, checked, only_at)),
                 Some(Answer::Refused(why)) => self.refuse((ticket, bytes), why, &mut replies),
                 Some(answer) => replies.answers.push((ticket, answer)),
             }

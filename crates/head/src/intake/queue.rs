@@ -3,8 +3,10 @@
 //! Invariant: they leave in the order in which they came, which a chained transfer relies on.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use headwater_format::Address;
 use headwater_state::Checked;
 
 use crate::jobs::Task;
@@ -18,16 +20,18 @@ const SECOND_BATCH: usize = 256;
 const LARGEST_BATCH: usize = 512;
 
 pub(crate) type Submission = (Ticket, Bytes);
+/// With the only addresses at which it may spend, if its sender is limited.
+type Queued = (Submission, Option<Arc<[Address]>>);
 
 /// Submissions that are being checked together.
 struct Batch {
-    submissions: Vec<Submission>,
+    submissions: Vec<Queued>,
     checked: Option<Vec<Checked>>,
 }
 
 #[derive(Default)]
 pub(super) struct CheckQueue {
-    unchecked: Vec<Submission>,
+    unchecked: Vec<Queued>,
     /// The first has the number `first_batch`.
     checking: VecDeque<Batch>,
     first_batch: u64,
@@ -44,10 +48,10 @@ impl CheckQueue {
         self.weight
     }
 
-    pub fn push(&mut self, submission: Submission) {
+    pub fn push(&mut self, submission: Submission, only_at: Option<Arc<[Address]>>) {
         self.transfers += 1;
         self.weight += weight(submission.1.len(), 1);
-        self.unchecked.push(submission);
+        self.unchecked.push((submission, only_at));
     }
 
     pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
@@ -58,7 +62,8 @@ impl CheckQueue {
         {
             let count = self.unchecked.len().min(full_batch);
             let submissions: Vec<_> = self.unchecked.drain(..count).collect();
-            let transfers: Vec<_> = submissions.iter().map(|(_, bytes)| bytes.clone()).collect();
+            let transfers: Vec<_> =
+                submissions.iter().map(|((_, bytes), _)| bytes.clone()).collect();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { submissions, checked: None });
             let is_light = round_size.is_light(count, transfers.iter().map(Bytes::len).sum());
@@ -71,14 +76,14 @@ impl CheckQueue {
     }
 
     /// All that are checked, and that no earlier batch holds back.
-    pub fn release(&mut self) -> Vec<(Submission, Checked)> {
+    pub fn release(&mut self) -> Vec<(Queued, Checked)> {
         let mut released = Vec::new();
         while let Some(done) = self.checking.pop_front_if(|it| it.checked.is_some()) {
             self.first_batch += 1;
             released.extend(done.submissions.into_iter().zip(done.checked.into_iter().flatten()));
         }
         self.transfers -= released.len();
-        self.weight -= released.iter().map(|((_, it), _)| weight(it.len(), 1)).sum::<usize>();
+        self.weight -= released.iter().map(|(((_, it), _), _)| weight(it.len(), 1)).sum::<usize>();
         released
     }
 

@@ -4,9 +4,10 @@
 //! fails against unsaved work waits until that work is saved, and is judged again.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Invalid, Refusal};
+use headwater_format::{Address, Invalid, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, Objection, OwnLane};
 
@@ -22,14 +23,21 @@ pub(super) struct Candidate {
     pub ticket: Ticket,
     pub bytes: Bytes,
     pub checked: Checked,
+    /// If given, the only addresses at which it may spend.
+    only_at: Option<Arc<[Address]>>,
     waits: u8,
     /// When it first failed, and why it failed last.
     failed: Option<(u64, Objection)>,
 }
 
 impl Candidate {
-    pub fn new(ticket: Ticket, bytes: Bytes, checked: Checked) -> Self {
-        Self { ticket, bytes, checked, waits: 0, failed: None }
+    pub fn new(
+        ticket: Ticket,
+        bytes: Bytes,
+        checked: Checked,
+        only_at: Option<Arc<[Address]>>,
+    ) -> Self {
+        Self { ticket, bytes, checked, only_at, waits: 0, failed: None }
     }
 
     pub fn weight(&self) -> usize {
@@ -111,7 +119,13 @@ impl Screen {
         final_height: u64,
         now_us: u64,
     ) -> Screened {
-        let judge = |(excerpt, at)| self.lane.judge(excerpt, at, &candidate.checked, final_height);
+        let Candidate { checked, only_at, .. } = &candidate;
+        if only_at.is_some() && excerpt.is_none() {
+            // Only the state can say whose its inputs are, and no round would ask.
+            return Screened::Undecided(candidate, Refusal::CatchingUp);
+        }
+        let judge =
+            |(excerpt, at)| self.lane.judge(excerpt, at, checked, only_at.as_deref(), final_height);
         let judged = excerpt.map(judge);
         let objection = judged.and_then(Result::err).filter(|_| !mutant("stream-junk"));
         let (Some(objection), Some(header)) = (objection, excerpt.map(|it| it.0.header())) else {

@@ -19,9 +19,10 @@ use crate::jobs::verdicts::{Asker, Question};
 use crate::jobs::{Job, Task};
 use crate::lanes::{Lanes, Placed, RoundSize};
 use crate::outbox::{LogPosition, Outbox};
+use crate::request::Sender;
 
 pub(crate) enum Mail {
-    Submitted { transfers: Vec<Submission>, is_within_share: bool, refusing: Refusing },
+    Submitted { transfers: Vec<Submission>, sender: Sender, refusing: Refusing },
     Checked { batch: u64, checked: Vec<Checked> },
     Verdicts { asker: Asker, verdicts: Vec<(Question, Answer)> },
     Sealed { round: u64 },
@@ -72,8 +73,8 @@ impl Turn {
         out.begin_poll(self.now);
         for mail in self.mail {
             match mail {
-                Mail::Submitted { transfers, is_within_share, refusing } => {
-                    intake.on_submit(transfers, is_within_share, refusing, evidence, out);
+                Mail::Submitted { transfers, sender, refusing } => {
+                    intake.on_submit(transfers, sender, refusing, evidence, out);
                 }
                 Mail::Checked { batch, checked } => intake.queue.on_checked(batch, checked),
                 Mail::Verdicts { asker, verdicts } => intake.on_verdicts(asker, verdicts, out),

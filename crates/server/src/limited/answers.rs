@@ -4,20 +4,21 @@
 //! would say which transfer spent each, or whether a guess at its amount is right.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use headwater_api::ErrorCode;
 use headwater_format::{
-    Address, Answer, Body, EntryId, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
-    decode, encode,
+    Address, Answer, Body, EntryId, Invalid, Receipt, Refusal, Rejection, SecretKey, Transfer,
+    TransferId, Venue, all_valid, check_shape, decode, encode,
 };
 use headwater_head::{ReadValue, Request};
-use headwater_store::Horizon;
 use tokio::time::timeout;
 
 use crate::access::Grant;
 use crate::app::App;
 use crate::problem::{Problem, Result};
+use crate::submit_one::await_answer;
 
 /// Past this the token is told `unknown`, and asks again.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -25,38 +26,48 @@ const PATIENCE: Duration = Duration::from_secs(5);
 type Accounts = BTreeSet<Address>;
 
 /// The answer as it would be if other accounts' entries had never existed.
-pub async fn mask_answer(app: &App, grant: &Grant, transfer: &[u8], answer: Answer) -> Answer {
+pub async fn mask_answer(app: &Arc<App>, grant: &Grant, transfer: &[u8], answer: Answer) -> Answer {
     let (Some(accounts), true) = (grant.accounts(), may_rest_on_entries(answer)) else {
         return answer;
     };
     let Ok(transfer) = decode::<Transfer>(transfer) else { return answer };
     let masking = async {
         match rests_on_others(app, accounts, transfer.body.inputs.clone(), answer).await? {
-            true => with_input_missing(app, transfer).await,
+            true => with_inputs_missing(app, transfer).await.map(|it| no_surer_than(answer, it)),
             false => Ok(answer),
         }
     };
     timeout(PATIENCE, masking).await.ok().and_then(Result::ok).unwrap_or(Answer::Unknown)
 }
 
-/// That is not always `input_missing`: the transfer may have expired, or history may be gone.
-async fn with_input_missing(app: &App, mut transfer: Transfer) -> Result<Answer> {
-    transfer.body.inputs = vec![EntryId(rand::random())];
-    let (at, skipped) = (Horizon { saved: app.saved(), settled: false }, Invalid::InputMissing);
-    app.read_history(move |db| {
-        Ok(db.verdict(transfer.id(), Some(&encode(&transfer)), Some(skipped), at)?)
-    })
-    .await
+/// That is not always `input_missing`: its signatures may be false, it may have expired, history
+/// may be gone, or the head may be ending. So the member is given such a transfer, and asked.
+async fn with_inputs_missing(app: &Arc<App>, mut transfer: Transfer) -> Result<Answer> {
+    let stand_in = app.off_thread(move || {
+        let is_sound = all_valid(&transfer.claims(transfer.id()).collect::<Vec<_>>())
+            && check_shape(&transfer, Venue::Head).is_ok();
+        transfer.body.inputs.fill_with(|| EntryId(rand::random()));
+        Ok(if is_sound { transfer.body.sign([&SecretKey::generate()]) } else { transfer })
+    });
+    let nowhere = Some(Arc::default());
+    await_answer(app, encode(&stand_in.await?).into(), nowhere, PATIENCE).await
 }
 
-/// An id does not show whose entries its transfer names. So one that failed looks up as one that
-/// was never seen, and only sending it again gives the reason.
+/// An id does not show whose entries its transfer names. So one that is known to have failed looks
+/// up as one that was never seen, and only sending it again gives the reason.
 pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Result<Answer> {
     match answer {
         _ if grant.accounts().is_none() => Ok(answer),
         Answer::Saved { .. } | Answer::Pending => Ok(answer),
-        _ => app.lookup(TransferId(rand::random())).await,
+        // It may be saved, in history that is not at hand.
+        Answer::Forgotten | Answer::Refused(Refusal::NotHereYet) => Ok(answer),
+        _ => Ok(no_surer_than(answer, app.lookup(TransferId(rand::random())).await?)),
     }
+}
+
+/// What is proven of a stand-in holds for the transfer only if that has failed for good too.
+fn no_surer_than(truth: Answer, stand_ins: Answer) -> Answer {
+    if stand_ins.is_final() && !truth.is_final() { Answer::Unknown } else { stand_ins }
 }
 
 pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) -> Result<()> {

@@ -1,16 +1,20 @@
 //! Who has what, behind the read barrier.
 
-use axum::{Json, extract::State, routing::get};
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, Balance, Barrier, Entries, FanoutPage, OwnerBalance, PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Request};
 
+use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{Routes, Shared};
 use crate::extract::{self, Path, Query};
-use crate::problem::Result;
+use crate::limited::cursors::Seal;
+use crate::problem::{Problem, Result};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -36,16 +40,25 @@ async fn balance(State(app): Shared, PathAddress(address): PathAddress) -> Resul
 
 async fn entries(
     State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
     PathAddress(address): PathAddress,
     Query(PageQuery { after, limit }): Query<PageQuery>,
 ) -> Result<Json<Entries>> {
-    let limit = extract::limit(limit)?;
+    let seal = grant.accounts().map(|_| Seal { key: &app.backend.cursor_key, address });
+    let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
     app.read(Request::Entries { address, after, limit }, |snapshot, value| {
         let ReadValue::Entries { entries, next } = value else { return None };
         let entries = entries.into_iter().map(|(id, amount)| Unspent { id, amount }).collect();
+        let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
         Some(Json(Entries { snapshot, entries, next }))
     })
     .await
+}
+
+fn open_cursor(after: Option<u128>, seal: Option<&Seal>) -> Result<Option<u64>> {
+    let open = |after: u128| seal.map_or(after.try_into().ok(), |seal| seal.open(after));
+    let unknown = "this member never gave such a token that cursor: start the list again";
+    after.map(|after| open(after).ok_or_else(|| Problem::bad_request(unknown))).transpose()
 }
 
 async fn owner_balance(
@@ -64,10 +77,10 @@ async fn accounts(
     Path(owner): Path<PublicKey>,
     Query(PageQuery { after, limit }): Query<PageQuery>,
 ) -> Result<Json<Accounts>> {
-    let limit = extract::limit(limit)?;
+    let (after, limit) = (open_cursor(after, None)?, extract::limit(limit)?);
     app.read(Request::Accounts { owner, after, limit }, |snapshot, value| {
         let ReadValue::Accounts { accounts, next } = value else { return None };
-        Some(Json(Accounts { snapshot, accounts, next }))
+        Some(Json(Accounts { snapshot, accounts, next: next.map(Into::into) }))
     })
     .await
 }

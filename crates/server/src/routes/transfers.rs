@@ -1,31 +1,28 @@
 //! Submitting one transfer, and asking what became of it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::http::{HeaderMap, header::CONTENT_TYPE};
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use headwater_api::{
-    ApiError, BINARY, ErrorCode, HexTransfer, Outcome, RetryAfter, TransferAnswer, WaitQuery,
-    explain,
+    ApiError, BINARY, ErrorCode, HexTransfer, RetryAfter, TransferAnswer, WaitQuery, explain,
 };
 use headwater_format::{Answer, HeadId, Receipt, Refusal, Transfer, TransferId, encode};
 use headwater_head::{Reply, Request};
 use serde::{Deserialize, de::IgnoredAny};
-use tokio::{sync::watch, time::timeout};
 
 use crate::addresses::json_transfer;
-use crate::app::{App, Routes, Shared};
+use crate::app::{Routes, Shared};
 use crate::extract::{self, Body, Path, Query};
 use crate::problem::{Problem, Result};
-use crate::{access::Grant, limited, submit};
+use crate::submit_one::await_answer;
+use crate::{access::Grant, limited};
 
 const NOT_HERE_YET: Answer = Answer::Refused(Refusal::NotHereYet);
 const DEFAULT_WAIT_MS: u64 = 10_000;
-/// For the token's credit, and for room in the member's queue.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn pay_routes() -> Routes {
     Routes::new().route("/v1/transfers", post(submit))
@@ -47,12 +44,12 @@ async fn submit(
 ) -> Result<Json<TransferAnswer>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let transfer = encoded_transfer(&headers, body, app.head)?;
-    limited::require_own_witnesses(&grant, &transfer)?;
+    let only_at = limited::may_spend_at(&grant, &transfer)?;
     if grant.allow_transfers(1) == 0 {
         return Err(Problem::rate_limited("transfers_per_s"));
     }
     let id = Transfer::decode_with_id(&transfer).ok().map(|(id, _)| id);
-    let answer = await_answer(&app, transfer.clone(), wait).await?;
+    let answer = await_answer(&app, transfer.clone(), only_at, wait).await?;
     let answer = limited::mask_answer(&app, &grant, &transfer, answer).await;
     let advice = app.admission.advise([answer].into_iter(), Instant::now());
     let retry_after_ms = advice.map(|wait| RetryAfter::new(wait).ms);
@@ -70,37 +67,6 @@ fn encoded_transfer(headers: &HeaderMap, body: Body, head: HeadId) -> Result<Byt
         Ok(body.json::<HexTransfer>()?.hex.into())
     } else {
         Ok(encode(&json_transfer(&body, head)?).into())
-    }
-}
-
-async fn await_answer(app: &Arc<App>, transfer: Bytes, wait: Duration) -> Result<Answer> {
-    let (submitter, mut unanswered) = submit::channel(app);
-    let submitting = submitter.submit(unanswered.list(vec![(0, transfer)]));
-    let Ok(submitted) = timeout(QUEUE_TIMEOUT, submitting).await else {
-        app.metrics.record([(Outcome::Refused, Instant::now(), 1)]);
-        return Ok(Answer::Refused(Refusal::Busy));
-    };
-    submitted?;
-    // Only the member may say `pending`: it promises that the transfer is on its disk.
-    let (tell, mut newest) = watch::channel(Answer::Unknown);
-    // A task of its own, so that the token is repaid also if its client leaves.
-    tokio::spawn(async move {
-        while unanswered.len() > 0
-            && let Some(answers) = unanswered.next().await
-        {
-            answers.into_iter().for_each(|(_, answer)| _ = tell.send_replace(answer));
-        }
-    });
-    let outcome = async { while newest.changed().await.is_ok() {} };
-    let is_cut_short = tokio::select! {
-        biased;
-        ended = timeout(wait, outcome) => ended.is_ok(),
-        () = app.out_of_time() => true,
-    };
-    match *newest.borrow() {
-        // Before the wait is over, `unknown` would say that history has no record of it.
-        Answer::Unknown if is_cut_short && app.is_stopping() => Err(Problem::stopping()),
-        answer => Ok(answer),
     }
 }
 

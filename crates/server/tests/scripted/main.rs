@@ -3,6 +3,7 @@
 mod access;
 mod failover;
 mod following;
+mod masking;
 mod refusing;
 mod rig;
 mod sharing;

@@ -119,7 +119,7 @@ async fn the_member_is_told_which_token_is_not_the_cause_of_an_overload() {
         streams[token].0.submit(&vec![(0, b"x"); count]).await.unwrap();
         let call = rig.calls.recv().await.unwrap();
         assert!(
-            matches!(call, Call::Submit { is_within_share, .. } if is_within_share == is_modest)
+            matches!(&call, Call::Submit { sender, .. } if sender.is_within_share == is_modest)
         );
         unanswered.push(call);
     }

@@ -45,7 +45,7 @@ proptest! {
 }
 
 fn judge_in(lane: &OwnLane, state: &State, one: &Checked, height: u64) -> Result<(), Objection> {
-    lane.judge(&state.excerpt(&[one, one]), 1, one, height)
+    lane.judge(&state.excerpt(&[one, one]), 1, one, None, height)
 }
 
 fn funded(max_entries: u64) -> (State, Vec<EntryId>) {
