@@ -178,13 +178,11 @@ impl Consensus {
         true
     }
 
-    pub(super) fn on_confirmed(&mut self, reads: &[ReadState]) {
+    pub(super) fn on_confirmed(&mut self, reads: &[ReadState], now_us: u64) {
         let Some(leading) = &mut self.leading else { return };
+        // What waited for this, and the next request for one, are taken up by the next poll.
         if reads.iter().any(|read| read.request_ctx == context(leading)) {
-            leading.confirmed = leading.asked;
-        }
-        if leading.confirmed == leading.asked && leading.wanted > leading.asked {
-            self.wake_at_us = 0;
+            (leading.confirmed, self.wake_at_us) = (leading.asked, now_us);
         }
     }
 

@@ -306,7 +306,7 @@ impl Consensus {
         let Some(Decided { number, must_sync, reads, messages }) = self.raft.take_decided() else {
             return;
         };
-        self.on_confirmed(&reads);
+        self.on_confirmed(&reads, now_us);
         if must_sync || std::mem::take(&mut self.must_write) {
             self.last_write += 1;
             self.writes.push_back((self.last_write, Some(number)));

@@ -9,6 +9,7 @@ mod excuses;
 mod expiry;
 mod framing;
 mod funding;
+mod group_reads;
 mod groups;
 mod history;
 mod junk;
