@@ -174,17 +174,37 @@ impl Content {
     pub fn image(&self, reach: Reach) -> Option<Vec<Record>> {
         let mut records = self.lacking_rounds(reach, u64::MAX)?;
         records.push(Record::Rewind(self.last_round()));
-        let Summary { best, first, holds, pending, closing, ending, .. } = self.facts.clone();
+        // Named in full, so that no new fact is left out. The last three are each node's own.
+        let Summary {
+            best,
+            first,
+            holds,
+            pending,
+            closing,
+            ending,
+            least_to_publish,
+            skipped,
+            marks,
+            close_reason,
+            postponed,
+            vouched,
+            stall,
+            group: _,
+            is_damaged: _,
+            repairs: _,
+        } = self.facts.clone();
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));
         records.extend([Record::Holds(holds), Record::Pending { replaces: true, chunks: pending }]);
-        records.push(Record::Skipped { replaces: true, transfers: self.facts.skipped.clone() });
-        records.extend(self.facts.close_reason.clone().map(Record::CloseReason));
+        records.push(Record::Skipped { replaces: true, transfers: skipped });
+        records.extend(close_reason.map(Record::CloseReason));
         records.extend(closing.then_some(Record::Closing));
         records.extend(ending.then_some(Record::Ending));
-        let owed = self.facts.least_to_publish.filter(|_| !mutant("image-without-loss"));
+        let owed = least_to_publish.filter(|_| !mutant("image-without-loss"));
         records.extend(owed.map(Record::Publish));
-        records.extend(self.facts.marks.clone().map(Record::Marks));
+        records.extend(marks.map(Record::Marks));
+        records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
+        records.push(Record::Stall(stall));
         Some(records)
     }
 
@@ -216,6 +236,9 @@ impl Content {
             Record::Ending => new_if(!facts.ending),
             Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
+            Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
+            Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
+            Record::Stall(stall) => new_if(*stall != facts.stall),
             _ => Admitted::New,
         };
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {

@@ -100,9 +100,11 @@ pub enum Reply {
     Lookup(Answer),
     /// Without a receipt, what a look-up says.
     Receipt(Result<Box<Receipt>, Answer>),
-    /// `Close`, `End` or `Postpone` was taken. A close is on disk by then.
+    /// An operator's order was taken, and is durable.
     Accepted,
     Failed(Failure),
+    /// It has taken effect but could not be made durable, so a restart or one lost disk may undo it.
+    AcceptedForNow,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -36,7 +36,7 @@ pub use history::{
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
-pub use record::{Record, Summary};
+pub use record::{Postponement, Record, Stall, Summary, Vouched};
 pub use recover::open;
 pub use skipped::{Skipped, SkippedTransfer};
 pub use upkeep::Usage;

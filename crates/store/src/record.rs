@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Chunk, Hold, Round};
+use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
 use crate::Skipped;
 
@@ -43,6 +43,51 @@ pub enum Record {
     Marks(Vec<u8>),
     /// The reason for the `Closing` that follows. Replaces the last.
     CloseReason(Vec<u8>),
+    /// The `Pending` chunks with these hashes have ended, and must not be offered again. Each drops
+    /// only the oldest of its kind, as a later one is a new submission.
+    Ended(Vec<Hash>),
+    /// Replaces the last.
+    Postponed(Postponement),
+    /// Replaces the last.
+    Vouched(Vouched),
+    /// How far the countdown to a close has got. None once the work that began it is done.
+    Stall(Option<Stall>),
+}
+
+/// An operator's order that the member start no close.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Postponement {
+    /// Below this height of the main ledger.
+    To(u64),
+    /// For this many blocks from when the member next sees the ledger.
+    For(u64),
+}
+
+impl Default for Postponement {
+    fn default() -> Self {
+        Self::To(0)
+    }
+}
+
+/// Whether the member can be sure that it has its newest certificate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Vouched {
+    /// Nothing has cast doubt on this log.
+    #[default]
+    Unasked,
+    /// It may have lost data, and nobody has told it since how far the head got.
+    NotYet,
+    /// Those who would know have shown that its key had signed nothing above this round.
+    Through(u64),
+}
+
+/// What has been counted of a stall. It is no height, as time when nobody ran does not count.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stall {
+    pub blocks: u64,
+    pub time_us: u64,
+    /// The nodes of a group that have had their turn at leading.
+    pub turns: Vec<u64>,
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -70,6 +115,12 @@ pub struct Summary {
     /// The newest `CloseReason` record. It means nothing without `closing`.
     #[borsh(skip)]
     pub close_reason: Option<Vec<u8>>,
+    #[borsh(skip)]
+    pub postponed: Postponement,
+    #[borsh(skip)]
+    pub vouched: Vouched,
+    #[borsh(skip)]
+    pub stall: Option<Stall>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -90,6 +141,15 @@ impl Summary {
                 }
                 self.pending.extend_from_slice(chunks);
             }
+            Record::Ended(hashes) => {
+                for hash in hashes {
+                    if let Some(at) = self.pending.iter().position(|it| it.hash() == *hash) {
+                        self.pending.remove(at);
+                    }
+                }
+            }
+            Record::Vouched(vouched) => self.vouched = *vouched,
+            Record::Stall(stall) => self.stall.clone_from(stall),
             Record::Skipped { replaces: true, transfers } => self.skipped = transfers.clone(),
             Record::Skipped { transfers, .. } => self.skipped.add(transfers),
             _ => {}
@@ -109,6 +169,8 @@ impl Summary {
             }
             Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
+            Record::Postponed(postponed) => self.postponed = *postponed,
+            Record::Vouched(Vouched::NotYet) => self.vouched = Vouched::NotYet,
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

@@ -23,7 +23,8 @@ impl BorshSerialize for Opening {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
         let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
-        (group, least_to_publish, skipped, marks, close_reason).serialize(writer)
+        (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
+        (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)
     }
 }
 
@@ -37,6 +38,8 @@ impl BorshDeserialize for Opening {
         let (skipped, marks) = (added_later(rest)?, added_later(rest)?);
         let close_reason = added_later(rest)?;
         let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
+        let (postponed, vouched, stall) = added_later(rest)?;
+        let facts = Summary { postponed, vouched, stall, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged }),
             false => Err(crate::damaged("it has facts that this release does not know")),

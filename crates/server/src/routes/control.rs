@@ -10,6 +10,8 @@ use crate::problem::{Problem, Result};
 
 /// About eight months of 20-second blocks.
 const MAX_POSTPONE_BLOCKS: u64 = 1_000_000;
+const NOT_DURABLE: &str =
+    "But the order could not be made durable: a restart, or one lost disk, may undo it";
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -66,5 +68,10 @@ fn require_confirmation(app: &App, body: &Body) -> Result<()> {
 
 async fn order(app: &App, request: Request, message: String) -> Result<Json<Accepted>> {
     tracing::warn!(?request, "an admin gave an order");
-    app.ask(request, |reply| (reply == Reply::Accepted).then_some(Json(Accepted { message }))).await
+    let accepted = |reply| match reply {
+        Reply::Accepted => Some(message),
+        Reply::AcceptedForNow => Some(format!("{message}. {NOT_DURABLE}")),
+        _ => None,
+    };
+    app.ask(request, |reply| Some(Json(Accepted { message: accepted(reply)? }))).await
 }

@@ -130,7 +130,10 @@ impl Model {
             Record::Group(group) => self.facts.group = Some(group),
             Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::CloseReason(why) => self.facts.close_reason = Some(why),
-            Record::Skipped { .. } => self.facts.apply(record),
+            Record::Postponed(postponed) => self.facts.postponed = postponed,
+            Record::Vouched(vouched) => self.facts.vouched = vouched,
+            Record::Stall(stall) => self.facts.stall = stall,
+            Record::Skipped { .. } | Record::Ended(_) => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
                 *self = Self { base, facts, past, ..Self::default() };
