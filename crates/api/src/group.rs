@@ -64,7 +64,7 @@ impl NodeRole {
     }
 }
 
-/// Why a node would make a poor leader.
+/// Why a node would make a poor leader, or the group could not rely on it.
 #[derive(
     Debug,
     Clone,
@@ -91,6 +91,8 @@ pub enum NodeTrouble {
     NoLedger,
     #[error("two nodes run under this name")]
     Twin,
+    #[error("it has no link to one of the two others")]
+    NoLink,
 }
 
 impl NodeTrouble {

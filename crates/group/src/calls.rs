@@ -14,7 +14,7 @@ use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::dispatch::Dispatch;
-use crate::timing::{LONGEST_ALONE_US, WORKING_US};
+use crate::timing::{LAST_TRY_US, LONGEST_ALONE_US, WORKING_US};
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
 /// With no more calls open than this, their second copies would overload nobody.
@@ -70,6 +70,8 @@ pub(crate) struct Calls {
     saved: u64,
     transfer_deadlines: Deadlines,
     close_deadlines: Deadlines,
+    /// When a read goes to this node's own member, and when it fails.
+    read_deadlines: [Deadlines; 2],
     /// No leader will ever tell this node how a transfer ended.
     is_hopeless: bool,
 }
@@ -92,6 +94,7 @@ impl Calls {
             saved: 0,
             transfer_deadlines: Deadlines::default(),
             close_deadlines: Deadlines::default(),
+            read_deadlines: Default::default(),
             is_hopeless: false,
         }
     }
@@ -127,6 +130,11 @@ impl Calls {
         if request == Request::Close && !mutant("close-without-deadline") {
             self.close_deadlines.add(ticket, self.deadline_us(out));
         }
+        if request.is_read() && !mutant("read-without-deadline") {
+            let due_us = out.now_us().saturating_add(self.patience_us());
+            self.read_deadlines[0].add(ticket, due_us);
+            self.read_deadlines[1].add(ticket, due_us.saturating_add(LAST_TRY_US));
+        }
         self.open.insert(ticket, Open::Request(request));
         self.unsent.push(ticket);
     }
@@ -138,6 +146,24 @@ impl Calls {
     /// An operator's close that no leader has committed in time.
     pub fn take_overdue_close(&mut self, out: &mut Dispatch) -> Option<Ticket> {
         self.close_deadlines.pop(|ticket| self.open.contains_key(&ticket).then_some(0), out)
+    }
+
+    /// A read that has found no leader in time. This node's own history may answer it.
+    pub fn take_leaderless_read(&mut self, out: &mut Dispatch) -> Option<Calling> {
+        let held_until_us = if self.route.is_none() { 0 } else { u64::MAX };
+        let is_open = |ticket| self.open.contains_key(&ticket).then_some(held_until_us);
+        let ticket = self.read_deadlines[0].pop(is_open, out)?;
+        let Open::Request(request) = &self.open[&ticket] else { return None };
+        Some(Calling::Request(ticket, request.clone()))
+    }
+
+    /// A read that must fail now. A leader that has had it from the start keeps the time itself.
+    pub fn take_overdue_read(&mut self, out: &mut Dispatch) -> Option<Ticket> {
+        let is_timed = |ticket| self.route.is_some() && Some(ticket) > self.last_inherited;
+        let held_until_us = |ticket| {
+            self.open.contains_key(&ticket).then(|| if is_timed(ticket) { u64::MAX } else { 0 })
+        };
+        self.read_deadlines[1].pop(held_until_us, out)
     }
 
     fn answer_overdue_transfers(&mut self, out: &mut Dispatch) {
@@ -252,9 +278,12 @@ impl Calls {
             }
             // "Refused" says that this submission did nothing, which a later leader cannot know.
             let is_turned_away = match answer {
-                // It may lack an input only because the transfer before it was turned away.
+                // Only a `pending` copy is in the log, where each leader sees it. Even that may lack
+                // an input only because the transfer before it was turned away.
                 Answer::Refused(it @ Refusal::Invalid(_)) => {
-                    it.can_retry() && self.retries.first().is_some_and(|first| *first < ticket)
+                    let is_unseen = !*is_pending && !mutant("refuse-a-resend-for-its-input");
+                    it.can_retry()
+                        && (is_unseen || self.retries.first().is_some_and(|first| *first < ticket))
                 }
                 Answer::Refused(_) => true,
                 _ => false,
@@ -331,6 +360,7 @@ fn tell(answers: Vec<(Ticket, Answer)>, out: &mut Dispatch) {
 
 #[cfg(test)]
 mod tests {
+    use headwater_format::{Body, Invalid, encode};
     use headwater_mutants::with_mutant;
 
     use super::*;
@@ -357,6 +387,31 @@ mod tests {
             !calls.open.contains_key(&0)
         };
         (0..).step_by(100).find(has_ended).unwrap()
+    }
+
+    /// What a client is told, if two leaders get its transfer and the second finds no input.
+    fn answers_after_two_leaders() -> Vec<Answer> {
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
+        let transfer = Transfer { body: Body::new(Vec::new(), Vec::new()), witnesses: Vec::new() };
+        calls.submit(vec![(0, encode(&transfer).into())], Sender::default(), out);
+        calls.send(Some(Route::Mate { link: 1, term: 1 }), out);
+        for now_ms in (100..3_000).step_by(100) {
+            out.set_time(now_ms * 1000);
+            calls.send(Some(Route::Mate { link: 2, term: 2 }), out);
+            calls.on_answers(vec![(0, Answer::for_invalid(Invalid::InputMissing))], out);
+        }
+        let answers = out.take().into_iter().flat_map(|effect| match effect {
+            crate::Effect::Member(Effect::Answers(answers)) => answers,
+            _ => Vec::new(),
+        });
+        answers.map(|(_, answer)| answer).collect()
+    }
+
+    #[test]
+    fn what_an_earlier_leader_may_have_taken_is_not_refused_for_a_missing_input() {
+        assert_eq!(answers_after_two_leaders(), [Answer::Unknown]);
+        let refused = with_mutant("refuse-a-resend-for-its-input", answers_after_two_leaders);
+        assert_eq!(refused, Some(vec![Answer::for_invalid(Invalid::InputMissing)]));
     }
 
     #[test]

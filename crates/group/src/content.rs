@@ -20,7 +20,7 @@ const KEPT_ROUNDS: usize = 512;
 const KEPT_BYTES: usize = 32 << 20;
 /// A follower gains this much with each portion.
 const PORTION_ROUNDS: usize = KEPT_ROUNDS / 32;
-const PORTION_BYTES: usize = KEPT_BYTES / 32;
+pub(crate) const PORTION_BYTES: usize = KEPT_BYTES / 32;
 
 /// One entry of the group's log, or an image of all that a follower lacks.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,6 +16,8 @@ pub(crate) struct Dispatch {
     /// Records handed to the log, and how many of those are synced.
     appended: u64,
     durable: u64,
+    /// When the disk last synced anything, or was given work after a rest.
+    disk_busy_us: u64,
     /// Each with the count of records that it waits for.
     held: VecDeque<(u64, LinkId, Body)>,
 }
@@ -57,13 +59,23 @@ impl Dispatch {
         self.durable
     }
 
+    /// For how long records have waited with none being synced.
+    pub fn disk_wait_us(&self) -> u64 {
+        if self.durable < self.appended { self.now_us - self.disk_busy_us } else { 0 }
+    }
+
     pub fn append(&mut self, record: Record) {
+        if self.durable == self.appended {
+            self.disk_busy_us = self.now_us;
+        }
         self.appended += 1;
         self.pass_on(head::Effect::Append(record));
     }
 
     pub fn on_durable(&mut self, records: u64) {
-        self.durable = self.durable.max(records);
+        if records > self.durable {
+            (self.durable, self.disk_busy_us) = (records, self.now_us);
+        }
         while let Some((_, link, body)) = self.held.pop_front_if(|(at, ..)| *at <= self.durable) {
             self.send(link, body);
         }

@@ -15,6 +15,8 @@ pub(crate) struct Health {
     /// The newest certified round that its state has run, and the newest on its disk.
     pub certified: u64,
     pub synced: u64,
+    /// Its disk has long synced nothing, so it cannot greet a node that starts.
+    pub is_disk_hung: bool,
     /// Whether it has links to both others, and both have started.
     pub has_both_mates: bool,
     pub is_tower_out: bool,

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Answer, Certificate};
+use headwater_format::{Answer, Certificate, Hash};
 use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Target, Ticket};
 use headwater_store::Record;
 
 use crate::calls::Calling;
 use crate::consensus::{Position, RaftMessage};
-use crate::content::{Batch, Reach};
+use crate::content::Reach;
 use crate::health::Health;
+use crate::image::{Image, Piece};
 use crate::notice::Notice;
 use crate::pulse::{Beat, Lead};
 use crate::roster::Roster;
@@ -92,6 +93,8 @@ pub(crate) enum Body {
         run: u64,
         roster: Roster,
         standing: Standing,
+        /// Whether the sender's disk has that roster.
+        is_synced: bool,
     },
     Health(Health),
     /// The leader's, as only it knows how the head is doing.
@@ -103,21 +106,28 @@ pub(crate) enum Body {
     /// A peer may be waiting for the leader in vain.
     Knocked,
     Raft(RaftMessage),
+    /// A long message is arriving, and the answers to all that is behind it will be late.
+    Receiving,
     /// A follower asks for an image, and the entries after it.
     Join {
         term: u64,
         reach: Reach,
         best: Option<Arc<Certificate>>,
+        /// The rounds and chunks that an image need only name.
+        has: BTreeSet<Hash>,
     },
     /// What makes the follower's log equal to the leader's, which ends at `position`.
     Image {
         position: Position,
-        batch: Batch,
+        image: Image,
     },
-    /// The next certified rounds that the follower lacks. It logs them, and asks to join again.
+    /// The next of what the follower lacks. It takes that in, and asks to join again.
     Portion {
         term: u64,
+        /// Certified rounds, which it logs.
         records: Vec<Record>,
+        /// What it may log only with the image.
+        pieces: Vec<Piece>,
     },
     /// The follower gets no entries until it has reached the target, and joined again.
     Behind {

@@ -14,6 +14,7 @@ mod dispatch;
 mod gate;
 mod handover;
 mod health;
+mod image;
 mod interface;
 mod log;
 mod mates;

@@ -31,9 +31,12 @@ struct Mate {
     is_twin_until_us: u64,
 }
 
+#[derive(Default)]
 struct Link {
     id: LinkId,
     is_greeted: bool,
+    /// The names that the node at its far end has on its disk as retired.
+    retired: BTreeSet<String>,
     health: Option<Health>,
     told: Option<Health>,
     unanswered: u32,
@@ -150,7 +153,8 @@ impl Mates {
 
     pub fn on_link_up(&mut self, id: LinkId, name: &str, standing: Standing, out: &mut Dispatch) {
         let Some(seat) = Seat::BOTH.into_iter().find(|&seat| self.name(seat) == Some(name)) else {
-            out.send(id, Body::Hello { run: self.run, roster: self.roster.clone(), standing });
+            let roster = self.roster.clone();
+            out.send(id, Body::Hello { run: self.run, roster, standing, is_synced: false });
             let is_retired = self.roster.retired().contains(name);
             let sent_away = if is_retired {
                 Some(id)
@@ -165,8 +169,7 @@ impl Mates {
         }
         self.disconnect(seat, "a newer link replaces it", out);
         if let Some(mate) = &mut self.seats[seat.index()] {
-            mate.link =
-                Some(Link { id, is_greeted: false, health: None, told: None, unanswered: 0 });
+            mate.link = Some(Link { id, ..Link::default() });
         }
     }
 
@@ -188,6 +191,16 @@ impl Mates {
             mate.hello = Some((roster, standing));
         }
         retired.iter().for_each(|name| self.retire(name, out));
+    }
+
+    pub fn on_roster_synced(&mut self, seat: Seat, roster: &Roster) {
+        self.link_mut(seat).into_iter().for_each(|link| link.retired = roster.retired().clone());
+    }
+
+    /// How many of the linked nodes have synced that `name` is retired.
+    pub fn disks_that_retire(&self, name: &str) -> usize {
+        let links = self.seats.iter().flatten().filter_map(|mate| mate.link.as_ref());
+        links.filter(|link| link.retired.contains(name)).count()
     }
 
     pub fn on_run(&mut self, seat: Seat, run: u64, out: &mut Dispatch) {
@@ -217,8 +230,7 @@ impl Mates {
     }
 
     pub fn on_health(&mut self, seat: Seat, health: Health) {
-        let link = self.seats[seat.index()].as_mut().and_then(|mate| mate.link.as_mut());
-        link.into_iter().for_each(|link| link.health = Some(health));
+        self.link_mut(seat).into_iter().for_each(|link| link.health = Some(health));
     }
 
     /// For each seated node, its answer, if that names the same nodes as this one does.
@@ -255,7 +267,8 @@ impl Mates {
             let mate = self.seats[seat.index()].as_mut();
             let Some(link) = mate.and_then(|mate| mate.link.as_mut()) else { continue };
             if !std::mem::replace(&mut link.is_greeted, true) {
-                let hello = Body::Hello { run: self.run, roster: self.roster.clone(), standing };
+                let roster = self.roster.clone();
+                let hello = Body::Hello { run: self.run, roster, standing, is_synced: can_sync };
                 if can_sync && !mutant("hello-before-sync") {
                     out.send_after_sync(link.id, hello)
                 } else {
@@ -322,6 +335,10 @@ impl Mates {
         Seat::BOTH.into_iter().find(|&seat| self.link(seat) == Some(id))
     }
 
+    fn link_mut(&mut self, seat: Seat) -> Option<&mut Link> {
+        self.seats[seat.index()].as_mut()?.link.as_mut()
+    }
+
     fn links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
         self.seats.iter_mut().flatten().filter_map(|mate| mate.link.as_mut())
     }
@@ -354,6 +371,7 @@ mod tests {
         peers: 0,
         certified: 0,
         synced: 0,
+        is_disk_hung: false,
         has_both_mates: false,
         is_tower_out: false,
         twins: 0,

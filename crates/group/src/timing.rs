@@ -47,12 +47,18 @@ pub const PASSING_TROUBLE_US: u64 = 500_000;
 pub const LATE_PONG_US: u64 = 100_000;
 pub const LONGEST_PROBE_US: u64 = 1_000_000;
 pub const PROBE_AGAIN_US: u64 = 2_000_000;
+/// A peer counts as reached for this long, so that no gap opens between two probes.
+pub const REACHED_US: u64 = 2 * PROBE_AGAIN_US;
 
 // Mates
 
 pub const JOIN_AGAIN_US: u64 = 20_000;
 /// A node that is back sooner is never out. While it is, the loss of another stops the group.
 pub const AWAY_US: u64 = 500_000;
+/// Likewise for a node whose disk syncs nothing of what both others have.
+pub const HUNG_DISK_US: u64 = 5_000_000;
+/// How long an operator waits for a second disk to have a retirement.
+pub const RETIRING_US: u64 = 5_000_000;
 pub const HEALTH_US: u64 = 500_000;
 /// Two nodes under one name take each other's link several times a second.
 pub const TWIN_MEMORY_US: u64 = 10_000_000;
@@ -66,6 +72,8 @@ pub const TOWER_SILENCE_US: u64 = 5_000_000;
 
 /// A leader that has answered this recently is working through this node's transfers.
 pub const WORKING_US: u64 = 1_500_000;
+/// After a read's time is up, this node's own history gets this long to answer it.
+pub const LAST_TRY_US: u64 = 500_000;
 /// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
 pub const LONGEST_ALONE_US: u64 = 30_000_000;
 

@@ -35,6 +35,8 @@ pub(crate) enum Action {
     ArriveBulk(Socket, Vec<u8>),
     /// What a liar has kept back for a while.
     Send(LinkId, Box<Message>),
+    /// What has waited for a narrow link.
+    SendBytes(LinkId, Vec<u8>),
     Block,
     Offer(Transfer),
     Heal(Fault),
@@ -214,6 +216,7 @@ impl World {
             Action::Arrive(socket) => self.arrive(socket),
             Action::ArriveBulk(socket, bytes) => self.arrive_bulk(socket, bytes),
             Action::Send(link, message) => self.send(link, &message),
+            Action::SendBytes(link, bytes) => self.send_bytes(link, bytes),
             Action::Block => self.mine()?,
             Action::Offer(transfer) => self.offer(transfer),
             Action::Heal(fault) => self.heal(fault)?,

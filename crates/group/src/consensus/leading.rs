@@ -159,6 +159,14 @@ impl Consensus {
         leading.streams[seat.0].iter_mut().for_each(|it| it.on_acknowledged(acknowledged));
     }
 
+    /// That node's bytes are arriving, so its pings or its answers to them may be behind those.
+    pub fn on_sign_of_life(&mut self, seat: Seat, now_us: u64) {
+        self.on_follower_heard(seat, now_us);
+        if self.leader() == Some(seat) {
+            self.timers.on_leader_heard(now_us);
+        }
+    }
+
     pub(super) fn on_echoes_stopped(&mut self, now_us: u64) {
         self.leading.iter_mut().for_each(|leading| leading.echoed_us = now_us);
     }

@@ -1,7 +1,7 @@
 //! Any node takes any request: each goes to the node that can answer it, and its answer comes back.
 
 use headwater_format::Answer;
-use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Ticket};
+use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Status, Ticket};
 
 use super::Replica;
 use crate::callers::Origin;
@@ -17,7 +17,7 @@ impl Replica {
             Request::Certificate => Reply::Certificate(
                 self.member.outlook().best.map(|best| Box::new((**best).clone())),
             ),
-            Request::Retire { node } => self.retire(&node),
+            Request::Retire { node } => return self.retire(ticket, node),
             Request::Postpone { blocks } => {
                 self.tell(GroupNews::Postponed { blocks });
                 for seat in Seat::BOTH {
@@ -28,25 +28,6 @@ impl Replica {
             request => return self.calls.request(ticket, request, &self.out),
         };
         self.out.pass_on(head::Effect::Reply { ticket, reply });
-    }
-
-    fn retire(&mut self, node: &str) -> Reply {
-        let roster = self.mates.roster();
-        let seat = Seat::BOTH.into_iter().find(|&seat| self.mates.name(seat) == Some(node));
-        let refusal = match seat {
-            _ if roster.retired().contains(node) => return Reply::Accepted,
-            _ if node == self.mates.me() => "that is this node: stop it, and ask another",
-            None => "the group has no node of that name",
-            Some(seat) if self.mates.link(seat).is_some() => "that node is running: stop it first",
-            Some(_) if roster.seated().len() < crate::GROUP_SIZE => {
-                "the group would have one node left: first list a new one in place of the last"
-            }
-            Some(_) => {
-                self.mates.retire(node, &mut self.out);
-                return Reply::Accepted;
-            }
-        };
-        Reply::Failed(Failure::Group(refusal.to_owned()))
     }
 
     fn leader_route(&self) -> Option<Route> {
@@ -69,15 +50,27 @@ impl Replica {
         while let Some(ticket) = self.calls.take_overdue_close(&mut self.out) {
             self.close_alone(ticket);
         }
-        let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) else {
-            return;
-        };
-        for calling in calls {
-            match route {
-                Route::Mate { link, term } => self.out.send(link, Body::Call { term, calling }),
-                Route::Here { .. } | Route::Alone => self.call_member(None, calling),
+        if let Some((route, calls)) = self.calls.send(self.leader_route(), &mut self.out) {
+            for calling in calls {
+                match route {
+                    Route::Mate { link, term } => self.out.send(link, Body::Call { term, calling }),
+                    Route::Here { .. } | Route::Alone => self.call_member(None, calling),
+                }
             }
         }
+        while let Some(read) = self.calls.take_leaderless_read(&mut self.out) {
+            self.call_member(None, read);
+        }
+        while let Some(ticket) = self.calls.take_overdue_read(&mut self.out) {
+            self.reply(None, ticket, self.stalled_read());
+        }
+    }
+
+    /// Only a leader can tell whether a peer is at fault.
+    fn stalled_read(&self) -> Reply {
+        let Status { member, waiting_for, .. } = self.status();
+        let waiting_for = if waiting_for.is_empty() { vec![member] } else { waiting_for };
+        Reply::Failed(Failure::Stalled { waiting_for })
     }
 
     /// A leader's close needs a majority, and a follower's only its own disk.
@@ -127,6 +120,12 @@ impl Replica {
     }
 
     pub(super) fn on_member_reply(&mut self, own: Ticket, reply: Reply) {
+        let reply = match reply {
+            Reply::Failed(Failure::Stalled { .. }) if !self.stage.is_leading() => {
+                self.stalled_read()
+            }
+            reply => reply,
+        };
         if let Some((origin, ticket)) = self.callers.take(own) {
             self.reply(origin, ticket, reply);
         }

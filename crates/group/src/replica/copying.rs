@@ -6,10 +6,12 @@
 //!
 //! The head would wait while a leader encodes and sends all that its memory holds. So while the
 //! other follower keeps the head going, most of the certified rounds go ahead in small portions.
+//! The rest of a large [image](crate::image) always does.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use headwater_format::{Certificate, decode};
+use headwater_format::{Certificate, Hash, decode};
 use headwater_head::{GroupLog, GroupNews, Mate, NodeRole, Target};
 use headwater_mutants::mutant;
 use headwater_store::Record;
@@ -18,6 +20,7 @@ use super::Replica;
 use crate::consensus::{Consensus, Position, Seat};
 use crate::content::{Admitted, Batch, Reach};
 use crate::health::Health;
+use crate::image::{Backlog, Image, Piece, Pieces};
 use crate::interface::Body;
 use crate::notice::Notice;
 use crate::timing::JOIN_AGAIN_US;
@@ -29,11 +32,25 @@ pub(super) struct Copying {
     join_at_us: u64,
     /// By seat: this node's newest certified round, when it sent that follower a portion.
     portioned_at: [Option<u64>; 2],
+    /// By seat. Once one is used up the image follows, or a follower might never get level.
+    backlogs: [Option<Backlog>; 2],
+    /// While this node joins. They outlast an election, as any leader's image may name them.
+    pieces: Option<Pieces>,
 }
 
 impl Copying {
     pub fn on_link_lost(&mut self, seat: Seat) {
         (self.joining, self.portioned_at[seat.index()]) = (None, None);
+        self.backlogs[seat.index()] = None;
+    }
+
+    /// For a new term as the leader.
+    pub fn on_leading(&mut self) {
+        self.pieces = None;
+    }
+
+    pub fn on_deposed(&mut self) {
+        self.backlogs = [None, None];
     }
 }
 
@@ -50,7 +67,9 @@ impl Replica {
         {
             self.copying.joining = Some(term);
             let (reach, best) = (content.reach(), content.facts().best.clone());
-            self.mates.send(leader, Body::Join { term, reach, best }, &mut self.out);
+            let pending = &content.facts().pending;
+            let has = self.copying.pieces.get_or_insert_with(|| Pieces::new(pending)).names();
+            self.mates.send(leader, Body::Join { term, reach, best, has }, &mut self.out);
         }
     }
 
@@ -60,6 +79,7 @@ impl Replica {
         term: u64,
         reach: Reach,
         best: Option<Arc<Certificate>>,
+        has: BTreeSet<Hash>,
     ) {
         best.into_iter().for_each(|best| self.tell(GroupNews::Certificate(best)));
         let is_in = !self.shuts_out(seat);
@@ -68,6 +88,12 @@ impl Replica {
         let portioned_at = self.copying.portioned_at[seat.index()].take();
         let Some(consensus) = leader else { return self.turn_away(seat) };
         consensus.forget_follower(seat);
+        consensus.on_sign_of_life(seat, self.now.mono_us);
+        let backlog = &mut self.copying.backlogs[seat.index()];
+        if let Some(pieces) = backlog.as_mut().and_then(Backlog::next_portion) {
+            let portion = Body::Portion { term, records: Vec::new(), pieces };
+            return self.mates.send(seat, portion, &mut self.out);
+        }
         let content = self.log.content();
         let can_wait = Seat::BOTH.into_iter().any(|other| consensus.acknowledged(other).is_some())
             || mutant("portions-while-the-head-waits");
@@ -79,17 +105,25 @@ impl Replica {
             && let Some(records) = content.portion(reach, gained)
         {
             self.copying.portioned_at[seat.index()] = Some(content.certified());
-            return self.mates.send(seat, Body::Portion { term, records }, &mut self.out);
+            let portion = Body::Portion { term, records, pieces: Vec::new() };
+            return self.mates.send(seat, portion, &mut self.out);
         }
         let Some(records) = content.image(reach) else { return self.turn_away(seat) };
-        let position = consensus.open_stream(seat);
         let (proposes_close, pair) = (self.log.proposes_close(), self.log.standing().pair);
-        let batch = Batch { records, proposes_close, pair };
-        self.mates.send(seat, Body::Image { position, batch }, &mut self.out);
+        let has = if mutant("image-with-all-that-is-pending") { BTreeSet::new() } else { has };
+        let image = Image::new(Batch { records, proposes_close, pair }, has);
+        let is_first = backlog.take().is_none() && !mutant("image-in-one-message");
+        *backlog = image.too_large().filter(|_| is_first);
+        let body = match backlog.as_mut().and_then(Backlog::next_portion) {
+            Some(pieces) => Body::Portion { term, records: Vec::new(), pieces },
+            None => Body::Image { position: consensus.open_stream(seat), image },
+        };
+        self.mates.send(seat, body, &mut self.out);
     }
 
     pub(super) fn turn_away(&mut self, seat: Seat) {
         self.consensus.iter_mut().for_each(|consensus| consensus.forget_follower(seat));
+        self.copying.backlogs[seat.index()] = None;
         let newest = self.log.content().newest_certificate().cloned();
         let target =
             self.log.content().target(self.member.outlook().checkpoints, !self.stage.is_leading());
@@ -137,16 +171,25 @@ impl Replica {
         fits
     }
 
-    pub(super) fn on_portion(&mut self, term: u64, records: Vec<Record>) {
+    pub(super) fn on_portion(&mut self, term: u64, records: Vec<Record>, pieces: Vec<Piece>) {
         // It may have asked twice, and joined on the first answer. The leader has ended that stream.
         let current = self.consensus.iter_mut().filter(|it| it.term() == term);
         current.filter(|_| !mutant("stay-joined-after-a-portion")).for_each(Consensus::leave);
         if self.take_answer(term, &records) && self.log_records(records) {
             self.copying.join_at_us = self.now.mono_us;
+            if let Some(kept) = &mut self.copying.pieces {
+                kept.add(pieces);
+            }
         }
     }
 
-    pub(super) fn on_image(&mut self, seat: Seat, position: Position, batch: Batch) {
+    pub(super) fn on_image(&mut self, seat: Seat, position: Position, image: Image) {
+        if self.copying.joining != Some(position.term) {
+            return;
+        }
+        let Some(batch) = self.copying.pieces.take().and_then(|it| it.fill_in(image)) else {
+            return self.leave();
+        };
         if !self.take_answer(position.term, &batch.records) {
             return;
         }

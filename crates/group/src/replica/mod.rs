@@ -6,6 +6,7 @@ mod copying;
 mod pairing;
 mod probes;
 mod report;
+mod retiring;
 mod roles;
 mod rules;
 
@@ -44,6 +45,7 @@ pub struct Replica {
     pairing: pairing::Pairing,
     probes: probes::Probes,
     reports: report::Reports,
+    retiring: Vec<retiring::Order>,
     /// The leader's newest, and whose it is.
     leader_status: Option<(Seat, Box<Status>)>,
     is_stopping: bool,
@@ -85,6 +87,7 @@ impl Replica {
             copying: Default::default(),
             pairing: Default::default(),
             probes: Default::default(),
+            retiring: Vec::new(),
             leader_status: None,
             is_stopping: false,
             has_log_failed: false,
@@ -109,7 +112,7 @@ impl Replica {
             },
             Event::Pulse { link, beat } => self.on_pulse(link, beat),
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
-            Event::Reached { peer } => self.probes.on_reached(peer),
+            Event::Reached { peer } => self.probes.on_reached(peer, now.mono_us),
             Event::Knocked => self.pass_on_knock(),
             Event::Stopping => self.is_stopping = true,
         }
@@ -136,6 +139,7 @@ impl Replica {
         self.out.wake_by(self.member.wake_at_us());
         self.hand_over_if_better();
         self.write_and_send();
+        self.answer_retirements();
         self.renew_lead();
         self.join_if_due();
         self.probe_peers();
@@ -172,6 +176,14 @@ impl Replica {
                 self.calls.submit(transfers, sender, &mut self.out)
             }
             head::Event::Request { ticket, request } => self.on_request(ticket, request),
+            head::Event::Receiving { link }
+                if let Some(seat) = self.mates.seat_on(link)
+                    && !mutant("heed-only-whole-messages") =>
+            {
+                self.mates.hear(link);
+                self.out.send(link, Body::Receiving);
+                self.on_sign_of_life(seat);
+            }
             event => {
                 if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
@@ -179,6 +191,12 @@ impl Replica {
                 self.has_log_failed |= matches!(event, head::Event::LogFailed(_));
                 self.give_member(event);
             }
+        }
+    }
+
+    fn on_sign_of_life(&mut self, seat: Seat) {
+        if !self.shuts_out(seat) {
+            self.consensus.iter_mut().for_each(|it| it.on_sign_of_life(seat, self.now.mono_us));
         }
     }
 
@@ -204,7 +222,10 @@ impl Replica {
 
     fn on_message(&mut self, seat: Seat, link: LinkId, body: Body) {
         match body {
-            Body::Hello { run, roster, standing } => {
+            Body::Hello { run, roster, standing, is_synced } => {
+                if is_synced {
+                    self.mates.on_roster_synced(seat, &roster);
+                }
                 self.mates.on_run(seat, run, &mut self.out);
                 self.mates.on_hello(seat, roster, standing, &mut self.out);
             }
@@ -220,11 +241,15 @@ impl Replica {
                 self.note_deposed();
                 entries.into_iter().for_each(|entry| self.on_entry(&entry));
             }
-            Body::Join { term, reach, best } => self.on_join(seat, term, reach, best),
-            Body::Image { position, batch } => self.on_image(seat, position, batch),
-            Body::Portion { term, records } => self.on_portion(term, records),
+            Body::Receiving => self.on_sign_of_life(seat),
+            Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
+            Body::Image { position, image } => self.on_image(seat, position, image),
+            Body::Portion { term, records, pieces } => self.on_portion(term, records, pieces),
             Body::Behind { target, newest } => self.on_behind(seat, target, newest),
-            Body::Call { term, calling } => self.on_forwarded(link, term, calling),
+            Body::Call { term, calling } => {
+                self.on_sign_of_life(seat);
+                self.on_forwarded(link, term, calling);
+            }
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
             Body::Member(message) => self.tell(GroupNews::FromMate { link, message }),

@@ -1,25 +1,34 @@
 //! A follower's part in replacing a leader that is cut off from a peer.
 
+use headwater_mutants::mutant;
+
 use super::Replica;
 use crate::Effect;
 use crate::interface::Body;
-use crate::timing::PROBE_AGAIN_US;
+use crate::timing::{PROBE_AGAIN_US, REACHED_US};
 
-/// By bit, of the peers that the leader may have no path to.
+const PEERS: usize = u16::BITS as usize;
+
 #[derive(Default)]
 pub(super) struct Probes {
+    /// By bit, the peers that the leader may have no path to.
     tried: u16,
-    reached: u16,
+    /// By peer, for those.
+    reached_until_us: [u64; PEERS],
     again_at_us: u64,
 }
 
 impl Probes {
-    pub fn on_reached(&mut self, peer: usize) {
-        self.reached |= 1 << peer;
+    pub fn on_reached(&mut self, peer: usize, now_us: u64) {
+        let until_us = now_us + REACHED_US;
+        self.reached_until_us[peer] =
+            if mutant("forget-each-probe") { self.again_at_us } else { until_us };
     }
 
-    pub fn reached(&self) -> u16 {
-        self.reached
+    /// By bit.
+    pub fn reached(&self, now_us: u64) -> u16 {
+        let peers = peers_in(self.tried).filter(|&peer| now_us < self.reached_until_us[peer]);
+        peers.fold(0, |all, peer| all | 1 << peer)
     }
 }
 
@@ -40,9 +49,14 @@ impl Replica {
         if kept == 0 {
             probes.again_at_us = self.now.mono_us + PROBE_AGAIN_US;
         }
-        (probes.tried, probes.reached) = (lost, probes.reached & kept);
-        for peer in (0..u16::BITS as usize).filter(|peer| lost & !kept & (1 << peer) != 0) {
+        peers_in(lost & !probes.tried).for_each(|peer| probes.reached_until_us[peer] = 0);
+        probes.tried = lost;
+        for peer in peers_in(lost & !kept) {
             self.out.push(Effect::Probe { peer, incarnation: self.member.incarnation_in(0) });
         }
     }
+}
+
+fn peers_in(bits: u16) -> impl Iterator<Item = usize> {
+    (0..PEERS).filter(move |peer| bits & (1 << peer) != 0)
 }

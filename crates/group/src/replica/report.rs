@@ -13,7 +13,7 @@ use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
 use crate::pair::{NodeId, Step};
-use crate::timing::{STATUS_US, TOWER_SILENCE_US, TRAILING_US};
+use crate::timing::{HUNG_DISK_US, STATUS_US, TOWER_SILENCE_US, TRAILING_US};
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -52,7 +52,8 @@ impl Reports {
         let takes_part = matches!(health.role, NodeRole::Leader | NodeRole::Follower);
         let troubles =
             [(health.certified, NodeTrouble::CatchingUp), (health.synced, NodeTrouble::SlowDisk)];
-        troubles.into_iter().find_map(|(has, it)| (takes_part && has < self.due).then_some(it))
+        let trails = troubles.into_iter().find(|(has, _)| takes_part && *has < self.due);
+        health.is_disk_hung.then_some(NodeTrouble::SlowDisk).or(trails.map(|(_, it)| it))
     }
 }
 
@@ -73,9 +74,14 @@ impl Replica {
             role: self.role(),
             term: self.standing().term,
             trouble: self.trouble(),
-            peers: if is_leading { self.handover.silent_peers() } else { self.probes.reached() },
+            peers: if is_leading {
+                self.handover.silent_peers()
+            } else {
+                self.probes.reached(self.now.mono_us)
+            },
             certified: self.member.outlook().certified.unwrap_or(0),
             synced: self.log.synced(),
+            is_disk_hung: self.out.disk_wait_us() >= HUNG_DISK_US && !self.has_log_failed,
             has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),
             is_tower_out: (self.reports.tower_ready_us)
                 .is_some_and(|at_us| at_us + TOWER_SILENCE_US <= self.now.mono_us),
@@ -179,6 +185,12 @@ impl Replica {
         let twins = heard().fold(0, |all, health| all | health.twins);
         let node = |(place, (name, health)): (usize, &(&String, Option<Health>))| {
             let trouble = health.and_then(|it| it.trouble.or(self.reports.trailing(&it)));
+            // With one node away, the two others' lack of a link to it is no news.
+            let lacks_link = own.has_both_mates
+                && health.is_some_and(|it| !it.has_both_mates)
+                && !mutant("slack-with-a-link-missing");
+            let risks = [(lacks_link, NodeTrouble::NoLink)];
+            let risk = risks.into_iter().find_map(|(applies, it)| applies.then_some(it));
             GroupNode {
                 name: (*name).clone(),
                 role: health.map_or(NodeRole::Unreachable, |health| health.role),
@@ -187,7 +199,10 @@ impl Replica {
                     NodeRole::Leader | NodeRole::Follower if trouble.is_none() => 0,
                     _ => best - health.certified.min(health.synced),
                 }),
-                trouble: (twins & 1 << place != 0).then_some(NodeTrouble::Twin).or(trouble),
+                trouble: (twins & 1 << place != 0)
+                    .then_some(NodeTrouble::Twin)
+                    .or(trouble)
+                    .or(risk),
             }
         };
         let nodes: Vec<_> = healths.iter().enumerate().map(node).collect();

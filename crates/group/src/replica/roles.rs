@@ -90,6 +90,7 @@ impl Replica {
         self.out.notify(Notice::Deposed { term });
         self.stage = Stage::Following;
         self.log.on_deposed();
+        self.copying.on_deposed();
         self.callers.forget_all();
         self.calls.on_role_changed();
         // With a failed log, a close is accepted though it can never be committed.
@@ -118,6 +119,7 @@ impl Replica {
         self.stage = Stage::Leading { term, gate: Gate::default(), rules, outranked: None };
         self.callers.forget_all();
         self.calls.on_role_changed();
+        self.copying.on_leading();
         self.handover.reset();
     }
 

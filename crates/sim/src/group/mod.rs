@@ -3,6 +3,7 @@
 mod beats;
 mod faults;
 mod rules;
+mod uplinks;
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,10 @@ pub struct Group {
     signed: BTreeMap<u64, Signature>,
     /// When each term's leader began to speak, since the group was last rebuilt.
     led_since_us: BTreeMap<u64, u64>,
+    /// How many bytes a second each node can send its mates, if a script limits that.
+    pub bandwidth: Option<u64>,
+    /// By node: when all that it has sent them will have left.
+    sending_until_us: BTreeMap<usize, u64>,
 }
 
 impl World {
@@ -51,7 +56,7 @@ impl World {
         self.heads[self.nodes[node].head].groups.get(&self.nodes[node].member)
     }
 
-    fn group_mut(&mut self, node: usize) -> Option<&mut Group> {
+    pub fn group_mut(&mut self, node: usize) -> Option<&mut Group> {
         self.heads[self.nodes[node].head].groups.get_mut(&self.nodes[node].member)
     }
 
@@ -90,7 +95,7 @@ impl World {
                     let (bytes, longest) =
                         (encode(&message), &mut self.nodes[node].longest_to_mate);
                     *longest = bytes.len().max(*longest);
-                    self.send_bytes(link, bytes);
+                    self.send_to_mate(node, link, bytes);
                 }
             }
             Effect::Disconnect { link, why } => {

@@ -1,9 +1,12 @@
 //! Reads at the nodes of a group. Times are virtual.
 
-use headwater_head::{Reply, Request};
+use headwater_format::Answer;
+use headwater_head::{Failure, Reply, Request};
 use headwater_sim::Verdict;
 
-use crate::groups::{grouped, setup};
+use crate::groups::{GROUP, cut_off, grouped, setup};
+use crate::mutants::assert_script_catches;
+use crate::script::Script;
 
 const MS: u64 = 1_000;
 
@@ -18,4 +21,26 @@ fn a_read_at_an_idle_group_waits_for_no_timer() -> Verdict {
         assert!(world.now_us() - since_us < 10 * MS, "{} µs", world.now_us() - since_us);
     }
     Ok(())
+}
+
+#[test]
+fn a_node_that_is_cut_from_its_mates_answers_in_time_and_blames_no_other_member() {
+    assert_script_catches("read-without-deadline", || {
+        let (mut world, leader, [lonely, other]) = grouped(setup())?;
+        let payment = world.payment();
+        let saved = world.answer_to(lonely, &payment)?;
+        assert!(matches!(saved, Answer::Saved { .. }));
+        world.run_blocks(1)?;
+        cut_off(&mut world, lonely, &[leader, other])?;
+        // At first it takes its leader for live, and then it has long had none.
+        for _ in 0..3 {
+            let reads = [Request::Barrier, Request::Lookup { id: payment.id() }];
+            let tickets = reads.map(|it| world.ask(lonely, it).expect("it is up"));
+            world.run_us(5_600 * MS)?;
+            let replies = tickets.map(|it| world.heads[0].history.questions[&it].reply.clone());
+            let failure = Reply::Failed(Failure::Stalled { waiting_for: vec![GROUP] });
+            assert_eq!(replies, [Some(failure), Some(Reply::Lookup(saved))]);
+        }
+        world.heal_and_finish()
+    });
 }

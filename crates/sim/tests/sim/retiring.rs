@@ -1,0 +1,48 @@
+//! A retirement that was confirmed is never taken back.
+
+use headwater_head::{Failure, NodeRole, Reply, Request};
+use headwater_sim::{Damage, Fault, Verdict, World, name_of};
+
+use crate::groups::{grouped, setup};
+use crate::mutants::assert_script_catches;
+use crate::script::Script;
+
+fn role_of(world: &mut World, node: usize) -> Verdict<NodeRole> {
+    Ok(world.status_of(node)?.group.expect("it is in a group").role)
+}
+
+#[test]
+fn a_retirement_is_confirmed_once_either_disk_could_be_lost() {
+    assert_script_catches("retire-on-one-disk", || {
+        let (mut world, other, [asked, gone]) = grouped(setup())?;
+        world.crash(gone, false);
+        world.run_blocks(1)?;
+        [asked, other].into_iter().for_each(|node| world.nodes[node].sync_us = Some(500_000));
+        let reply = world.reply_to(asked, Request::Retire { node: name_of(gone) })?;
+        assert_eq!(reply, Some(Reply::Accepted));
+        world.crash(other, true);
+        world.inject(Fault::LoseData { node: asked, damage: Damage::Wipe })?;
+        world.heal_all()?;
+        [other, gone].into_iter().try_for_each(|node| world.start(node))?;
+        world.run_blocks(10)?;
+        assert_eq!(role_of(&mut world, gone)?, NodeRole::Retired);
+        Ok(())
+    });
+}
+
+#[test]
+fn one_that_only_one_disk_has_takes_effect_and_is_not_confirmed() -> Verdict {
+    let (mut world, down, [asked, gone]) = grouped(setup())?;
+    [down, gone].into_iter().for_each(|node| world.crash(node, false));
+    world.run_blocks(1)?;
+    let order = Request::Retire { node: name_of(gone) };
+    for _ in 0..2 {
+        let reply = world.reply_to(asked, order.clone())?;
+        let says_why = |why: &str| why.contains("may undo it");
+        assert!(matches!(&reply, Some(Reply::Failed(Failure::Group(it))) if says_why(it)));
+    }
+    assert_eq!(world.status_of(asked)?.group.map(|it| it.retired), Some(vec![name_of(gone)]));
+    world.start(down)?;
+    assert_eq!(world.reply_to(asked, order)?, Some(Reply::Accepted));
+    Ok(())
+}
