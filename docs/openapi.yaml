@@ -972,7 +972,7 @@ components:
       type: object
       required:
         [since_ms, written_through, missing_snapshots, bytes, stored_bytes, days_until_full,
-         troubles]
+         troubles, may_have_lost_records]
       properties:
         since_ms: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         written_through: { $ref: "#/components/schemas/Count" }
@@ -981,6 +981,9 @@ components:
         stored_bytes: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         days_until_full: { type: [number, "null"] }
         troubles: { type: array, items: { type: string } }
+        may_have_lost_records:
+          type: boolean
+          description: The log's end was broken at a start, and no later round has been certified.
     DiskSpace:
       type: object
       required: [free_bytes, total_bytes]

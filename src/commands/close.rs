@@ -36,7 +36,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn close(args: Args, out: Output) -> Result<()> {
     let client = args.node.client()?;
-    let status = client.status().await?.member;
+    let status = client.status().await?;
+    status.history.possible_loss().inspect(|advice| out.progress(advice));
+    let status = status.member;
     if args.postpone.is_none() && !args.yes {
         confirm(&status, out)?;
     }

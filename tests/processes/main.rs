@@ -2,6 +2,7 @@
 
 mod api;
 mod bench;
+mod broken_disks;
 mod commands;
 mod endpoints;
 mod exit;

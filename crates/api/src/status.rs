@@ -51,6 +51,20 @@ pub struct HistoryStatus {
     pub days_until_full: Option<f64>,
     /// Why writing it, or using the object store, fails just now.
     pub troubles: Vec<String>,
+    /// The log's end was broken at a start, and no later round has been certified.
+    #[serde(default)]
+    pub may_have_lost_records: bool,
+}
+
+impl HistoryStatus {
+    /// What to tell the operator, above all before a close.
+    pub fn possible_loss(&self) -> Option<&'static str> {
+        self.may_have_lost_records.then_some(
+            "The log's last write was broken at a start, as after a power cut. If the disk damaged \
+             it instead, the newest certificate or a pending transfer is lost. Send pending \
+             transfers again, and let the peers link before you close.",
+        )
+    }
 }
 
 /// This member's own clients' transfers, over the last few seconds.

@@ -10,7 +10,7 @@ use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
-use headwater_store::{ReadOnlyDisk, StoreConfig};
+use headwater_store::{ReadOnlyDisk, read_log_alone};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
@@ -21,8 +21,7 @@ const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 /// The best certificate in a node's log, which its kit lags. Changes nothing, and takes no lock.
 /// None for a folder that is no node's.
 pub fn logged_certificate(data: &Path, manifest: &Manifest) -> Result<Option<Certificate>> {
-    let disk = Arc::new(ReadOnlyDisk::new(data));
-    let (_, _, facts) = headwater_store::open(disk, manifest.head_id(), StoreConfig::default())?;
+    let facts = read_log_alone(&ReadOnlyDisk::new(data), manifest.head_id())?;
     Ok(facts.best.map(Arc::unwrap_or_clone))
 }
 

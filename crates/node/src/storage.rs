@@ -3,14 +3,17 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
+use backon::{BlockingRetryable, ConstantBuilder};
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
 use headwater_store::{
-    Database, Disk, FakeDisk, Log, RealDisk, Record, SlowDisk, StoreConfig, Summary,
+    Database, Disk, FakeDisk, Log, ReadOnlyDisk, RealDisk, Record, SlowDisk, StoreConfig, Summary,
+    Vouched, read_log_alone,
 };
 use tokio::sync::oneshot;
 
@@ -19,6 +22,11 @@ use crate::{Config, history};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
+/// An error may pass, but the guard must not wait long for that.
+const OPENING_TRIES: ConstantBuilder =
+    ConstantBuilder::new().with_delay(Duration::from_millis(100)).with_max_times(3);
+/// The log syncs its closing frame after this long with no append, so few appends wait behind that.
+const CLOSING_PAUSE: Duration = Duration::from_secs(1);
 const UPGRADE_FILE: &str = "upgraded-at";
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
@@ -30,8 +38,8 @@ pub struct Stored {
     pub failure: Option<String>,
 }
 
-/// A broken disk is no error: the member must still guard its money, with the exit kit's
-/// certificate or one from its peers or watchtower.
+/// A broken disk is no error: the member must still guard its money, with the best certificate of
+/// its log, its exit kit, its peers and its watchtower.
 pub fn open(
     config: &Config,
     head: HeadId,
@@ -41,12 +49,13 @@ pub fn open(
     let mut limits = StoreConfig::default();
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
     let mut failure = None;
-    let opened = match disk(config).and_then(|disk| headwater_store::open(disk, head, limits)) {
+    let try_to_open = || disk(config).and_then(|disk| headwater_store::open(disk, head, limits));
+    let opened = try_to_open.retry(OPENING_TRIES).sleep(std::thread::sleep);
+    let opened = opened.when(|error| !is_a_mistake(error)).call();
+    let opened = match opened {
         Err(error) if !is_a_mistake(&error) => {
             failure = Some(error.to_string());
-            let nowhere = FakeDisk::new(rand::random());
-            nowhere.set_capacity(Some(0));
-            headwater_store::open(Arc::new(nowhere), head, limits)
+            stand_in(&config.data, head, limits)
         }
         other => other,
     };
@@ -61,6 +70,24 @@ pub fn open(
         summary,
         failure,
     })
+}
+
+/// An empty store that takes no write, with what the guard needs of the real one's log.
+fn stand_in(
+    data: &Path,
+    head: HeadId,
+    limits: StoreConfig,
+) -> io::Result<(Log, Database, Summary)> {
+    let nowhere = FakeDisk::new(rand::random());
+    nowhere.set_capacity(Some(0));
+    let (log, db, empty) = headwater_store::open(Arc::new(nowhere), head, limits)?;
+    let Summary { best, first, closing, close_reason, postponed, .. } =
+        match read_log_alone(&ReadOnlyDisk::new(data), head) {
+            Err(error) if is_a_mistake(&error) => return Err(error),
+            read => read.unwrap_or_default(),
+        };
+    let vouched = Vouched::NotYet;
+    Ok((log, db, Summary { best, first, closing, close_reason, postponed, vouched, ..empty }))
 }
 
 /// The first round that no release before 0.6.0 can have served from this folder.
@@ -116,24 +143,9 @@ impl LogWriter {
         let (batches, queue) = std::sync::mpsc::channel::<Vec<Record>>();
         let (running, ended) = oneshot::channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
-            let (_running, mut records) = (running, 0);
-            while let Ok(mut group) = queue.recv() {
-                // What arrived during the last sync shares the next.
-                let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
-                let mut bytes = size(&group);
-                while bytes < GROUP_BYTES
-                    && let Ok(more) = queue.try_recv()
-                {
-                    bytes += size(&more);
-                    group.extend(more);
-                }
-                if let Err(error) = log.append(&group) {
-                    let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
-                    return;
-                }
-                records += group.len() as u64;
-                let _ = inputs.blocking_send(Event::Durable { records }.into());
-                history.unpark();
+            let _running = running;
+            if let Err(error) = keep_writing(&mut log, &queue, &history, &inputs) {
+                let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
             }
         })?;
         Ok(Self { batches, ended })
@@ -147,5 +159,40 @@ impl LogWriter {
     pub async fn finish(self) {
         drop(self.batches);
         let _ = self.ended.await;
+    }
+}
+
+fn keep_writing(
+    log: &mut Log,
+    queue: &Receiver<Vec<Record>>,
+    history: &Thread,
+    inputs: &Inputs,
+) -> io::Result<()> {
+    let (mut records, mut next) = (0, queue.recv().ok());
+    while let Some(mut group) = next {
+        // What arrived during the last sync shares the next.
+        let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
+        let mut bytes = size(&group);
+        while bytes < GROUP_BYTES
+            && let Ok(more) = queue.try_recv()
+        {
+            bytes += size(&more);
+            group.extend(more);
+        }
+        log.append(&group)?;
+        records += group.len() as u64;
+        let _ = inputs.blocking_send(Event::Durable { records }.into());
+        history.unpark();
+        next = queue.try_recv().ok().map_or_else(|| rest(log, queue), |it| Ok(Some(it)))?;
+    }
+    Ok(())
+}
+
+/// Closes the last append, and waits for the next records. None at a stop.
+fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> io::Result<Option<Vec<Record>>> {
+    log.write_closing_frame()?;
+    match queue.recv_timeout(CLOSING_PAUSE) {
+        Ok(records) => Ok(Some(records)),
+        Err(_) => log.sync_closing_frame().map(|()| queue.recv().ok()),
     }
 }

@@ -165,7 +165,7 @@ impl Database {
         let (disk, name) = (&*self.shared.disk, file_name(PARTIAL, number));
         let mut partials = self.shared.checkpoints.partial.lock();
         partials.remove(&number);
-        let file = match disk.open(&name) {
+        let file = match files::open_to_overwrite(disk, &name) {
             Err(error) if is_damage(&error) => reuse_or_create(disk, &name)?,
             other => other?,
         };
@@ -288,7 +288,7 @@ fn reuse_or_create(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>>
     }
     // Or a crash could leave the overwritten file under the name that it had when complete.
     disk.sync_directory()?;
-    disk.open(name)
+    files::open_to_overwrite(disk, name)
 }
 
 fn not_begun(number: u64) -> io::Error {

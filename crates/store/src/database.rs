@@ -54,6 +54,8 @@ pub(crate) struct Catalog {
     pub last_read: Option<(SegmentId, Arc<Round>)>,
     /// History has copied the rounds below this one.
     pub uncopied: u64,
+    /// See [`Database::may_have_lost_records`].
+    pub unsure_through: Option<u64>,
     appended_bytes: u64,
     rounds: Recent<Round>,
     certificates: Recent<Certificate>,
@@ -100,6 +102,7 @@ impl Database {
             first,
             last_read,
             uncopied,
+            unsure_through: None,
             appended_bytes,
             rounds,
             certificates,

@@ -148,6 +148,11 @@ pub fn shrink_in_steps(file: &dyn DiskFile, target: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// The file, or an empty one in its place if it has another name too.
+pub fn open_to_overwrite(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    if disk.is_linked(name)? { disk.create(name) } else { disk.open(name) }
+}
+
 /// Frees the name at once. [`empty_trash`] frees the space.
 pub fn trash(disk: &dyn Disk, name: &str) -> io::Result<()> {
     ignore_missing(disk.rename(name, &trash_name(disk)))
@@ -170,6 +175,9 @@ pub fn is_trash(name: &str) -> bool {
 
 /// Frees a little of a trashed file. True once it is gone.
 pub fn shrink_or_remove(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    if disk.is_linked(name)? {
+        return disk.remove(name).map(|()| true);
+    }
     let file = disk.open(name)?;
     let size = file.size()?;
     if size <= SHRINK_BYTES {

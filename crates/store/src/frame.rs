@@ -28,6 +28,8 @@ pub enum Kind {
     Rebase,
     Fact,
     Rewind,
+    /// Holds no record. It shows that all before it was synced, until the next frame takes its place.
+    Synced,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

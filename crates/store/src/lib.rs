@@ -22,6 +22,7 @@ mod segment;
 mod skipped;
 mod sorting;
 mod spans;
+mod unsure;
 mod upkeep;
 mod verdict;
 
@@ -37,7 +38,7 @@ pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
 pub use record::{Postponement, Record, Stall, Summary, Vouched};
-pub use recover::open;
+pub use recover::{open, read_log_alone};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use upkeep::Usage;
 pub use verdict::Horizon;

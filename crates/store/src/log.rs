@@ -63,13 +63,27 @@ impl Log {
     /// On success the records are durable, and visible in the [`Database`]. A crash keeps a prefix
     /// of them. After one error, every call fails until the store is opened again.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        self.unless_failed(|log| {
+            records.iter().try_for_each(|record| log.stage(record))?;
+            log.flush()
+        })
+    }
+
+    /// Writes a closing frame, without which damage in the last append would pass for a crash. It
+    /// waits for no disk, so the next append is not held up. [`Log::sync_closing_frame`] makes it last.
+    pub fn write_closing_frame(&mut self) -> io::Result<()> {
+        self.unless_failed(|log| log.writer.as_mut().map_or(Ok(()), Writer::write_closing_frame))
+    }
+
+    pub fn sync_closing_frame(&mut self) -> io::Result<()> {
+        self.unless_failed(|log| log.writer.as_ref().map_or(Ok(()), |writer| writer.file.sync()))
+    }
+
+    fn unless_failed(&mut self, write: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         if let Some((kind, text)) = &self.failure {
             return Err(io::Error::new(*kind, text.clone()));
         }
-        let result = records.iter().try_for_each(|record| self.stage(record));
-        result
-            .and_then(|()| self.flush())
-            .inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
+        write(self).inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
     }
 
     fn stage(&mut self, record: &Record) -> io::Result<()> {
@@ -102,7 +116,7 @@ impl Log {
             Kind::Round | Kind::Rewind => self.next_round = number + 1,
             Kind::Certified => self.certified = number,
             Kind::Rebase => (self.next_round, self.certified) = (number + 1, 0),
-            Kind::Opening | Kind::Fact => {}
+            Kind::Opening | Kind::Fact | Kind::Synced => {}
         }
         Ok(())
     }
@@ -189,10 +203,23 @@ impl Writer {
         Ok(frame)
     }
 
+    /// Pads the buffer to whole blocks.
+    fn write(&mut self) -> io::Result<()> {
+        self.buffer.resize(self.buffer.len().next_multiple_of(BLOCK_BYTES), 0);
+        self.file.write_at(self.buffer_offset(), &self.buffer)
+    }
+
+    fn write_closing_frame(&mut self) -> io::Result<()> {
+        let length = self.buffer.len();
+        self.put(Kind::Synced, 0, &())?;
+        self.write()?;
+        self.buffer.truncate(length);
+        Ok(())
+    }
+
     fn write_and_sync(&mut self) -> io::Result<()> {
         let (length, end) = (self.buffer.len(), self.end());
-        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
-        self.file.write_at(self.buffer_offset(), &self.buffer)?;
+        self.write()?;
         if !mutant("no-log-sync") {
             self.file.sync()?;
         }

@@ -11,7 +11,7 @@ use crate::frame::{Frame, Kind, Scan};
 use crate::history::History;
 use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
-use crate::{Database, Disk, Log, Record, StoreConfig, Summary, is_damage};
+use crate::{Database, Disk, Log, Record, StoreConfig, Summary, is_damage, unsure};
 
 /// Reads only the newest segment, unless its opening is damaged.
 ///
@@ -24,16 +24,16 @@ pub fn open(
 ) -> io::Result<(Log, Database, Summary)> {
     let version = files::check_identity(&*disk, head)?;
     let names = disk.list()?;
-    let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::from_log_name(name)).collect();
-    ids.sort();
+    let ids = segment_ids(&names);
 
     let mut recovery = Recovery::default();
-    let tails = recovery.read_newest(&*disk, head, &ids)?;
+    let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
     let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
-    let history = History::open(&*disk, &mut recovery.repairs)?;
+    let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
-    let Recovery { facts, mut repairs, is_damaged, .. } = recovery;
+    let Recovery { facts, mut repairs, is_damaged, has_cut_tail, .. } = recovery;
+    let unsure_through = unsure::recall(&*disk, &names, &logged, has_cut_tail);
     if version.is_none() && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
     }
@@ -50,8 +50,27 @@ pub fn open(
 
     let stock = Stock::new(&ids, written);
     let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
+    db.catalog().unsure_through = unsure_through;
     let log = Log::new(db.clone(), head, facts.clone(), failure);
     Ok((log, db, Summary { repairs, is_damaged, ..facts }))
+}
+
+/// The facts of whatever can be read of the log, for the guard of a folder that does not open.
+/// Changes nothing, and reads no other file.
+pub fn read_log_alone(disk: &dyn Disk, head: HeadId) -> io::Result<Summary> {
+    use io::ErrorKind::{InvalidInput, Unsupported};
+    let is_unreadable = |error: &io::Error| !matches!(error.kind(), InvalidInput | Unsupported);
+    let mut recovery = Recovery::default();
+    recovery.read_newest(disk, head, &segment_ids(&disk.list()?), is_unreadable)?;
+    let Recovery { facts, repairs, is_damaged, .. } = recovery;
+    Ok(Summary { repairs, is_damaged, ..facts })
+}
+
+/// Oldest first.
+fn segment_ids(names: &[String]) -> Vec<SegmentId> {
+    let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::from_log_name(name)).collect();
+    ids.sort();
+    ids
 }
 
 #[derive(Default)]
@@ -62,6 +81,8 @@ struct Recovery {
     /// The next frame follows the last run directly.
     in_run: bool,
     is_damaged: bool,
+    /// Frames were dropped that nothing shows to have been synced.
+    has_cut_tail: bool,
     repairs: Vec<String>,
 }
 
@@ -97,11 +118,12 @@ impl Recovery {
         disk: &dyn Disk,
         head: HeadId,
         ids: &[SegmentId],
+        is_lost: impl Fn(&io::Error) -> bool,
     ) -> io::Result<Vec<Tail>> {
         let mut segments = Vec::new();
         for &id in ids.iter().rev() {
             let (opening, contents) = match read_segment(disk, head, id) {
-                Err(error) if is_damage(&error) => {
+                Err(error) if is_lost(&error) => {
                     self.repairs.push(format!("{id} cannot be read: {error}"));
                     self.is_damaged = true;
                     continue;
@@ -143,8 +165,15 @@ impl Recovery {
                 self.extend_run(*id, frame);
             }
         }
-        if torn || *has_broken_tail {
-            self.repairs.push(format!("cut an unfinished write off the end of {id}"));
+        if expected < synced {
+            self.repairs.push(format!("{id} is damaged at byte {expected}, in its last records"));
+            self.is_damaged = true;
+        } else if torn || *has_broken_tail {
+            self.repairs.push(format!(
+                "cut a broken write off the end of {id}: a crash left it unfinished, or else its \
+                 records are lost"
+            ));
+            self.has_cut_tail = true;
         }
     }
 
@@ -192,10 +221,11 @@ fn read_segment(
     head: HeadId,
     id: SegmentId,
 ) -> io::Result<(Option<Opening>, Contents)> {
-    let scan = Scan::of(&*disk.open(&id.log_name())?, id.tag)?;
+    let mut scan = Scan::of(&*disk.open(&id.log_name())?, id.tag)?;
     let (mut opening, mut frames) = (None, Vec::new());
     let offset = scan.frames.iter().map(|frame| frame.synced).max().unwrap_or(0);
-    let end = scan.frames.last().map_or(0, |frame| frame.end);
+    scan.frames.retain(|frame| frame.kind != Kind::Synced);
+    let end = scan.frames.last().map_or(0, |frame| frame.end).max(offset);
     let tail = Tail { id, offset, bytes: scan.bytes[offset as usize..end as usize].to_vec() };
     for frame in scan.frames {
         let payload = frame.payload(&scan.bytes);

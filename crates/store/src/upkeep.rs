@@ -227,7 +227,10 @@ impl Database {
         drop(catalog);
         let renamed =
             recycled.is_some_and(|old| disk.rename(&old.log_name(), &id.log_name()).is_ok());
-        let file = if renamed { disk.open(&id.log_name())? } else { disk.create(&id.log_name())? };
+        let file = match renamed {
+            true => files::open_to_overwrite(disk, &id.log_name())?,
+            false => disk.create(&id.log_name())?,
+        };
         disk.sync_directory()?;
         Ok((id, file, bytes))
     }
@@ -288,7 +291,10 @@ impl Database {
         let recycled = catalog.take_free_segment();
         drop(catalog);
         let name = recycled.map_or(SPARE.into(), SegmentId::log_name);
-        let file = if recycled.is_some() { disk.open(&name)? } else { disk.create(&name)? };
+        let file = match recycled {
+            Some(_) => files::open_to_overwrite(disk, &name)?,
+            None => disk.create(&name)?,
+        };
         Ok(Unfinished { name, file, planned_bytes })
     }
 
@@ -359,8 +365,10 @@ impl Database {
 
     /// A restart leaves a segment mostly empty.
     fn trim(&self, span: &Span) -> io::Result<()> {
-        let (file, end) = (self.shared.disk.open(&span.id.log_name())?, span.bytes.end.into());
-        if file.size()? > 2 * end { files::shrink_in_steps(&*file, end) } else { Ok(()) }
+        let (disk, name) = (&self.shared.disk, span.id.log_name());
+        let (file, end) = (disk.open(&name)?, span.bytes.end.into());
+        let is_worth_it = file.size()? > 2 * end && !disk.is_linked(&name)?;
+        if is_worth_it { files::shrink_in_steps(&*file, end) } else { Ok(()) }
     }
 
     fn remove_unused(&self) -> io::Result<()> {

@@ -31,6 +31,11 @@ pub trait Disk: Send + Sync {
     fn written_ms(&self, name: &str) -> io::Result<u64>;
     /// A number that nobody outside this machine can guess.
     fn secret(&self) -> u64;
+
+    /// Whether the file has another name too, as in a backup made of links. It must not change then.
+    fn is_linked(&self, _name: &str) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// A crash may undo any byte written since the last [`DiskFile::sync`].

@@ -1,6 +1,5 @@
 //! A directory that must stay as it is, such as a backup or another process's.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,7 +33,7 @@ impl Disk for ReadOnlyDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(RealFile(File::open(self.path.join(name))?)))
+        RealFile::for_reading(&self.path.join(name), ErrorKind::ReadOnlyFilesystem.into())
     }
 
     fn rename(&self, _: &str, _: &str) -> io::Result<()> {

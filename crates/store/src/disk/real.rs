@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -16,11 +16,14 @@ use super::{Disk, DiskFile};
 pub struct RealDisk {
     path: PathBuf,
     is_inner: bool,
+    /// The folders above it could not be synced, so its own name may not last.
+    is_loose: bool,
     lock: Arc<File>,
 }
 
 impl RealDisk {
     /// Makes the directory if need be, for this user alone. Fails if another process has it.
+    /// One that cannot be written or synced can still be read.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         Self::lock(path).map_err(|error| {
@@ -31,7 +34,10 @@ impl RealDisk {
 
     fn lock(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        create_folder(&path)?;
+        let is_loose = match create_folder(&path) {
+            Err(_) if path.is_dir() => true,
+            made => made.map(|()| false)?,
+        };
         let directory = File::open(&path)?;
         if !directory.metadata()?.is_dir() {
             return Err(io::ErrorKind::NotADirectory.into());
@@ -43,13 +49,13 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
-        Ok(Self { path, is_inner: false, lock: Arc::new(directory) })
+        Ok(Self { path, is_inner: false, is_loose, lock: Arc::new(directory) })
     }
 
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
-        options.read(true).write(true).create(new).truncate(new).mode(0o600);
-        Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
+        options.read(true).write(true).create_new(new).mode(0o600);
+        Ok(Arc::new(RealFile { file: options.open(self.path.join(name))?, refusal: None }))
     }
 }
 
@@ -87,12 +93,16 @@ impl Disk for RealDisk {
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_inner => {
                 create_folder(&self.path).and_then(|()| self.file(name, true))
             }
+            // Emptying the old file would empty it under its other names too.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                self.remove(name).and_then(|()| self.file(name, true))
+            }
             other => other,
         }
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.file(name, false)
+        self.file(name, false).or_else(|why| RealFile::for_reading(&self.path.join(name), why))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -104,11 +114,12 @@ impl Disk for RealDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        if self.is_loose { create_folder(&self.path) } else { File::open(&self.path)?.sync_all() }
     }
 
     fn folder(&self, name: &str) -> Arc<dyn Disk> {
-        Arc::new(Self { path: self.path.join(name), is_inner: true, lock: self.lock.clone() })
+        let (path, lock) = (self.path.join(name), self.lock.clone());
+        Arc::new(Self { path, is_inner: true, is_loose: self.is_loose, lock })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -124,34 +135,54 @@ impl Disk for RealDisk {
     fn secret(&self) -> u64 {
         rand::random()
     }
+
+    fn is_linked(&self, name: &str) -> io::Result<bool> {
+        let file = fs::symlink_metadata(self.path.join(name))?;
+        Ok(file.is_symlink() || file.nlink() > 1)
+    }
 }
 
-pub(super) struct RealFile(pub File);
+pub(super) struct RealFile {
+    file: File,
+    /// Why it is open only for reading.
+    refusal: Option<io::Error>,
+}
+
+impl RealFile {
+    pub fn for_reading(path: &Path, refusal: io::Error) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(Self { file: File::open(path)?, refusal: Some(refusal) }))
+    }
+
+    fn writable(&self) -> io::Result<&File> {
+        let again = |why: &io::Error| Err(io::Error::new(why.kind(), why.to_string()));
+        self.refusal.as_ref().map_or(Ok(&self.file), again)
+    }
+}
 
 impl DiskFile for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.writable()?.write_all_at(bytes, offset)
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.writable()?.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.writable()?.sync_data()
     }
 
     #[cfg(target_os = "linux")]
     fn uncache(&self) {
         // Only advice.
-        let _ = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

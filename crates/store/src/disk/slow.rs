@@ -84,6 +84,10 @@ impl Disk for SlowDisk {
     fn secret(&self) -> u64 {
         self.inner.secret()
     }
+
+    fn is_linked(&self, name: &str) -> io::Result<bool> {
+        self.inner.is_linked(name)
+    }
 }
 
 struct SlowFile {

@@ -95,6 +95,7 @@ impl Database {
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
         let troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
+        let may_have_lost_records = self.may_have_lost_records();
 
         let holdings = history.holdings.lock();
         let (local_bytes, stored_bytes) = (holdings.local().bytes(), holdings.stored().bytes());
@@ -124,6 +125,7 @@ impl Database {
             stored_bytes: has_store.then_some(stored_bytes),
             days_until_full: will_fill.then(|| full_in_ms / DAY_MS as f64),
             troubles,
+            may_have_lost_records,
         })
     }
 }

@@ -116,11 +116,21 @@ impl Holdings {
         if self.local.has(part) {
             self.withdraw(part, rounds.clone());
             self.damaged.insert(part);
+            self.hold_in_others(&rounds);
         } else {
-            self.remove(part);
+            self.give_up(part);
         }
+    }
+
+    /// Other parts may have some of its rounds.
+    pub fn give_up(&mut self, part: PartName) {
+        self.remove(part);
+        self.hold_in_others(&part.rounds());
+    }
+
+    fn hold_in_others(&mut self, rounds: &Range<u64>) {
         let others = self.parts.iter().filter(|other| !self.damaged.contains(other));
-        let shared = others.map(|other| (*other, intersection(&other.rounds(), &rounds)));
+        let shared = others.map(|other| (*other, intersection(&other.rounds(), rounds)));
         for (other, shared) in shared.filter(|(_, it)| !it.is_empty()).collect::<Vec<_>>() {
             self.hold(other, shared);
         }

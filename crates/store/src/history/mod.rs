@@ -7,6 +7,7 @@ mod block;
 mod check;
 mod extent;
 mod fill;
+mod foreign;
 mod holdings;
 mod index;
 mod kept;
@@ -24,9 +25,10 @@ mod varint;
 mod write;
 mod zstd_frame;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc};
 
+use headwater_format::HeadId;
 use parking_lot::Mutex;
 
 pub(crate) use block::{Outline, Place};
@@ -82,6 +84,9 @@ pub enum Backlog {
 /// Each task holds its own lock for a whole step, and `holdings` and `index` only for moments.
 pub(crate) struct History {
     disk: Arc<dyn Disk>,
+    head: HeadId,
+    /// Parts from before this start, until a header in them has shown their head.
+    unproven: Mutex<BTreeSet<PartName>>,
     holdings: Mutex<Holdings>,
     index: Mutex<Arc<Index>>,
     recent: Mutex<index::Recent>,
@@ -104,10 +109,17 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Reads only names, and the end of each file of the index.
-    pub fn open(data: &dyn Disk, repairs: &mut Vec<String>) -> io::Result<Self> {
+    /// Reads only names, a few headers, and the end of each file of the index.
+    pub fn open(
+        data: &dyn Disk,
+        head: HeadId,
+        is_data_own: bool,
+        repairs: &mut Vec<String>,
+    ) -> io::Result<Self> {
         let disk = data.folder(FOLDER);
-        let names = disk.list()?;
+        let mut names = disk.list()?;
+        let has_foreign = foreign::sort_out(&*disk, &mut names, head, is_data_own);
+        let trouble = has_foreign.then(|| (foreign::TASK, foreign::TROUBLE.to_owned()));
         let (index, mut leftovers) = Index::open(&*disk, &names, repairs)?;
         leftovers.extend(names.iter().filter(|name| name.starts_with(DRAFT_PREFIX)).cloned());
         // A killed process may have named a file, and the log must not be cut until that lasts.
@@ -127,7 +139,9 @@ impl History {
             remote: Mutex::default(),
             store_marker: Mutex::new(names.iter().find(|it| stored::is_marker(it)).cloned()),
             keep_ms: Mutex::default(),
-            troubles: Mutex::default(),
+            troubles: Mutex::new(trouble.into_iter().collect()),
+            unproven: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),
+            head,
             disk,
         };
         leftovers.iter().filter(|_| is_synced).for_each(|name| history.discard(name));

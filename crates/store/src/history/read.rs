@@ -6,6 +6,7 @@ use headwater_format::{AppliedRound, AppliedTransfer, Certificate, Header, Round
 use lru::LruCache;
 
 use super::block::{Block, Outline, Place, ROUND_LIMIT, SLICE_TRANSFERS, Slice};
+use super::foreign::head_of;
 use super::part::{PartName, STORED_SUFFIX, Table};
 use super::{History, HistoryError};
 use crate::cache::count_old_read;
@@ -214,7 +215,7 @@ impl History {
         }
     }
 
-    /// None if it is damaged, or has moved.
+    /// None if it is damaged or another head's, or has moved.
     pub(super) fn open_part(&self, part: PartName) -> io::Result<Option<Arc<Opened>>> {
         let is_local = self.holdings.lock().local().has(part);
         let cached = self.cache.lock().parts.get(&part).cloned();
@@ -227,6 +228,18 @@ impl History {
             Ok(Arc::new(Opened { file: is_local.then_some(file), table }))
         });
         let opened = self.unless_lost(part, is_local, part.rounds(), read)?;
+        if let Some(Opened { file: Some(file), table }) = opened.as_deref()
+            && self.unproven.lock().contains(&part)
+        {
+            match head_of(&**file, table) {
+                Ok(head) if head != self.head => {
+                    self.disown(part);
+                    return Ok(None);
+                }
+                Err(error) if !is_damage(&error) => return Err(error),
+                _ => _ = self.unproven.lock().remove(&part),
+            }
+        }
         Ok(opened.inspect(|opened| _ = self.cache.lock().parts.put(part, opened.clone())))
     }
 

@@ -7,6 +7,7 @@ use std::{io, num::NonZero, ops::Range, sync::Arc};
 use lru::LruCache;
 
 use super::History;
+use super::foreign::name_owner;
 use super::part::{PartName, STORED_SUFFIX, Table};
 use crate::Database;
 
@@ -174,6 +175,7 @@ impl Database {
         if history.disk.open(&name).and_then(|file| Table::read(&*file, part)).is_err() {
             history.write_whole(draft, &name, &table.encode())?;
         }
+        name_owner(&*history.disk, history.head)?;
         history.disk.sync_directory()?;
         // The index could only be made from the store, which may be away by then.
         let is_indexed = history.index().covers(&part.rounds());

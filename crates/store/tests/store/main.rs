@@ -9,6 +9,7 @@ mod head;
 mod history;
 mod model;
 mod object_store;
+mod other_files;
 mod payments;
 mod recycling;
 mod stored_format;

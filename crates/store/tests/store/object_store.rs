@@ -11,7 +11,7 @@ use crate::model::MANIFEST;
 
 type Bucket = BTreeMap<PartName, Vec<u8>>;
 
-fn upload(db: &Database) -> Bucket {
+pub fn upload(db: &Database) -> Bucket {
     db.use_object_store(|| {});
     let mut bucket = Bucket::new();
     while let Some(part) = db.next_to_store() {

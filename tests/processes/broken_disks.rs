@@ -1,0 +1,111 @@
+//! A node that starts on a disk which is readable, and broken in some other way.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use headwater_client::api::Condition;
+use headwater_devnet::{Process, wait_for};
+use headwater_files::KIT_FILE;
+use headwater_format::encode;
+
+use crate::support::*;
+
+/// Both members are down, and member 0 has no exit kit. Returns the snapshot that they saved last.
+async fn stopped_pair() -> (Net, u64) {
+    let net = Net::funded(spec(2)).await;
+    let saved = net.send(0, 1, 5).await;
+    for (_, process) in net.members() {
+        process.stop().await.unwrap();
+    }
+    fs::remove_file(net.data_folder(member(0)).join(KIT_FILE)).unwrap();
+    (net, saved)
+}
+
+async fn certified(net: &Net, node: &Process) -> Option<u64> {
+    let client = net.client(member(0)).unwrap();
+    wait_for(Some(node), || async { Ok(client.status().await?.member.certified) }).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_write_its_folder_has_the_certificate_of_its_log() {
+    let (net, saved) = stopped_pair().await;
+    let set_mode = |mode| {
+        let done =
+            Command::new("chmod").args(["-R", mode]).arg(net.data_folder(member(0))).status();
+        assert!(done.unwrap().success());
+    };
+    set_mode("a-w");
+    let config = net.folder(member(0)).join("node.toml");
+    let mut command: Vec<OsString> = vec![BINARY.into(), "node".into(), config.into()];
+    if rustix::process::geteuid().is_root() {
+        command.splice(..0, ["setpriv".into(), "--bounding-set=-dac_override".into()]);
+    }
+    let node = Process::new(Path::new(&command[0]), command[1..].into(), net.root().join("log"));
+    node.start().unwrap();
+    let found = certified(&net, &node).await;
+    wait_for_log(&node, "the disk cannot be written").await;
+    set_mode("u+w");
+    assert!(found >= Some(saved), "{found:?}");
+}
+
+#[tokio::test]
+async fn a_node_whose_folder_does_not_open_has_the_certificate_of_its_log() {
+    let (net, saved) = stopped_pair().await;
+    let skipped = net.data_folder(member(0)).join("skipped");
+    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
+    net.member(member(0)).start().unwrap();
+    assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+}
+
+/// The newest segment that has these bytes, all of its own, and where they are.
+fn logged(data: &Path, wanted: &[u8]) -> (PathBuf, Vec<u8>, usize) {
+    let mut paths: Vec<_> = fs::read_dir(data).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with("log-"));
+    paths.sort();
+    let find = |path: PathBuf| {
+        let bytes = fs::read(&path).unwrap();
+        bytes.windows(wanted.len()).rposition(|it| it == wanted).map(|at| (path, bytes, at))
+    };
+    paths.into_iter().rev().find_map(find).unwrap()
+}
+
+#[tokio::test]
+async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
+    for has_closing_frame in [true, false] {
+        let net = Net::funded(spec(2)).await;
+        let (node, client) = (net.member(member(0)), net.client(member(0)).unwrap());
+        let payment = headwater_format::Output::new(1, net.address(member(1)));
+        let transfer = encode(&net.prepare(member(0), payment).await.unwrap());
+        net.member(member(1)).stop().await.unwrap();
+        let is_pending = || async {
+            let answer = client.submit(&transfer, std::time::Duration::from_secs(3)).await?;
+            anyhow::ensure!(answer == headwater_format::Answer::Pending, "{answer:?}");
+            Ok(())
+        };
+        wait_for(Some(node), is_pending).await.unwrap();
+        node.stop().await.unwrap();
+
+        let (path, mut bytes, at) = logged(&net.data_folder(member(0)), &transfer);
+        bytes[at + transfer.len() / 2] ^= 1;
+        if !has_closing_frame {
+            bytes[at + transfer.len()..].fill(0);
+        }
+        fs::write(path, bytes).unwrap();
+        node.start().unwrap();
+        if has_closing_frame {
+            wait_for_log(node, "is damaged at byte").await;
+            continue;
+        }
+        for _ in 0..2 {
+            wait_for_history(&net, 0, |history| history.may_have_lost_records).await;
+            node.stop().await.unwrap();
+            node.start().unwrap();
+        }
+        net.member(member(1)).start().unwrap();
+        net.wait_for_status(member(0), |it| it.condition == Condition::Saving).await;
+        net.send(0, 1, 2).await;
+        wait_for_history(&net, 0, |history| !history.may_have_lost_records).await;
+    }
+}
