@@ -82,10 +82,11 @@ def main() -> None:
         payer, desk, _ = net["members"]
         payee, config = Address.of(SecretKey.generate().public), Path(name, "wallet.toml")
         files = {key: json.dumps(value) for key, value in desk.items()}
+        files["ledger"] = json.dumps(net["ledger_url"])
         config.write_text(
             'journal = "journal"\nmanifest = {manifest_file}\naccounts.desk.key = {key_file}\n'
             "members = [{{ url = {url}, token_file = {token_file} }}]\n"
-            'api.listen = "127.0.0.1:0"\n'
+            'ledger = {ledger}\napi.listen = "127.0.0.1:0"\n'
             'api.tokens = [{{ file = {token_file}, scope = "pay" }}]\n'.format_map(files)
         )
         init = [BINARY, "wallet", "init", f"--config={config}"]

@@ -219,7 +219,7 @@ class Cluster:
         tower.token = Path(shutil.copy(tower.folder / "data/token", tower.folder)).read_text().strip()
 
     def give_ledger_to(self, wallet: Service) -> None:
-        """Without it, ids stay pending after a close that not all agreed to. Older releases refuse the setting."""
+        """This release needs the setting, and older ones refuse it."""
         file = wallet.folder / "wallet.toml"
         file.write_text(f'ledger = "{self.ledger.url}"\n{file.read_text()}')
 

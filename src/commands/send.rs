@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use headwater_files::fingerprint;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls};
+use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
 use super::prepared::{Prepared, Purpose};
 use super::{deposit, sweep};
 use crate::output::Output;
@@ -17,6 +17,9 @@ use crate::output::Output;
 pub struct Args {
     /// What `headwater sign` has signed.
     file: PathBuf,
+    /// Send a sweep although its new address has spent before. See `headwater sweep`.
+    #[arg(long)]
+    to_used: bool,
     /// Stop waiting after this many seconds [default: 60 for a sweep, 3600 for a deposit].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -33,13 +36,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     out.start_logging();
     super::block_on(naming_stalls(&client.clone(), out, async {
-        let manifest = client.manifest().await?;
+        let manifest = within(timeout.unwrap_or(HEAD_TIMEOUT), client.manifest()).await?;
         let head = fingerprint(prepared.head);
         ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
         match prepared.purpose()? {
             Purpose::Sweep { to } => {
                 let patience = timeout.unwrap_or(HEAD_TIMEOUT);
-                sweep::send(&client, &prepared, to, patience, out).await
+                sweep::send(&client, &prepared, (to, args.to_used), patience, out).await
             }
             Purpose::Deposit { entry, transfer, .. } => {
                 let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));

@@ -15,9 +15,9 @@ use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
 use headwater_wallet::engine::Memo;
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls};
+use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls, within};
 use super::prepared::Prepared;
 use crate::output::Output;
 
@@ -90,32 +90,31 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn sweep(client: Client, args: Args, out: Output) -> Result<()> {
-    let head = client.manifest().await?.head_id();
+    let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+    let head = within(patience, client.manifest()).await?.head_id();
     let from = args.from.in_head(head).context("--from")?;
     let to = args.to.in_head(head).context("--to")?;
     let stolen = from.account.unwrap_or(from.owner);
     ensure!(!to.is_spendable_by(&stolen), "the old key can spend from --to too: make a new one");
-    ensure!(
-        args.to_used || !is_used(&client, from, to).await,
-        "nothing was moved: --to has spent before, so history would not hand it the ids of --from, \
-         and it could pay them again. Sweep to a new address. Or add --to-used, and list {from} as \
-         `former` in wallet.toml, or with --former"
-    );
+    if !args.to_used {
+        require_unused(&client, (from, to), patience).await?;
+    }
     if let Some(file) = &args.prepare {
-        let transfers: Vec<_> = plan(&client, from, to).await?.map(|body| body.sign([])).collect();
+        let transfers: Vec<_> =
+            plan(&client, (from, to), patience).await?.map(|body| body.sign([])).collect();
         ensure!(!transfers.is_empty(), "{from} has nothing to move");
         return Prepared::new(head, from, transfers).hand_over(file, out);
     }
 
     let key = read_key(&args.key.context("this needs a key: set --key or HEADWATER_KEY_FILE")?)?;
     ensure!(from.is_spendable_by(&key.public()), "--key cannot spend from --from");
-    let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
     let (mut moved, mut deadline) = (Moved::default(), None);
     loop {
-        let bodies = plan(&client, from, to).await?;
+        let bodies = plan(&client, (from, to), patience).await?;
         let is_late = deadline.is_some_and(|deadline| Instant::now() >= deadline);
         if bodies.len() == 0 || is_late {
-            return report(&client, (from, to), &moved, "run the same command again", out).await;
+            let advice = "run the same command again";
+            return within(patience, report(&client, (from, to), &moved, advice, out)).await;
         }
         deliver(&client, bodies.map(|body| body.sign([&key])), patience, &mut moved).await?;
         out.progress(format_args!("moved {moved}; looking for more"));
@@ -123,12 +122,27 @@ async fn sweep(client: Client, args: Args, out: Output) -> Result<()> {
     }
 }
 
+async fn require_unused(
+    client: &Client,
+    (from, to): (Address, Address),
+    patience: Duration,
+) -> Result<()> {
+    ensure!(
+        !is_used(client, (from, to), patience).await,
+        "nothing was moved: {to} has spent before, so history would not tie it to the ids of the \
+         old address, and it could pay them again. Sweep to a new address. Or add --to-used, and \
+         list {from} as `former` in wallet.toml, or with --former"
+    );
+    Ok(())
+}
+
 /// Whether `to` spent before any sweep from `from`. False if the member does not say, as a thief
 /// would not wait.
-async fn is_used(client: &Client, from: Address, to: Address) -> bool {
+async fn is_used(client: &Client, (from, to): (Address, Address), patience: Duration) -> bool {
     let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
     loop {
-        let page = match client.payments(&to, &query).await {
+        let Ok(page) = timeout(patience, client.payments(&to, &query)).await else { return false };
+        let page = match page {
             Err(Error::Api(ApiError { history_from: Some(first), .. })) if query.from.is_none() => {
                 query.from = Some(first.to_string());
                 continue;
@@ -162,22 +176,33 @@ async fn is_used(client: &Client, from: Address, to: Address) -> bool {
 pub async fn send(
     client: &Client,
     prepared: &Prepared,
-    to: Address,
+    (to, may_be_used): (Address, bool),
     patience: Duration,
     out: Output,
 ) -> Result<()> {
+    // It may have spent since the file was prepared.
+    if !may_be_used {
+        require_unused(client, (prepared.from, to), patience).await?;
+    }
     let mut moved = Moved::default();
     deliver(client, prepared.transfers.iter().cloned(), patience, &mut moved).await?;
-    report(client, (prepared.from, to), &moved, "prepare another sweep", out).await
+    within(patience, report(client, (prepared.from, to), &moved, "prepare another sweep", out))
+        .await
 }
 
 /// Spends every entry of `from`, the largest first.
-async fn plan(client: &Client, from: Address, to: Address) -> Result<std::vec::IntoIter<Body>> {
+async fn plan(
+    client: &Client,
+    (from, to): (Address, Address),
+    patience: Duration,
+) -> Result<std::vec::IntoIter<Body>> {
     // First, so that the transfers are valid from before whatever else spends these entries.
-    let status = client.status().await?.member;
+    let status = within(patience, client.status()).await?.member;
     let (mut coins, mut after) = (Vec::new(), None);
     loop {
-        let page = client.entries(&from, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
+        let page =
+            within(patience, client.entries(&from, PageQuery { after, limit: Some(MAX_LIMIT) }))
+                .await?;
         coins.extend(page.entries);
         after = page.next;
         if after.is_none() {

@@ -6,6 +6,7 @@ use headwater_client::api::{
 };
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{self as format, Address, HeadAddress};
+use headwater_wallet::engine::Action;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout_at};
@@ -64,15 +65,20 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     // An account key is hot. It should not be able to spend what has left the head.
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
     let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
-    let verifier = args.payer.verifier(client).await?;
-    let (mut payment, journal) = args.payer.pay((client, &verifier), to, output, out).await?;
+    let member = args.payer.member(&args.node, client).await?;
+    let order = args.payer.order(&member, to, output)?;
+    let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
+    let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
     out.progress(&payment.answer.message);
+    // Both may be from before a change of key.
+    let (from, to) = (payment.order.from, args.to.unwrap_or(payment.order.output.address.into()));
     let following = async {
-        let number = number_of(client, &payment, from).await?;
         let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) else {
+            let number = number_of(client, &payment, from).await?;
             return follow(client, number, args.no_wait, out).await;
         };
-        verifier.check_withdrawal(client, (from, snapshot, payment.id()), number).await?;
+        let verifier = &member.verifier;
+        let number = verifier.withdrawal_number(client, (from, snapshot, payment.id())).await?;
         let mut progress = follow(client, number, args.no_wait, out).await?;
         while progress.is_final && !verifier.shows_paid(client, number).await? {
             match args.no_wait {

@@ -40,6 +40,7 @@ writeFileSync(
   `${cwd}/wallet.toml`,
   `journal = "journal"
   manifest = "${me.manifest_file}"
+  ledger = "${ledger_url}"
   api = { listen = "127.0.0.1:0", tokens = [{ file = "${me.token_file}", scope = "pay" }] }
   members = [{ url = "${me.url}", token_file = "${me.token_file}" }]
   accounts.desk.key = "${payee.key_file}"`,

@@ -99,7 +99,8 @@ test("every way to pay names the paused member when it gives up", async (context
   ];
   await whilePaused(paused, async () => {
     for (const command of commands) {
-      await assert.rejects(headwater(...command, "--timeout", "3"), /waiting for member 2$/m);
+      command.push("--manifest", me.manifest_file, "--timeout", "3");
+      await assert.rejects(headwater(...command), /waiting for member 2$/m);
     }
   });
 });

@@ -17,7 +17,7 @@ impl Payroll {
     async fn new() -> Self {
         let net = Net::funded(spec(2)).await;
         let url = net.plan().member(member(0)).api_url();
-        let payer = format!("--url {url} --token-file token --key funds.key");
+        let payer = format!("--url {url} --token-file token --key funds.key {}", net.naming());
         Self { folder: net.folder(member(0)), net, payer }
     }
 
@@ -77,6 +77,19 @@ async fn a_file_is_good_only_if_all_that_is_unpaid_can_be_paid() {
         assert_eq!(payroll.run(&[a, b], "").unwrap()["paid"], 2);
     }
     assert_eq!(payroll.paid().await, DEPOSIT);
+}
+
+#[tokio::test]
+async fn a_row_whose_id_was_used_alone_is_checked_before_any_is_paid() {
+    let payroll = Payroll::new().await;
+    let payee = payroll.net.address(member(1));
+    run(&payroll.folder, &format!("pay {payee} 100 --id a {}", payroll.payer));
+    payroll.assert_refused(&[("b", 100), ("a", 5000)], "", "line 3: that id was used for another");
+    assert_eq!(payroll.paid().await, 100);
+
+    assert_eq!(payroll.run(&[("b", 7), ("a", 100)], "--check").unwrap()["due"], "7");
+    assert_eq!(payroll.run(&[("b", 7), ("a", 100)], "").unwrap()["paid"], 2);
+    assert_eq!(payroll.paid().await, 107);
 }
 
 #[test]

@@ -58,6 +58,11 @@ impl Net {
         self.deposit(&deposits).await.unwrap();
     }
 
+    /// The option that names the head, which a payment with an id needs.
+    pub fn naming(&self) -> String {
+        format!("--manifest {}", self.folder(member(0)).join("manifest.json").display())
+    }
+
     /// Returns the snapshot that saved it.
     pub async fn send(&self, from: usize, to: usize, amount: u64) -> u64 {
         self.pay(member(from), Output::new(amount, self.address(member(to)))).await.unwrap()

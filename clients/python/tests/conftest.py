@@ -13,6 +13,7 @@ def members(request: pytest.FixtureRequest) -> Iterator[list[dict[str, str]]]:
     command = [os.environ["HEADWATER_BIN"], "devnet", "--json", "--block-ms", block_ms]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
         try:
-            yield json.loads(devnet.stdout.readline())["members"]
+            net = json.loads(devnet.stdout.readline())
+            yield [{**member, "ledger_url": net["ledger_url"]} for member in net["members"]]
         finally:
             devnet.terminate()

@@ -50,6 +50,7 @@ def service(
     (folder / "wallet.toml").write_text(f"""
         journal = "journal"
         manifest = "{own["manifest_file"]}"
+        ledger = "{own["ledger_url"]}"
         api.listen = "127.0.0.1:0"
         api.tokens = [{{ file = "{own["token_file"]}", scope = "pay" }}]
         members = [{{ url = "{own["url"]}", token_file = "{own["token_file"]}" }}]

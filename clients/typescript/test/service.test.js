@@ -13,7 +13,7 @@ import * as hw from "headwater-client";
 import { startDevnet } from "./devnet.js";
 
 const SECRET = "QUJD".repeat(8);
-const { members, stop } = await startDevnet("--block-ms", "200");
+const { members, ledger_url, stop } = await startDevnet("--block-ms", "200");
 const [own, other] = members;
 const receiver = createServer(async (request, response) => {
   receiver.emit("post", request.headers, await buffer(request));
@@ -28,6 +28,7 @@ writeFileSync(
   `${cwd}/wallet.toml`,
   `journal = "journal"
   manifest = "${own.manifest_file}"
+  ledger = "${ledger_url}"
   api = { listen = "127.0.0.1:0", tokens = [{ file = "${own.token_file}", scope = "pay" }] }
   members = [{ url = "${own.url}", token_file = "${own.token_file}" }]
   accounts.desk.key = "${own.key_file}"

@@ -86,10 +86,11 @@ impl Journal {
         let _ = File::open(&self.path).and_then(|file| file.set_modified(SystemTime::now()));
     }
 
-    /// Whether a run with this id has left a transfer in `folder`.
-    pub fn has(folder: &Path, id: &str) -> Result<bool> {
+    /// The details of the transfer that a run with this id has left in `folder`, if any has.
+    pub fn details_of(folder: &Path, id: &str) -> Result<Option<String>> {
         let path = path_of_id(folder, id)?;
-        path.try_exists().with_context(|| path.display().to_string())
+        let exists = path.try_exists().with_context(|| path.display().to_string())?;
+        exists.then(|| Ok(read_json::<Record>(&path)?.details)).transpose()
     }
 
     /// Whether a release before 0.6.0, which asked for no proofs, began this payment with an id.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
-use headwater_format::{Address, Answer, EntryId, Transfer, TransferId, encode};
+use headwater_format::{Address, Answer, EntryId, Invalid, Refusal, Transfer, TransferId, encode};
 
 use crate::memo::returns_to;
 use crate::{Coin, IdHash, Memo};
@@ -14,6 +14,9 @@ const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(50))
     .with_max_delay(Duration::from_secs(2))
     .without_max_times();
+
+/// A member that lags may refuse a sound transfer for a moment.
+const INVALID_PATIENCE_MS: u64 = 5000;
 
 pub struct Signed {
     pub id: TransferId,
@@ -49,6 +52,7 @@ pub struct Flight {
     /// The latest that was not final.
     pub answer: Option<Answer>,
     pauses: ExponentialBackoff,
+    first_invalid_ms: Option<u64>,
 }
 
 /// A transfer's tag is its flight's number, doubled, plus one for a cancellation.
@@ -85,7 +89,15 @@ impl Flights {
         self.launched += 1;
         let (number, pauses) = (self.launched, PAUSES.build());
         self.tags.insert(first.id, 2 * number);
-        let flight = Flight { account, pays, first, cancellation: None, answer: None, pauses };
+        let flight = Flight {
+            account,
+            pays,
+            first,
+            cancellation: None,
+            answer: None,
+            pauses,
+            first_invalid_ms: None,
+        };
         self.open.insert(number, flight);
         self.due.insert((0, number));
         number
@@ -122,6 +134,18 @@ impl Flights {
             self.due.insert((0, number));
         }
         true
+    }
+
+    /// Whether it has long been refused for a fault of its own. It may then never be saved or expire,
+    /// so only a sweep can free its entries.
+    pub fn stays_invalid(&mut self, tag: u64, answer: Answer, now_ms: u64) -> bool {
+        let Answer::Refused(Refusal::Invalid(why)) = answer else { return false };
+        let has_to_wait = matches!(why, Invalid::UnpaidListFull | Invalid::TooManyEntries)
+            || self.get(tag / 2).and_then(|flight| self.split_before(flight)).is_some();
+        let flight = self.open.get_mut(&(tag / 2)).filter(|_| !has_to_wait);
+        flight.is_some_and(|it| {
+            now_ms >= *it.first_invalid_ms.get_or_insert(now_ms) + INVALID_PATIENCE_MS
+        })
     }
 
     /// No such answer says that the transfer failed: a copy may be saved already, or yet be.

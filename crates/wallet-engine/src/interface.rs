@@ -55,6 +55,8 @@ pub struct Request {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
     Pay(Order),
+    /// A withdrawal that names no payee, and so is to the account's owner. That can change with its key.
+    PayOwner(Order),
     Cancel,
     Look,
 }
@@ -65,7 +67,7 @@ pub type Reply = Result<Report, Refusal>;
 pub struct Report {
     /// It is from the account's present address.
     pub order: Option<Order>,
-    /// The address that the account had when this order ended, if that was another.
+    /// The address that the account had when this order was made or ended, if that was another.
     pub former: Option<Address>,
     pub state: State,
 }
@@ -144,13 +146,33 @@ pub struct Scope {
 }
 
 impl Action {
+    pub fn order(&self) -> Option<&Order> {
+        match self {
+            Self::Pay(order) | Self::PayOwner(order) => Some(order),
+            Self::Cancel | Self::Look => None,
+        }
+    }
+
+    /// The order that the same request made while the account had the address `from`.
+    pub fn order_at(&self, from: Address) -> Option<Order> {
+        let mut output = self.order()?.output.clone();
+        if matches!(self, Self::PayOwner(_)) {
+            output.address = Address::owner_only(from.owner);
+        }
+        Some(Order { from, output })
+    }
+
     /// Refuses a report whose id belongs to another order.
     pub fn checked(&self, reply: Reply) -> Reply {
-        match (self, reply?) {
-            (Self::Pay(order), Report { order: Some(first), .. }) if *order != first => {
-                Err(Refusal::Conflict(first.into()))
-            }
-            (_, report) => Ok(report),
+        let report = reply?;
+        let Some((order, first)) = self.order().zip(report.order.as_ref()) else {
+            return Ok(report);
+        };
+        let earlier = report.former.and_then(|former| self.order_at(former));
+        let has_its_output = earlier.iter().chain([order]).any(|it| it.output == first.output);
+        match has_its_output && order.from == first.from {
+            true => Ok(report),
+            false => Err(Refusal::Conflict(first.clone().into())),
         }
     }
 }

@@ -12,6 +12,15 @@ pub struct Order {
     pub output: Output,
 }
 
+impl Order {
+    /// Whether it withdraws to an owner that the account, which is now at `present`, has replaced.
+    pub fn pays_replaced_owner(&self, present: Address) -> bool {
+        self.output.to_main_ledger
+            && self.output.address == Address::owner_only(self.from.owner)
+            && present.owner != self.from.owner
+    }
+}
+
 /// Why an id is never to be paid from now on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Unpaid {

@@ -101,6 +101,18 @@ impl Purse {
         }
     }
 
+    /// Whether the change of open transfers will do for `amount`, with no new money.
+    pub fn needs_only_change(&self, amount: u64) -> bool {
+        self.free_total + self.returning_total > u128::from(amount)
+    }
+
+    /// How many entries to make of a merge of new money. Each can take in more of what is waiting.
+    pub fn pieces_of_merge(&self, amount: u64) -> usize {
+        let merges = self.arrived.len() / (MAX_INPUTS - 1);
+        let lacking = merges.min(MAX_FREE).saturating_sub(self.free.len() + self.returning);
+        (1 + lacking as u64).min(MAX_PIECES).min(amount) as usize
+    }
+
     pub fn surplus(&self) -> Option<Vec<Coin>> {
         (self.free.len() > MAX_FREE).then(|| self.largest().rev().take(MAX_INPUTS).collect())
     }

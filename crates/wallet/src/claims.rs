@@ -3,24 +3,27 @@
 //! A command's journal has a folder for each scope. A list there has the ids that may have been
 //! signed in it.
 
+mod doubled;
+mod formers;
 mod list;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use headwater_format::{Address, hash_of};
 use headwater_wallet_engine::{Cache, IdHash, Place, Refusal, Scope};
 
 use crate::journal::{CACHE_FOLDER, Store};
+pub use formers::keep_formers;
 use list::List;
 
 pub struct Claims {
     journal: PathBuf,
     scope: Scope,
     /// Their ids in this head are the account's too.
-    pub formers: Vec<Address>,
+    formers: Vec<Address>,
 }
 
 pub struct Claimed {
@@ -41,9 +44,9 @@ impl Claims {
     }
 
     /// Call it with the scope's folder locked, and before opening its cache.
-    pub fn open(journal: &Path, scope: Scope, may_change_head: bool) -> Result<Self> {
+    pub fn open(journal: &Path, scope: Scope) -> Result<Self> {
         let claims = Self { journal: journal.into(), scope, formers: Vec::new() };
-        let (_lock, own_folder, mut heads) = (claims.lock()?, claims.own_folder(), Vec::new());
+        let (_lock, own_folder) = (lock(journal)?, claims.own_folder());
         for folder in claims.folders()? {
             if !List::is_in(&folder) {
                 let listed = match paid_in_cache(&folder) {
@@ -54,16 +57,6 @@ impl Claims {
                 let Some((scope, ids)) = listed else { continue };
                 List::create(&folder, scope, ids)?;
             }
-            heads.push(List::open(&folder)?.scope.head);
-        }
-        // A member could make a head up, with keys of its own and any history.
-        if let Some(known) = heads.first().filter(|_| !heads.contains(&scope.head)) {
-            ensure!(
-                may_change_head,
-                "nothing was paid, as this journal has paid in head {known}, and the member says \
-                 that it is in head {}: if that is right, give its --manifest",
-                scope.head
-            );
         }
         if !List::is_in(&own_folder) {
             List::create(&own_folder, scope, BTreeSet::new())?;
@@ -71,9 +64,15 @@ impl Claims {
         Ok(claims)
     }
 
+    /// See [`keep_formers`].
+    pub fn keep_formers(&mut self, given: &[Address]) -> Result<Vec<Address>> {
+        self.formers = keep_formers(&self.journal, self.scope, given)?;
+        Ok(self.formers.clone())
+    }
+
     /// Takes each id that no other scope has. Durable on return.
     pub fn claim(&self, keys: &[IdHash]) -> Result<Claimed> {
-        let _lock = self.lock()?;
+        let _lock = lock(&self.journal)?;
         let claimed = self.look(keys)?;
         let free = claimed.new.iter().filter(|key| !claimed.elsewhere.contains_key(key));
         List::open(&self.own_folder())?.add(&free.copied().collect())?;
@@ -113,11 +112,11 @@ impl Claims {
         }
         Ok(folders)
     }
+}
 
-    fn lock(&self) -> Result<File> {
-        let folder = File::open(&self.journal).and_then(|it| it.lock().map(|()| it));
-        folder.with_context(|| format!("cannot lock {}", self.journal.display()))
-    }
+fn lock(journal: &Path) -> Result<File> {
+    let folder = File::open(journal).and_then(|it| it.lock().map(|()| it));
+    folder.with_context(|| format!("cannot lock {}", journal.display()))
 }
 
 /// Release 0.5.0 kept only a cache.
@@ -158,7 +157,7 @@ mod tests {
     }
 
     fn holder(journal: &Path, scope: Scope, id: &str) -> Option<Scope> {
-        let claimed = Claims::open(journal, scope, false).unwrap().claim(&[IdHash::of(id)]);
+        let claimed = Claims::open(journal, scope).unwrap().claim(&[IdHash::of(id)]);
         claimed.unwrap().elsewhere.into_values().next()
     }
 

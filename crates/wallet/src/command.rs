@@ -13,17 +13,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use headwater_client::Client;
 use headwater_files::{Readers, create_folder};
 use headwater_format::Transfer;
 use headwater_wallet_engine::*;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Verifier;
 use crate::claims::Claims;
+use crate::config::Remotes;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
 use crate::report::explain_correction;
+use crate::{Node, Verifier};
 use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 type Say = Arc<dyn Fn(String) + Send + Sync>;
 
 pub struct Command {
-    client: Client,
+    nodes: Vec<Node>,
     verifier: Arc<Verifier>,
     signer: Signer,
     folder: PathBuf,
@@ -43,11 +43,9 @@ pub struct Command {
 
 impl Command {
     /// Keeps its cache under `journal`, and waits until `deadline` for other commands that use it.
-    ///
-    /// A journal that knows only other heads is refused, unless the user `names_head`.
     pub async fn open(
-        client: Client,
-        (verifier, names_head): (Arc<Verifier>, bool),
+        nodes: Vec<Node>,
+        verifier: Arc<Verifier>,
         signer: Signer,
         journal: &Path,
         deadline: Instant,
@@ -67,8 +65,8 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        let claims = Claims::open(journal, scope, names_head)?;
-        Ok(Self { client, verifier, signer, folder, claims, say, _lock })
+        let claims = Claims::open(journal, scope)?;
+        Ok(Self { nodes, verifier, signer, folder, claims, say, _lock })
     }
 
     fn open_cache(
@@ -81,8 +79,10 @@ impl Command {
             (self.say)(format!("the journal was damaged: {what}"));
         }
         contents.memory.rewind_for_lineages();
+        // Release 0.6.0 kept them only in the cache.
         let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
-        self.claims.formers = known.chain(self.signer.formers.iter().flatten()).copied().collect();
+        let given: Vec<_> = known.chain(self.signer.formers.iter().flatten()).copied().collect();
+        self.signer.formers = Some(self.claims.keep_formers(&given)?).filter(|it| !it.is_empty());
         Ok(contents)
     }
 
@@ -123,7 +123,7 @@ impl Command {
                 }
             }
         };
-        let outcome = core.run(vec![self.client], self.verifier, work).await;
+        let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
         let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
         self.claims.release(&free_ids(&keys, &replies, is_unsigned))?;
         outcome.map(|()| replies)

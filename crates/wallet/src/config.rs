@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::Client;
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
 use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
@@ -14,9 +13,10 @@ use headwater_ledger_net::LedgerClient;
 use headwater_wallet_engine::Signer;
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
+use tokio::sync::watch;
 
 use crate::webhook::Webhook;
-use crate::{Journal, RemoteWallet, Verifier};
+use crate::{Journal, Node, RemoteWallet, Verifier};
 
 const DEFAULT_PORT: u16 = 7403;
 /// The feed of each is read every second.
@@ -82,11 +82,16 @@ pub struct Setup {
     pub journal: PathBuf,
     pub head: HeadId,
     pub(crate) api: ServerConfig,
-    pub(crate) members: Vec<Client>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
-    pub(crate) partner: Option<RemoteWallet>,
-    pub(crate) webhook: Option<Webhook>,
+    pub(crate) remotes: Remotes,
+}
+
+/// Whom the wallet calls, with the tokens and certificates for them.
+pub(crate) struct Remotes {
+    pub nodes: Vec<Node>,
+    pub partner: Option<RemoteWallet>,
+    pub webhook: Option<Webhook>,
 }
 
 impl Setup {
@@ -97,21 +102,22 @@ impl Setup {
 
     fn resolve(file: File, path: &Path) -> Result<Self> {
         let folder = path.parent().unwrap_or(Path::new("."));
-        let manifest = read_manifest(&folder.join(file.manifest)).context("`manifest`")?;
+        let manifest = read_manifest(&folder.join(&file.manifest)).context("`manifest`")?;
+        let remotes = Remotes::of(&file, folder, manifest.head_id())?;
         let ledger_ca_file = file.ledger_ca_file.map(|file| folder.join(file));
-        let ledger = (!file.ledger.is_empty())
-            .then(|| LedgerClient::new(&file.ledger.join(","), ledger_ca_file.as_deref()));
-        let ledger = ledger.transpose().context("`ledger`")?;
+        ensure!(
+            !file.ledger.is_empty(),
+            "`ledger`: give the main ledger's URL. Only it can show that the head has settled, so \
+             without it orders could stay pending for ever"
+        );
+        let ledger = LedgerClient::new(&file.ledger.join(","), ledger_ca_file.as_deref());
+        let ledger = Some(ledger.context("`ledger`")?);
         let verifier = Arc::new(Verifier::new(manifest, ledger, file.read_all));
         let head = verifier.head();
         let listen = file.api.listen.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let mut api =
             ServerConfig { listen, tls: file.api.tls, ..ServerConfig::new(file.api.tokens) };
         api.resolve_paths(folder);
-
-        ensure!(!file.members.is_empty(), "`members`: list at least one url and token_file");
-        let members = file.members.iter().map(|member| member.client(folder));
-        let members = members.collect::<Result<_>>().context("`members`")?;
 
         ensure!(
             (1..=MAX_ACCOUNTS).contains(&file.accounts.len()),
@@ -140,28 +146,8 @@ impl Setup {
             }
             signers.insert(name, Signer { key, address, formers });
         }
-        let within = |file: Option<PathBuf>| file.map(|file| folder.join(file));
-        let partner = file.partner.map(|Endpoint { url, token_file, ca_file }| {
-            RemoteWallet::new(&url, &folder.join(token_file), within(ca_file).as_deref())
-                .context("`partner`")
-        });
-        let webhook = file.webhook.map(|WebhookFiles { url, secret_file, ca_file }| {
-            Webhook::new(&url, &folder.join(secret_file), within(ca_file).as_deref())
-                .context("`webhook`")
-        });
-        let (journal, partner, webhook) =
-            (folder.join(file.journal), partner.transpose()?, webhook.transpose()?);
-        Ok(Self {
-            path: path.into(),
-            journal,
-            head,
-            api,
-            members,
-            verifier,
-            signers,
-            partner,
-            webhook,
-        })
+        let journal = folder.join(file.journal);
+        Ok(Self { path: path.into(), journal, head, api, verifier, signers, remotes })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.
@@ -182,10 +168,43 @@ impl Setup {
     }
 }
 
-impl Endpoint {
-    fn client(&self, folder: &Path) -> Result<Client> {
-        let token = Token::read(&folder.join(&self.token_file))?;
-        let ca_file = self.ca_file.as_ref().map(|file| folder.join(file));
-        Ok(Client::new(&self.url, token.secret(), ca_file.as_deref())?)
+impl Remotes {
+    fn of(file: &File, folder: &Path, head: HeadId) -> Result<Self> {
+        let within = |file: &Option<PathBuf>| file.as_ref().map(|file| folder.join(file));
+        ensure!(!file.members.is_empty(), "`members`: list at least one url and token_file");
+        let mut nodes = Vec::new();
+        for (number, Endpoint { url, token_file, ca_file }) in file.members.iter().enumerate() {
+            let token = Token::read(&folder.join(token_file)).context("`members`")?;
+            let own = Node::of_member(number, url, token.secret(), within(ca_file).as_deref());
+            nodes.extend(own.context("`members`")?);
+        }
+        let partner = file.partner.as_ref().map(|Endpoint { url, token_file, ca_file }| {
+            let partner =
+                RemoteWallet::new(url, &folder.join(token_file), within(ca_file).as_deref());
+            partner.map(|it| it.in_head(head)).context("`partner`")
+        });
+        let webhook = file.webhook.as_ref().map(|WebhookFiles { url, secret_file, ca_file }| {
+            Webhook::new(url, &folder.join(secret_file), within(ca_file).as_deref())
+                .context("`webhook`")
+        });
+        Ok(Self { nodes, partner: partner.transpose()?, webhook: webhook.transpose()? })
+    }
+
+    /// The same servers, with what the file now names for them.
+    pub fn read_again(&self, path: &Path, head: HeadId) -> Result<Self> {
+        let new = Self::of(&read_toml(path)?, path.parent().unwrap_or(Path::new(".")), head)?;
+        let shape = |it: &Self| {
+            let urls: Vec<_> = it.nodes.iter().map(|node| node.client.url().to_owned()).collect();
+            (urls, it.partner.is_some(), it.webhook.is_some())
+        };
+        ensure!(
+            shape(&new) == shape(self),
+            "other members, or adding or removing a partner or a webhook, need a restart"
+        );
+        Ok(new)
+    }
+
+    pub fn of_command(nodes: Vec<Node>) -> watch::Receiver<Self> {
+        watch::channel(Self { nodes, partner: None, webhook: None }).1
     }
 }

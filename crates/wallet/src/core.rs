@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use headwater_client::Client;
 use headwater_format::Address;
 use headwater_wallet_engine::*;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -14,6 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
+use crate::config::Remotes;
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
 use crate::questions::{Caught, Members};
@@ -105,9 +105,9 @@ impl Core {
     }
 
     /// Until `work` ends, or the journal fails.
-    pub async fn run<T>(
+    pub(crate) async fn run<T>(
         self,
-        clients: Vec<Client>,
+        remotes: watch::Receiver<Remotes>,
         verifier: Arc<Verifier>,
         work: impl AsyncFnOnce(Handle) -> Result<T>,
     ) -> Result<T> {
@@ -115,7 +115,7 @@ impl Core {
         let (transfers, to_send) = mpsc::unbounded_channel();
         let (questions, to_ask) = mpsc::unbounded_channel();
         let (state, watched) = watch::channel(LinkState::default());
-        let handle = Handle { messages, members: Members::new(clients, verifier, watched) };
+        let handle = Handle { messages, members: Members::new(remotes, verifier, watched) };
         let outlets = Outlets { transfers, questions, caught: handle.members.caught.clone() };
         let mut thread = spawn_blocking(move || self.work(inbox, outlets));
         let ticking = async {

@@ -53,8 +53,8 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
             use_member(&core, index, &mut outgoing, &state, &mut complaints[index]).await;
         let why = format!("{error:#}");
         if complaints[index] != why {
-            let member = core.members.client(index).url();
-            warn!(member, why, "cannot use this member now; payments are kept");
+            let client = core.members.client(index);
+            warn!(member = client.url(), why, "cannot use this member now; payments are kept");
             complaints[index] = why.clone();
         }
         let may_pass = !error.is::<Lie>()
@@ -71,7 +71,7 @@ async fn use_member(
     state: &watch::Sender<LinkState>,
     complaint: &mut String,
 ) -> Result<Infallible> {
-    let (client, began) = (core.members.client(index), Instant::now());
+    let (client, began) = (&core.members.client(index), Instant::now());
     let mut caught = core.members.caught.subscribe();
     core.members.status_of(index).await?;
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
@@ -195,9 +195,10 @@ async fn prove_saved(
     index: usize,
     mut to_prove: mpsc::UnboundedReceiver<Claim>,
 ) -> Result<Infallible> {
-    let (client, mut claims) = (core.members.client(index), Vec::new());
+    let mut claims = Vec::new();
     while to_prove.recv_many(&mut claims, usize::MAX).await > 0 {
         let (began, mut backoff) = (Instant::now(), Backoff::new(LONGEST_PAUSE));
+        let client = &core.members.client(index);
         let places = || claims.iter().map(|it| (it.snapshot, it.id)).collect();
         while let Err(error) = core.members.verifier.confirm(client, places()).await {
             if error.is::<Lie>() {

@@ -4,11 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use headwater_client::api::MAX_LIMIT;
-use headwater_format::Address;
+use anyhow::{Context, Result, ensure};
+use headwater_client::api::{Condition, MAX_LIMIT};
+use headwater_format::{Address, HeadId};
 use headwater_http::retry::{Retry, jittered};
-use headwater_wallet_engine::{Action, Event, IdHash, Place, Request, Standing, Task, Unpaid};
+use headwater_wallet_engine::{
+    Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid,
+};
 use reqwest::Method;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -24,11 +26,19 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Jittered, so that two that start together do not both take over.
 const PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(300);
+/// By then a wallet with work has tried its other members, if it has any.
+const LONGEST_IDLE_TURN: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 struct Status {
+    head: HeadId,
     role: String,
-    member: Option<String>,
+    /// None if it has no member.
+    condition: Option<Condition>,
+    pending: usize,
+    saved: u64,
+    cancelled: u64,
+    failed: u64,
     accounts: BTreeMap<String, Account>,
 }
 
@@ -38,68 +48,97 @@ struct Account {
     webhook_cursor: Option<String>,
 }
 
-/// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
-pub async fn stand_by(
-    service: &ServiceState,
-    partner: &RemoteWallet,
-    listed: &[Address],
-) -> Option<()> {
-    let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
-    let (mut complaint, mut unlisted) = (String::new(), None);
-    loop {
-        let standing = service.core.inspect(|wallet| wallet.standing()).await?;
-        let has_member = service.core.members.link.borrow().member.is_some();
-        if !matches!(standing, Standing::StandingBy { .. }) || !has_member {
-            due = Instant::now() + jittered(patience);
-        } else {
-            let asking = partner.request(Method::GET, "/v1/status").timeout(STATUS_TIMEOUT);
-            match partner.send::<Status>(asking).await {
-                Ok(Status { role, member: Some(_), accounts })
-                    if role == "paying" || role == "catching_up" =>
-                {
-                    for Account { address, webhook_cursor } in accounts.into_values() {
-                        if !listed.contains(&address) && unlisted.replace(address).is_none() {
-                            error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
-                        }
-                        webhook_cursor
-                            .into_iter()
-                            .for_each(|it| service.delivered.set(address, it));
-                    }
-                    let why =
-                        hand_over(service, partner).await.err().map(|error| format!("{error:#}"));
-                    if let Some(why) = why.filter(|why| *why != complaint) {
-                        warn!(why, "the partner does not take a pending order");
-                        complaint = why;
-                    }
-                    (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
-                }
-                status if Instant::now() >= due && unlisted.is_none() => {
-                    let why = status.map_or_else(
-                        |error| format!("{error:#}"),
-                        |it| format!("it is {}", it.role),
-                    );
-                    warn!(why, "taking over, as the partner is not paying");
-                    service.core.tell(Event::TakeOver).await;
-                    // Two that reach the head but not each other would take turns for ever.
-                    patience = LONGEST_PATIENCE.min(patience * 2);
-                }
-                _ => {}
-            }
+/// Since when the partner has had work, and has ended none.
+#[derive(Default)]
+struct Idle(Option<(u64, Instant)>);
+
+impl Status {
+    fn has_turn(&self) -> bool {
+        self.role == "paying" || self.role == "catching_up"
+    }
+
+    /// Fails unless the partner does as well as this wallet could, whose member's condition is `own`.
+    fn require_paying(&self, own: Condition, idle: &mut Idle) -> Result<()> {
+        ensure!(self.has_turn(), "it is {}", self.role);
+        let condition = self.condition.context("it has no member")?;
+        let has_work = own == Condition::Saving && (self.pending > 0 || self.role != "paying");
+        let ended = self.saved + self.cancelled + self.failed;
+        let since = idle.0.filter(|it| it.0 == ended).map_or(Instant::now(), |it| it.1);
+        idle.0 = has_work.then_some((ended, since));
+        if own == Condition::Saving {
+            ensure!(condition == Condition::Saving, "its member's condition is {condition:?}");
+            ensure!(since.elapsed() < LONGEST_IDLE_TURN, "no payment has ended there for a while");
         }
+        Ok(())
+    }
+}
+
+async fn status_of(partner: &RemoteWallet, head: HeadId) -> Result<Status> {
+    let asking = partner.request(Method::GET, "/v1/status").timeout(STATUS_TIMEOUT);
+    let status: Status = partner.send(asking).await?;
+    ensure!(status.head == head, "it is in another head, {}", status.head);
+    Ok(status)
+}
+
+/// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
+pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> {
+    let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+    let (mut complaint, mut unlisted, mut idle) = (String::new(), None, Idle::default());
+    loop {
         sleep(INTERVAL).await;
+        let (standing, is_settled) =
+            service.core.inspect(|wallet| (wallet.standing(), wallet.is_settled())).await?;
+        let condition = service.core.members.link.borrow().condition;
+        let (Standing::StandingBy { .. }, Some(condition)) = (standing, condition) else {
+            (due, idle) = (Instant::now() + jittered(patience), Idle::default());
+            continue;
+        };
+        let partner = service.partner()?;
+        let status = status_of(&partner, service.core.members.head).await;
+        for Account { address, webhook_cursor } in
+            status.iter().filter(|it| it.has_turn()).flat_map(|it| it.accounts.values())
+        {
+            if !listed.contains(address) && unlisted.replace(*address).is_none() {
+                error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
+            }
+            webhook_cursor.iter().for_each(|it| service.delivered.set(*address, it.clone()));
+        }
+        let paying = status.and_then(|status| {
+            // No memo tells of the ids that fail then, so each wallet ends its own.
+            ensure!(!is_settled, "the head has settled");
+            status.require_paying(condition, &mut idle).map(|()| status)
+        });
+        match paying {
+            Ok(status) => {
+                let handed = hand_over(service, &partner, &status).await;
+                let why = handed.err().map(|error| format!("{error:#}"));
+                if let Some(why) = why.filter(|why| *why != complaint) {
+                    warn!(why, "the partner does not take a pending order");
+                    complaint = why;
+                }
+                (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+            }
+            Err(why) if Instant::now() >= due && unlisted.is_none() => {
+                warn!(why = format!("{why:#}"), "taking over, as the partner is not paying");
+                service.core.tell(Event::TakeOver).await;
+                // Two that reach the head but not each other would take turns for ever.
+                patience = LONGEST_PATIENCE.min(patience * 2);
+            }
+            Err(_) => {}
+        }
     }
 }
 
 /// Gets the text of each id that the partner has ended, as history has only its hash. Ends when
 /// the core does.
-pub async fn learn_ids(service: &ServiceState, partner: &RemoteWallet) -> Option<()> {
+pub async fn learn_ids(service: &ServiceState) -> Option<()> {
     let (mut first, mut retry) = (Place::FIRST, Retry::new("the partner's list", PATIENCE));
     loop {
         let page = service.core.inspect(move |wallet| wallet.list(first, MAX_LIMIT)).await?.ok()?;
         let unnamed: Vec<_> =
             page.iter().filter(|(_, id, _)| id.is_none()).map(|it| it.0).collect();
         if let Some((oldest, newest)) = unnamed.first().zip(unnamed.last()) {
-            let ids = partner.ids(oldest.snapshot..=newest.snapshot).await;
+            let ids = service.partner()?.ids(oldest.snapshot..=newest.snapshot).await;
             let Some(mut ids) = retry.check(ids).await else { continue };
             let wanted: BTreeSet<_> = unnamed.iter().map(|place| place.key).collect();
             ids.retain(|id| wanted.contains(&IdHash::of(id)));
@@ -114,20 +153,23 @@ pub async fn learn_ids(service: &ServiceState, partner: &RemoteWallet) -> Option
 }
 
 /// Sends on what this wallet took before it was replaced. Each stays here until history shows its end.
-async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()> {
+async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Status) -> Result<()> {
     let pending =
         service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
     for Task { id, order, created_at_ms, verdict, .. } in pending {
         let created_at = created_at_ms.map(Time);
+        let account = order.as_ref().and_then(|order| service.name_of(order.from));
+        // The partner may have a newer key.
+        let present = account.and_then(|name| status.accounts.get(name)).map(|it| it.address);
+        let order = order.filter(|order| !present.is_some_and(|it| order.pays_replaced_owner(it)));
         let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
-            Some(order) => {
-                let (account, output) = (service.name_of(order.from), order.output);
+            Some(Order { output, .. }) => {
                 let path = if output.to_main_ledger { "/v1/withdrawals" } else { "/v1/payments" };
                 partner.request(Method::POST, path).json(&json!({
                     "id": id,
                     "account": account,
-                    "to": output.address,
+                    "to": output.address.named(status.head),
                     "amount": output.amount.to_string(),
                     "reference": String::from_utf8_lossy(&output.reference),
                     "created_at": created_at,

@@ -1,5 +1,6 @@
 //! Answers the engine's questions, at whichever member can.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,19 +14,25 @@ use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tracing::debug;
 
+use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
-use crate::verifier::{Feed, Lie, Verifier};
+use crate::verifier::{Feed, Lie, Verifier, lie};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 /// With others to turn to.
 const SHORT_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the memory that a listing with no end can take.
+const MAX_LISTED: usize = 20_000_000;
 
 #[derive(Clone)]
 pub struct Members {
-    clients: Arc<[Client]>,
+    /// A reload changes their tokens, but not which they are.
+    pub(crate) remotes: watch::Receiver<Remotes>,
     pub head: HeadId,
     pub verifier: Arc<Verifier>,
     /// The last lie, which makes the link leave its teller.
@@ -41,27 +48,29 @@ pub struct Caught {
 }
 
 impl Members {
-    pub fn new(
-        clients: Vec<Client>,
+    pub(crate) fn new(
+        remotes: watch::Receiver<Remotes>,
         verifier: Arc<Verifier>,
         link: watch::Receiver<LinkState>,
     ) -> Self {
         let (head, caught) = (verifier.head(), Default::default());
-        Self { clients: clients.into(), head, verifier, caught, link }
+        Self { remotes, head, verifier, caught, link }
     }
 
+    /// Each node of a group counts.
     pub fn count(&self) -> usize {
-        self.clients.len()
+        self.remotes.borrow().nodes.len()
     }
 
-    pub fn client(&self, index: usize) -> &Client {
-        &self.clients[index]
+    pub fn client(&self, index: usize) -> Client {
+        self.remotes.borrow().nodes[index].client.clone()
     }
 
     /// Fails unless the member is in this head. Another head's history would show nothing paid.
     pub async fn status_of(&self, index: usize) -> Result<Status> {
         let patience = if self.count() > 1 { SHORT_STATUS_TIMEOUT } else { STATUS_TIMEOUT };
-        let status = timeout(patience, self.client(index).status()).await;
+        let client = self.client(index);
+        let status = timeout(patience, client.status()).await;
         let status = status.context("it does not answer")??.member;
         ensure!(status.head == self.head, "it is in head {}, not in the manifest's", status.head);
         Ok(status)
@@ -79,7 +88,7 @@ impl Members {
                 if Some(index) != in_use {
                     self.status_of(index).await?;
                 }
-                ask(self.client(index).clone()).await
+                ask(self.client(index)).await
             };
             let is_left = |it: &LinkState| Some(index) == in_use && it.member != in_use;
             let answer = tokio::select! {
@@ -93,7 +102,7 @@ impl Members {
                         self.caught
                             .send_replace(Some(Caught { member: Some(index), lie: lie.clone() }));
                     }
-                    errors.push(error);
+                    errors.push((self.remotes.borrow().nodes[index].member, error));
                 }
             }
         }
@@ -101,14 +110,19 @@ impl Members {
     }
 }
 
-/// History is gone only if every member says so. One that does not answer may have it.
-fn most_hopeful(errors: Vec<anyhow::Error>) -> anyhow::Error {
-    let rank = |error: &anyhow::Error| match api_error(error) {
+/// History is gone only if every member says so. One that does not answer may have it, but any node
+/// of a group speaks for those that do not.
+fn most_hopeful(errors: Vec<(usize, anyhow::Error)>) -> anyhow::Error {
+    let first_kept = |error| api_error(error).and_then(|it| it.history_from);
+    let answered: HashSet<_> =
+        errors.iter().filter(|(_, error)| first_kept(error).is_some()).map(|it| it.0).collect();
+    let rank = |(member, error): &(usize, anyhow::Error)| match api_error(error) {
         Some(ApiError { code: ErrorCode::NotHereYet, .. }) => (0, 0),
         Some(ApiError { history_from: Some(first), .. }) => (2, *first),
+        _ if answered.contains(member) => (3, 0),
         _ => (1, 0),
     };
-    errors.into_iter().min_by_key(rank).expect("a wallet has a member")
+    errors.into_iter().min_by_key(rank).expect("a wallet has a member").1
 }
 
 pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
@@ -171,10 +185,14 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
 
 /// Entries are listed oldest first, so whatever the last page's snapshot has is on some page.
 async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>)> {
-    let (mut coins, mut after) = (Vec::new(), None);
+    let (mut coins, mut after, mut total) = (Vec::new(), None, 0u64);
     loop {
         let page = client.entries(&address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
         coins.extend(page.entries.iter().map(|it| Coin { id: it.id, amount: it.amount }));
+        // The main ledger holds less than that.
+        let sum = page.entries.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
+        total = sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?;
+        ensure!(coins.len() <= MAX_LISTED, "it lists over {MAX_LISTED} entries of {address}");
         after = page.next;
         if after.is_none() {
             return Ok((page.snapshot, coins));
@@ -203,8 +221,15 @@ fn page(Feed { movements, through, is_last }: Feed) -> Page {
 async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
     let header = verifier.latest_header(&client).await?;
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
-    while final_below < count && verifier.is_paid_for_good(final_below).await? {
-        final_below += 1;
+    // What the header shows must not wait for a ledger that is down.
+    let asking = async {
+        while final_below < count && verifier.is_paid_for_good(final_below).await? {
+            final_below += 1;
+        }
+        anyhow::Ok(())
+    };
+    if let Ok(Err(error)) = timeout(LEDGER_PATIENCE, asking).await {
+        debug!("the main ledger does not say which withdrawals it has paid: {error:#}");
     }
     Ok(Event::Payouts { snapshot: header.number, count, final_below })
 }
@@ -217,7 +242,9 @@ mod tests {
     fn history_is_gone_only_as_far_as_every_member_says() {
         let gone = |first| anyhow!(Error::Api(ApiError::pruned(first, 0)));
         let first_of = |errors| api_error(&most_hopeful(errors)).and_then(|it| it.history_from);
-        assert_eq!(first_of(vec![gone(9), gone(5)]), Some(5));
-        assert_eq!(first_of(vec![gone(9), anyhow!("it does not answer")]), None);
+        let silent = || anyhow!("it does not answer");
+        assert_eq!(first_of(vec![(0, gone(9)), (1, gone(5))]), Some(5));
+        assert_eq!(first_of(vec![(0, gone(9)), (1, silent())]), None);
+        assert_eq!(first_of(vec![(0, gone(9)), (0, silent())]), Some(9), "they are one group");
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{ErrorBody, MAX_LIMIT};
-use headwater_format::TransferId;
+use headwater_format::{HeadId, TransferId};
 use headwater_http::{Token, client_builder};
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
@@ -15,10 +15,15 @@ use serde::de::DeserializeOwned;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A wallet in another head refuses a request that has this.
+pub(crate) const HEAD_HEADER: &str = "headwater-head";
+
+#[derive(Clone)]
 pub struct RemoteWallet {
     http: reqwest::Client,
     url: String,
     token: Token,
+    head: Option<HeadId>,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +43,12 @@ struct Listed {
 impl RemoteWallet {
     pub fn new(url: &str, token_file: &Path, ca_file: Option<&Path>) -> Result<Self> {
         let (http, token) = (client_builder(url, ca_file)?.build()?, Token::read(token_file)?);
-        Ok(Self { http, url: url.trim_end_matches('/').into(), token })
+        Ok(Self { http, url: url.trim_end_matches('/').into(), token, head: None })
+    }
+
+    /// Has each request name this head.
+    pub(crate) fn in_head(self, head: HeadId) -> Self {
+        Self { head: Some(head), ..self }
     }
 
     /// Each payment with an id in these snapshots. History has only hashes, so the wallet lacks the
@@ -76,7 +86,10 @@ impl RemoteWallet {
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url));
+        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        if let Some(head) = self.head {
+            request = request.header(HEAD_HEADER, head.to_string());
+        }
         request.bearer_auth(self.token.secret()).timeout(TIMEOUT)
     }
 

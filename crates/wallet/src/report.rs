@@ -16,7 +16,7 @@ pub const STOPPED: &str = "this id will not be paid from now on, but history tha
      paid it: look it up in a statement from an archive, and use a new id only if it is unpaid";
 
 pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
-     which only the main ledger can show: set `ledger` in the wallet's file, or a command's --ledger";
+     which only the main ledger can show: add --ledger";
 
 /// The caller's name for a payment. It needs no escaping in a URL.
 #[derive(Debug, Clone, DeserializeFromStr)]
@@ -117,8 +117,7 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
             let message = match payout.map(|payout| payout.is_final) {
                 None => "paid",
                 Some(false) => {
-                    "it has left the head, and the main ledger has yet to pay it for good. Once \
-                     the head has stopped, only a wallet with `ledger` set learns of that"
+                    "it has left the head, and the main ledger has yet to pay it for good"
                 }
                 Some(true) => "paid on the main ledger",
             };

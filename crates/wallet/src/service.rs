@@ -1,25 +1,31 @@
 //! Starts the wallet service's parts, and stops them.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use headwater_format::Address;
-use headwater_http::Server;
+use headwater_http::{Server, on_hangup};
 use headwater_wallet_engine::{Effects, Role};
+use tokio::sync::watch;
 use tracing::error;
 
+use crate::config::Remotes;
 use crate::core::{Core, Wallet};
 use crate::partner::{learn_ids, stand_by};
 use crate::routes::router;
 use crate::state::ServiceState;
-use crate::webhook::Delivered;
-use crate::{Journal, Setup};
+use crate::webhook::{Delivered, deliver_all};
+use crate::{Journal, Setup, Verifier};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
-    setup: Setup,
+    accounts: BTreeMap<String, Address>,
+    listed: Vec<Address>,
+    verifier: Arc<Verifier>,
+    remotes: watch::Receiver<Remotes>,
     server: Server,
     core: Core,
     damage: Vec<String>,
@@ -28,11 +34,19 @@ pub struct Service {
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
-        let addresses = setup.listed();
+        let (accounts, addresses) = (setup.addresses(), setup.listed());
+        let (reloaded, remotes) = watch::channel(setup.remotes);
+        let (path, head) = (setup.path.clone(), setup.head);
+        // First, as a SIGHUP with no handler would end the process.
+        on_hangup("members, partner and webhook", move || {
+            let new = reloaded.borrow().read_again(&path, head)?;
+            reloaded.send_replace(new);
+            Ok(())
+        })?;
         let (mut journal, contents) = Journal::open(&setup.journal, setup.head, &addresses)?;
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&setup.journal, &mut damage);
-        delivered.upgrade(&setup.addresses(), contents.memory.bookmarks.keys().copied())?;
+        delivered.upgrade(&accounts, contents.memory.bookmarks.keys().copied())?;
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
         let is_read = |address: &Address| {
             addresses.contains(address)
@@ -52,11 +66,12 @@ impl Service {
             journal.seal.set(wallet.whole_sum())
         });
         let signers = setup.signers.values().cloned().collect();
-        let role = if setup.partner.is_some() { Role::Standby } else { Role::Service };
+        let role = if remotes.borrow().partner.is_some() { Role::Standby } else { Role::Service };
         let core = Core::new(role, signers, contents, keeper)?;
         let server = Server::bind(&setup.api).await.context("`api`")?;
         server.reload_tokens_from(&setup.path)?;
-        Ok(Self { setup, server, core, damage, delivered })
+        let verifier = setup.verifier;
+        Ok(Self { accounts, listed: addresses, verifier, remotes, server, core, damage, delivered })
     }
 
     pub fn url(&self) -> String {
@@ -65,24 +80,22 @@ impl Service {
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { setup, server, core, damage, delivered } = self;
-        let (accounts, listed) = (setup.addresses(), setup.listed());
+        let Self { accounts, listed, verifier, remotes, server, core, damage, delivered } = self;
+        let (has_partner, has_webhook) =
+            (remotes.borrow().partner.is_some(), remotes.borrow().webhook.is_some());
         let serving = async |core| {
             let service = Arc::new(ServiceState { core, accounts, damage, delivered });
             let router = router(server.access(), service.clone());
             let background = async {
-                let standing_by = OptionFuture::from(
-                    setup.partner.as_ref().map(|it| stand_by(&service, it, &listed)),
-                );
-                let posting =
-                    OptionFuture::from(setup.webhook.as_ref().map(|it| it.deliver_all(&service)));
-                let naming =
-                    OptionFuture::from(setup.partner.as_ref().map(|it| learn_ids(&service, it)));
+                let standing_by =
+                    OptionFuture::from(has_partner.then(|| stand_by(&service, &listed)));
+                let posting = OptionFuture::from(has_webhook.then(|| deliver_all(&service)));
+                let naming = OptionFuture::from(has_partner.then(|| learn_ids(&service)));
                 tokio::join!(standing_by, naming, posting, pending::<()>())
             };
             tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }
             Ok(())
         };
-        core.run(setup.members, setup.verifier, serving).await
+        core.run(remotes, verifier, serving).await
     }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use headwater_format::Address;
 
+use crate::RemoteWallet;
 use crate::core::Handle;
-use crate::webhook::Delivered;
+use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
     pub core: Handle,
@@ -17,6 +18,15 @@ pub struct ServiceState {
 }
 
 impl ServiceState {
+    /// As of the last reload.
+    pub fn partner(&self) -> Option<RemoteWallet> {
+        self.core.members.remotes.borrow().partner.clone()
+    }
+
+    pub fn webhook(&self) -> Option<Webhook> {
+        self.core.members.remotes.borrow().webhook.clone()
+    }
+
     pub fn name_of(&self, address: Address) -> Option<&String> {
         self.accounts.iter().find(|(_, it)| **it == address).map(|(name, _)| name)
     }

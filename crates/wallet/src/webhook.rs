@@ -36,10 +36,17 @@ const FEED_WAIT: Duration = Duration::from_secs(5);
 /// Between savings of the cursors, and between looks at whether this wallet is the one that pays.
 const INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct Webhook {
     http: reqwest::Client,
     url: String,
     signer: Hmac<Sha256>,
+}
+
+/// Ends when the core does.
+pub async fn deliver_all(service: &ServiceState) -> Option<()> {
+    service.webhook()?.deliver_all(service).await;
+    None
 }
 
 impl Webhook {
@@ -56,8 +63,7 @@ impl Webhook {
         Ok(Self { http, url: url.into(), signer: Hmac::new_from_slice(&secret)? })
     }
 
-    /// Ends when the core does.
-    pub async fn deliver_all(&self, service: &ServiceState) {
+    async fn deliver_all(&self, service: &ServiceState) {
         let accounts = join_all(
             service
                 .accounts
@@ -112,7 +118,11 @@ impl Webhook {
                     return Some(());
                 }
                 self.finish_former(service, name, &payment).await?;
-                while posting.check(self.post(&payment, delivered).await).await.is_none() {}
+                while posting
+                    .check(service.webhook()?.post(&payment, delivered).await)
+                    .await
+                    .is_none()
+                {}
                 delivered.set(address, payment.cursor);
             }
             delivered.set(address, page.next);

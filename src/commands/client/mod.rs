@@ -1,19 +1,22 @@
 //! What the commands that talk to a member's API have in common.
 
+mod journaled;
 mod named;
 mod payer;
 mod stall;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_http::Token;
 use headwater_ledger_net::LedgerClient;
+use headwater_wallet::{Node, Verifier};
 
 pub use named::{saved_by, why_unpaid};
 pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, amount};
-pub use stall::naming_stalls;
+pub use stall::{naming_stalls, within};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -45,12 +48,31 @@ impl NodeArgs {
         self.token_file.is_some()
     }
 
-    pub fn client(&self) -> Result<Client> {
+    fn token(&self) -> Result<Token> {
         let file = self.token_file.as_ref();
-        let file =
-            file.context("the node needs a token: set --token-file or HEADWATER_TOKEN_FILE")?;
-        Ok(Client::new(&self.url, Token::read(file)?.secret(), self.ca_file.as_deref())?)
+        Token::read(
+            file.context("the node needs a token: set --token-file or HEADWATER_TOKEN_FILE")?,
+        )
     }
+
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(&self.url, self.token()?.secret(), self.ca_file.as_deref())?)
+    }
+
+    /// The one that `client` has reached comes first.
+    fn nodes(&self, client: &Client) -> Result<Vec<Node>> {
+        let token = self.token()?;
+        let mut nodes = Node::of_member(0, &self.url, token.secret(), self.ca_file.as_deref())?;
+        nodes.sort_by_key(|node| node.client.url() != client.url());
+        Ok(nodes)
+    }
+}
+
+/// A paying command's member.
+pub struct Member {
+    pub client: Client,
+    pub verifier: Arc<Verifier>,
+    nodes: Vec<Node>,
 }
 
 impl LedgerArgs {

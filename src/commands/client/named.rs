@@ -3,39 +3,31 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
+use headwater_client::Journal;
 use headwater_client::api::{TransferAnswer, explain};
-use headwater_client::{Client, Journal};
-use headwater_format::{self as format, Address, Answer, Transfer};
+use headwater_format::{self as format, Answer, Transfer};
 use headwater_wallet::engine::*;
-use headwater_wallet::{Command, STOPPED, Time, Verifier, explain_refusal};
+use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
 use tokio::time::Instant;
 
+use super::Member;
 use super::payer::{PayerArgs, Payment, give_up};
 use crate::output::Output;
 
 impl PayerArgs {
-    pub async fn engine(
-        &self,
-        client: &Client,
-        verifier: &Arc<Verifier>,
-        deadline: Instant,
-        out: Output,
-    ) -> Result<Command> {
-        let head = verifier.head();
+    pub async fn engine(&self, member: &Member, deadline: Instant, out: Output) -> Result<Command> {
+        let head = member.verifier.head();
         let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
-        let formers: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
-        let formers = Some(formers.context("--former")?).filter(|all| !all.is_empty());
+        let formers = Some(self.formers(head)?).filter(|all| !all.is_empty());
         let signer = Signer { key, address, formers };
         let say = Arc::new(move |line| out.progress(line));
-        let head = (verifier.clone(), self.names_head());
-        Command::open(client.clone(), head, signer, &folder, deadline, say).await
+        let (nodes, verifier) = (member.nodes.clone(), member.verifier.clone());
+        Command::open(nodes, verifier, signer, &folder, deadline, say).await
     }
 
-    pub fn request(&self, id: &str, from: Address, output: format::Output) -> Request {
-        let (action, created_at_ms) =
-            (Action::Pay(Order { from, output }), self.created_at.map(|time| time.0));
-        Request { id: id.into(), action, created_at_ms }
+    pub fn request(&self, id: &str, action: Action) -> Request {
+        Request { id: id.into(), action, created_at_ms: self.created_at.map(|time| time.0) }
     }
 }
 
@@ -52,7 +44,8 @@ pub async fn pay_once(
     let signed = move |transfer: &Transfer| {
         *latest.lock().expect("nothing panics under the lock") = Some(transfer.clone());
     };
-    let id = request.id.clone();
+    let (id, action) = (request.id.clone(), request.action.clone());
+    let mut order = action.order().expect("a command only pays").clone();
     let outcome = command.run(vec![request], patience, signed).await;
     let last = last.lock().expect("nothing panics under the lock").take();
     let reply = outcome.map_err(|cause| anyhow!("{cause:#}. {RUN_AGAIN}"))?.remove(0);
@@ -62,14 +55,17 @@ pub async fn pay_once(
             out.progress(format_args!("{error:#}"));
         }
         let answer = TransferAnswer::new(Some(saved), Answer::Saved { snapshot });
-        return Ok(Payment { answer, resumed: transfer.is_none(), transfer });
+        if let Ok(Report { order: Some(paid), former: Some(from), .. }) = reply {
+            order = Order { from, ..paid };
+        }
+        return Ok(Payment { answer, resumed: transfer.is_none(), transfer, order });
     }
     if let (Ok(Report { state: State::Pending(Delay::Head { answer, .. }), .. }), Some(transfer)) =
         (&reply, last)
     {
         let answer = TransferAnswer::new(Some(transfer.id()), answer.unwrap_or(Answer::Unknown));
         return Err(give_up(
-            &Payment { answer, resumed: false, transfer: Some(transfer) },
+            &Payment { answer, resumed: false, transfer: Some(transfer), order },
             None,
             out,
         ));

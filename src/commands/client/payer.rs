@@ -15,17 +15,20 @@ use headwater_format::{
     TransferId,
 };
 use headwater_http::retry::Backoff;
-use headwater_wallet::{Time, Verifier};
+use headwater_wallet::engine::{Action, Order, Scope};
+use headwater_wallet::{Time, Verifier, keep_formers};
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::LedgerArgs;
 use super::named::pay_once;
+use super::{LedgerArgs, Member, NodeArgs, within};
 use crate::output::Output;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a payment that waits for the main ledger is followed, by default.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Lets a call that ends at its own deadline say why.
+const GRACE: Duration = Duration::from_secs(2);
 /// For this long after a run that failed, a like one with no id is taken for its retry.
 const RETRY_TIME: Duration = Duration::from_secs(600);
 
@@ -40,10 +43,10 @@ pub struct PayerArgs {
     from: Option<HeadAddress>,
     /// An address that --from replaces, whose ids it keeps. Give it once for each.
     #[arg(long, value_name = "ADDRESS")]
-    pub(super) former: Vec<HeadAddress>,
+    former: Vec<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long, value_parser = id)]
-    id: Option<String>,
+    pub(super) id: Option<String>,
     /// Take up the like payment with no id that an earlier run left unfinished, however long ago.
     #[arg(long, conflicts_with = "id")]
     resume: bool,
@@ -56,7 +59,7 @@ pub struct PayerArgs {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
-    /// The head's manifest [default: the member's, unless the journal knows only other heads].
+    /// The head's manifest. A payment with an id needs it, or a --from that names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// With an id, read every snapshot, so that a member can hide nothing. Slow in a busy head.
@@ -76,6 +79,9 @@ pub struct Payment {
     /// None if only history knows the payment, as when another journal made it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfer: Option<Transfer>,
+    /// From the address that the account had then.
+    #[serde(skip)]
+    pub order: Order,
 }
 
 impl Payment {
@@ -144,27 +150,57 @@ impl PayerArgs {
         }
     }
 
+    /// Notes what --former says, and gives all that the journal has been told.
+    pub(super) fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
+        let given: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
+        let scope = Scope { head, account: self.address()? };
+        keep_formers(&self.journal_folder(head)?, scope, &given.context("--former")?)
+    }
+
+    /// For a run that may never reach the member.
+    pub fn note_formers(&self) -> Result<()> {
+        match self.manifest.as_ref().filter(|_| !self.former.is_empty()) {
+            Some(file) => self.formers(read_manifest(file)?.head_id()).map(drop),
+            None => Ok(()),
+        }
+    }
+
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
-        let manifest = client.manifest().await?;
+        self.note_formers()?;
+        let manifest = within(self.head_patience(), client.manifest()).await?;
         if let Some(file) = &self.manifest {
             let (head, name) = (manifest.head_id(), file.display());
             ensure!(read_manifest(file)? == manifest, "the member is in head {head}, not {name}'s");
+        } else if !self.former.is_empty() {
+            self.formers(manifest.head_id())?;
         }
         Ok(manifest)
     }
 
-    /// Whether the user has said which head it is.
-    pub(super) fn names_head(&self) -> bool {
-        self.manifest.is_some() || self.from.is_some_and(|from| from != from.plain().into())
+    /// Fails unless the user has said which head it is. A member could make one up, with keys of its
+    /// own and any history. A payee could be in league with it, so its address does not count.
+    pub fn require_head(&self) -> Result<()> {
+        ensure!(
+            self.manifest.is_some() || self.from.is_some_and(|from| from != from.plain().into()),
+            "this run paid nothing, as ids need their head named: set --manifest or \
+             HEADWATER_MANIFEST, or give --from as `headwater address` prints it"
+        );
+        Ok(())
     }
 
-    pub async fn verifier(&self, client: &Client) -> Result<Arc<Verifier>> {
+    pub async fn member(&self, node: &NodeArgs, client: &Client) -> Result<Member> {
+        self.has_id().then(|| self.require_head()).transpose()?;
         let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
-        Ok(Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all)))
+        let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
+        Ok(Member { client: client.clone(), verifier, nodes: node.nodes(client)? })
     }
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
-        let details = format!("{what}, from {}, in head {head}", self.address()?);
+        self.journal_from(head, what, self.address()?)
+    }
+
+    pub(super) fn journal_from(&self, head: HeadId, what: &str, from: Address) -> Result<Journal> {
+        let details = format!("{what}, from {from}, in head {head}");
         let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
         Journal::open(&self.journal_folder(head)?, self.id.clone(), details, retry_time)
     }
@@ -185,19 +221,28 @@ impl PayerArgs {
         self.timeout.map_or(default, |seconds| Duration::from_secs(seconds.into()))
     }
 
-    /// Returns once the `output` for `to` is saved. Otherwise it prints how far it got, and fails.
+    /// The order that pays `output`'s amount to `to`.
+    pub fn order(
+        &self,
+        member: &Member,
+        to: HeadAddress,
+        output: impl FnOnce(Address) -> format::Output,
+    ) -> Result<Order> {
+        let to = to.in_head(member.verifier.head()).context("nothing was paid")?;
+        Ok(Order { from: self.address()?, output: output(to) })
+    }
+
+    /// Returns once the order is saved. Otherwise it prints how far it got, and fails.
     /// The caller finishes the journal, if it gets one, after it has told the user.
     pub async fn pay(
         &self,
-        (client, verifier): (&Client, &Arc<Verifier>),
-        to: HeadAddress,
-        output: impl FnOnce(Address) -> format::Output,
+        member: &Member,
+        action: Action,
         out: Output,
     ) -> Result<(Payment, Option<Journal>)> {
+        let Member { client, verifier, .. } = member;
         let ((key, from), deadline) = (self.signer()?, Instant::now() + self.head_patience());
-        let head = verifier.head();
-        let output = output(to.in_head(head).context("nothing was paid")?);
-        let journal = self.journal(head, &describe(&output))?;
+        let (journal, order) = self.journal_of(verifier.head(), &action)?;
         let wallet = Wallet::new(client.clone(), key, from)?;
         // Release 0.4.0 left no memo in history, so only its journal knows what it paid.
         let mut earlier = journal.recall()?;
@@ -209,15 +254,17 @@ impl PayerArgs {
                     recalled
                 }
                 (None, Some(id)) => {
-                    let (command, request) = (
-                        self.engine(client, verifier, deadline, out).await?,
-                        self.request(id, from, output),
-                    );
+                    let command = self.engine(member, deadline, out).await?;
+                    let request = self.request(id, action);
                     let patience = deadline.saturating_duration_since(Instant::now());
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
-                    let prepared = prepare(&wallet, &output, deadline, out).await;
+                    let prepared = within(
+                        self.head_patience() + GRACE,
+                        prepare(&wallet, &order.output, deadline, out),
+                    )
+                    .await;
                     let (split, transfer) = prepared.context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
                     journal.record(&signed)?;
@@ -228,11 +275,15 @@ impl PayerArgs {
             let answer = follow_up((client, verifier), &journal, &signed, deadline, out).await?;
             let transfer = signed.transfer;
             let report = TransferAnswer::new(Some(transfer.id()), answer);
-            let payment = Payment { answer: report, resumed, transfer: Some(transfer) };
+            let payment =
+                Payment { answer: report, resumed, transfer: Some(transfer), order: order.clone() };
             match answer {
                 Answer::Saved { .. } => return Ok((payment, Some(journal))),
                 // Another transfer may have paid the id, which history will show.
-                Answer::Rejected(_) if self.id.is_some() => journal.forget()?,
+                Answer::Rejected(_) if self.id.is_some() => {
+                    journal.discard()?;
+                    return Box::pin(self.pay(member, action, out)).await;
+                }
                 // Proven dead, so a new transfer cannot pay twice.
                 Answer::Rejected(Rejection::Spent { .. } | Rejection::Expired)
                     if Instant::now() < deadline => {}
@@ -278,7 +329,8 @@ async fn follow_up(
     if let Some(snapshot) = *saved_in {
         let saved = Answer::Saved { snapshot };
         let Some(verifier) = verifier.filter(|_| journal.is_old()) else { return Ok(saved) };
-        let stands = verifier.bears_out(client, transfer.id(), snapshot).await;
+        let left = deadline.saturating_duration_since(Instant::now());
+        let stands = within(left, verifier.bears_out(client, transfer.id(), snapshot)).await;
         if stands.map_err(|cause| still_open(transfer.id(), cause))? {
             return Ok(saved);
         }
@@ -328,11 +380,4 @@ fn still_open(transfer: TransferId, cause: impl Display) -> anyhow::Error {
         "{cause}. Transfer {transfer} may be saved, so do not pay another way; \
          run the same command again, which cannot pay twice"
     )
-}
-
-/// Journals are looked up by this text, so it must not change between versions.
-fn describe(output: &format::Output) -> String {
-    let verb = if output.to_main_ledger { "withdraw" } else { "pay" };
-    let reference = output.reference.escape_ascii();
-    format!("{verb} {} to {} with reference '{reference}'", output.amount, output.address)
 }

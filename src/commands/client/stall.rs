@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use headwater_client::Client;
 use headwater_client::api::Condition;
 use tokio::time::timeout;
@@ -30,4 +30,14 @@ pub async fn naming_stalls<T>(
         out.progress(format_args!("the member's status is: {headline}"));
     }
     result
+}
+
+/// Holds a call to the member to a command's `--timeout`. With none to spare, it still gets one try.
+pub async fn within<T, E: Into<anyhow::Error>>(
+    patience: Duration,
+    call: impl Future<Output = Result<T, E>>,
+) -> Result<T> {
+    let patience = patience.max(PATIENCE);
+    let late = |_| anyhow!("the member has not answered for {} s", patience.as_secs());
+    timeout(patience, call).await.map_err(late)?.map_err(Into::into)
 }

@@ -1,20 +1,20 @@
 //! Paying every row of a file, once.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::{Client, Journal};
+use headwater_client::Journal;
 use headwater_files::read_text_up_to;
 use headwater_format::{self as format, Address, TransferId};
-use headwater_wallet::{Command, Verifier, engine::Request};
+use headwater_wallet::Command;
+use headwater_wallet::engine::{Action, Order, Request};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
 use super::review::{Due, review};
 use super::sheet::{self, Reading, Row, total};
-use crate::commands::client::{PayerArgs, saved_by, why_unpaid};
+use crate::commands::client::{Member, PayerArgs, saved_by, why_unpaid};
 use crate::output::Output;
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
@@ -77,67 +77,70 @@ pub fn show(rows: &[Row], due: Option<Due>, out: Output) {
 pub struct Batch<'a> {
     rows: &'a [Row],
     payer: &'a PayerArgs,
-    client: &'a Client,
-    verifier: Arc<Verifier>,
+    member: &'a Member,
     /// A run for that id alone may have left no memo in history.
-    journaled: Vec<&'a Row>,
-    fresh: Vec<&'a Row>,
-    /// One for each fresh row.
-    requests: Vec<Request>,
+    journaled: Vec<(&'a Row, Request)>,
+    fresh: Vec<(&'a Row, Request)>,
 }
 
 impl<'a> Batch<'a> {
-    pub async fn new(rows: &'a [Row], payer: &'a PayerArgs, client: &'a Client) -> Result<Self> {
-        let verifier = payer.verifier(client).await?;
-        let head = verifier.head();
+    pub fn new(rows: &'a [Row], payer: &'a PayerArgs, member: &'a Member) -> Result<Self> {
+        let head = member.verifier.head();
         let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
-        let (mut journaled, mut fresh, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut journaled, mut fresh) = (Vec::new(), Vec::new());
         for row in rows {
             let to = row
                 .to
                 .in_head(head)
                 .with_context(|| format!("nothing was paid: line {}", row.line))?;
-            if Journal::has(&folder, &row.id)? {
-                journaled.push(row);
-            } else {
-                fresh.push(row);
-                requests.push(payer.request(&row.id, from, row.output(to)));
+            let request =
+                payer.request(&row.id, Action::Pay(Order { from, output: row.output(to) }));
+            match Journal::details_of(&folder, &row.id)? {
+                Some(_) => journaled.push((row, request)),
+                None => fresh.push((row, request)),
             }
         }
-        Ok(Self { rows, payer, client, verifier, journaled, fresh, requests })
+        Ok(Self { rows, payer, member, journaled, fresh })
     }
 
     async fn engine(&self, out: Output) -> Result<Command> {
         let deadline = tokio::time::Instant::now() + self.payer.head_patience();
-        self.payer.engine(self.client, &self.verifier, deadline, out).await
+        self.payer.engine(self.member, deadline, out).await
     }
 
     /// Fails unless every row that is not paid yet can and should be.
     pub async fn review(&self, allows_repeats: bool, out: Output) -> Result<Due> {
+        let mut open = self.fresh.clone();
+        for (row, request) in &self.journaled {
+            let is_paid = self.payer.with_id(&row.id).has_paid(self.member, &request.action).await;
+            if !is_paid.with_context(|| format!("this run paid nothing: line {}", row.line))? {
+                open.push((row, request.clone()));
+            }
+        }
+        open.sort_by_key(|(row, _)| row.line);
+        let (rows, requests): (Vec<_>, Vec<_>) = open.into_iter().unzip();
         let (command, ids) = (self.engine(out).await?, self.rows.iter().map(|row| &*row.id));
-        let survey = command.survey(&self.requests, ids, self.payer.head_patience()).await;
+        let survey = command.survey(&requests, ids, self.payer.head_patience()).await;
         let due = survey.and_then(|it| {
             let repeats = if allows_repeats { &[] } else { &it.repeats[..] };
-            review(&self.fresh, &it.replies, repeats, it.available)
+            review(&rows, &it.replies, repeats, it.available)
         });
         due.context("this run paid nothing")
     }
 
     pub async fn pay(self, out: Output) -> Result<()> {
-        let Self { rows, payer, client, .. } = self;
+        let Self { rows, payer, member, .. } = self;
         out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
         let mut outcomes = Vec::new();
-        for row in &self.journaled {
-            let paid = payer
-                .with_id(&row.id)
-                .pay((client, &self.verifier), row.to, |to| row.output(to), out)
-                .await;
+        for (row, request) in &self.journaled {
+            let paid = payer.with_id(&row.id).pay(member, request.action.clone(), out).await;
             let saved = paid.map(|(it, _)| (it.id(), it.answer.snapshot.unwrap_or_default()));
             outcomes.push(row.outcome(saved.map_err(|error| format!("{error:#}"))));
         }
         let command = self.engine(out).await?;
-        let replies = command.run(self.requests, payer.head_patience(), |_| {}).await;
-        for (row, reply) in self.fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
+        let (fresh, requests): (Vec<_>, Vec<_>) = self.fresh.into_iter().unzip();
+        let replies = command.run(requests, payer.head_patience(), |_| {}).await;
+        for (row, reply) in fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
             outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
         }
         outcomes.sort_by_key(|outcome| outcome.line);

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use headwater_client::Journal;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
+use headwater_wallet::engine::Action;
 
 use super::client::{NodeArgs, PayerArgs, amount, naming_stalls};
 use crate::output::Output;
@@ -48,12 +49,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(path) = csv {
         let rows = batch::read(&path, &reading)?;
         if check && !(payer.has_key() && node.is_given()) {
+            payer.note_formers()?;
             batch::show(&rows, None, out);
             return Ok(());
         }
         let client = node.client()?;
         return super::block_on(naming_stalls(&client, out, async {
-            let batch = batch::Batch::new(&rows, &payer, &client).await?;
+            payer.require_head()?;
+            let member = payer.member(&node, &client).await?;
+            let batch = batch::Batch::new(&rows, &payer, &member)?;
             let due = batch.review(allow_repeats, out).await?;
             if check {
                 batch::show(&rows, Some(due), out);
@@ -67,7 +71,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
     let client = node.client()?;
     let (payment, journal) = super::block_on(naming_stalls(&client, out, async {
-        payer.pay((&client, &payer.verifier(&client).await?), to, output, out).await
+        let member = payer.member(&node, &client).await?;
+        payer.pay(&member, Action::Pay(payer.order(&member, to, output)?), out).await
     }))?;
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));

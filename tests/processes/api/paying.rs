@@ -90,13 +90,13 @@ async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
     assert_eq!(paid().await, 10);
 
     assert_eq!(run(&folder, &pay)["resumed"], false);
-    let named = format!("{pay} --id salary");
+    let named = format!("{pay} --id salary {}", net.naming());
     assert_eq!(run(&folder, &named)["id"], run(&folder, &named)["id"]);
     assert_fails(&folder, &format!("{named} --reference other"), "another payment");
     std::thread::scope(|scope| {
         for id in 0..6 {
-            let (folder, pay) = (&folder, &pay);
-            scope.spawn(move || run(folder, &format!("{pay} --id batch-{id}")));
+            let (folder, pay) = (&folder, format!("{pay} --id batch-{id} {}", net.naming()));
+            scope.spawn(move || run(folder, &pay));
         }
     });
     assert_eq!(paid().await, 90);
@@ -194,7 +194,7 @@ async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
         let is_feed = String::from_utf8_lossy(request).contains("/payments");
         Some(Duration::from_secs(if is_feed { 2 } else { 0 }))
     });
-    let payer = payer.replace(&url, &slow.await);
+    let payer = format!("{} {}", payer.replace(&url, &slow.await), net.naming());
     let pay = format!("--json pay {} 7 --id first --timeout 10 {payer}", net.address(member(1)));
     let mut command = std::process::Command::new(BINARY);
     let output = command.current_dir(folder).args(pay.split(' ')).env_clear().output().unwrap();

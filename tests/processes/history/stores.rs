@@ -185,7 +185,10 @@ async fn a_command_reads_history_that_another_member_called_gone() {
     let pay = |index| {
         let (url, folder) = (net.plan().member(member(index)).api_url(), net.folder(member(index)));
         let member = format!("--url {url} --token-file {}/token", folder.display());
-        format!("pay {payee} 1 --id rent --key funds.key --journal journal {member}")
+        format!(
+            "pay {payee} 1 --id rent --key funds.key --journal journal {member} {}",
+            net.naming()
+        )
     };
     assert_fails(&at, &pay(0), "under an hour of history");
     assert_eq!(run(&at, &pay(1))["resumed"], false);

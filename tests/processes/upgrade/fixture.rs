@@ -151,6 +151,9 @@ impl Upgraded {
         let (url, token) =
             (self.net.plan().member(id).api_url(), self.net.folder(id).join("token"));
         let mut command = format!("{command} --url {url} --token-file {}", token.display());
+        if command.contains("--id") || command.contains("--csv") {
+            command += &format!(" {}", self.net.naming());
+        }
         if command.starts_with("deposit") {
             command += &format!(" --ledger {}", self.net.plan().ledger_url());
         }

@@ -117,6 +117,7 @@ impl Wallet {
         let path = old.files.path("wallet/wallet.toml");
         let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
         let token_file = old.net.folder(member(0)).join("token");
+        config.insert("ledger".into(), old.net.plan().ledger_url().into());
         config["journal"] = journal.into();
         config["api"]["listen"] = "127.0.0.1:0".into();
         config["members"][0]["url"] = old.net.plan().member(member(0)).api_url().into();

@@ -84,7 +84,8 @@ async fn a_file_of_ten_thousand_is_paid_once_although_its_command_is_killed() {
     let net = Net::funded(spec(2)).await;
     let (folder, payee) = (net.folder(member(0)), net.address(member(1)));
     let (at, url) = (folder.display(), net.plan().member(member(0)).api_url());
-    let payer = format!("--url {url} --token-file {at}/token --key {at}/funds.key");
+    let payer =
+        format!("--url {url} --token-file {at}/token --key {at}/funds.key {}", net.naming());
     let rows: String =
         (0..10_000).map(|number| format!("wage {number};{payee};2;März\r\n")).collect();
     let write = |last_row: &str| {

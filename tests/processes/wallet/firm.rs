@@ -72,6 +72,7 @@ impl Firm {
         let config = json!({
             "journal": "journal",
             "manifest": file(0, "manifest.json"),
+            "ledger": net.plan().ledger_url(),
             "api": { "listen": "127.0.0.1:0", "tokens": [{ "file": "../token", "scope": "pay" }] },
             "members": members,
             "accounts": { "desk": { "key": "../desk.key", "owner": owner } },
@@ -106,6 +107,14 @@ impl Firm {
         service
     }
 
+    /// All members agree to it.
+    pub async fn end(&self) {
+        let head = self.net.plan().manifests[0].head_id();
+        for index in [0, 1] {
+            self.net.client(member(index)).unwrap().end(head).await.unwrap();
+        }
+    }
+
     /// What the head says that the payee got: each reference, with its transfer. Fails on a repeat.
     pub async fn received(&self) -> BTreeMap<String, Value> {
         let (client, mut all) = (self.net.client(member(1)).unwrap(), BTreeMap::new());
@@ -129,6 +138,14 @@ impl Firm {
             query.from = Some(page.next);
         }
     }
+}
+
+/// Drops each connection.
+pub async fn dead_url() -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    url
 }
 
 pub fn init(folder: &Path) {

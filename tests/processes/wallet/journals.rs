@@ -180,7 +180,7 @@ fn forgetful() -> Spec {
 async fn a_command_pays_an_id_once_with_any_journal() {
     let net = Net::funded(forgetful()).await;
     let (folder, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
-    let payer = format!("--url {url} --token-file token --key funds.key");
+    let payer = format!("--url {url} --token-file token --key funds.key {}", net.naming());
     let pay = |rest: &str| format!("pay {} {rest} {payer}", net.address(member(1)));
     let copies = std::thread::scope(|scope| {
         let (folder, pay) = (&folder, &pay);

@@ -36,6 +36,10 @@ pub enum Lie {
     AltersRounds,
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
+    /// Each entry that it lists has the largest amount.
+    Inflates,
+    /// As a group's node that has lost its mates: it says so, and passes no transfer on.
+    IsCutOff,
 }
 
 #[derive(Clone)]
@@ -79,7 +83,7 @@ impl Liar {
                     let ClientFrame::Submit(transfers) = ClientFrame::decode(frame)? else { continue };
                     let answer = match self.lie() {
                         Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
-                        Lie::DropsTransfers => Answer::Pending,
+                        Lie::DropsTransfers | Lie::IsCutOff => Answer::Pending,
                         _ => {
                             sender.submit(&transfers).await?;
                             continue;
@@ -136,6 +140,11 @@ impl Liar {
                 return (StatusCode::GONE, serde_json::to_vec(&error).unwrap());
             }
             (Lie::Settled, "status") => said["condition"] = json!("settled"),
+            (Lie::IsCutOff, "status") => said["condition"] = json!("stalled"),
+            (Lie::Inflates, "entries") => {
+                let entries = said["entries"].as_array_mut().unwrap().iter_mut();
+                entries.for_each(|entry| entry["amount"] = json!(u64::MAX.to_string()));
+            }
             (Lie::PaysAtOnce, "withdrawals") => said["final"] = json!(true),
             (Lie::HasNoHolds, "receipt") => said["holds"] = json!([]),
             _ => {}

@@ -11,14 +11,14 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, dead_url};
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
 const CAUGHT: &str = "the member has sent something false";
 
 /// Its wallet, which is not started yet, lists the liar first and then an honest member.
-async fn firm_with_liar() -> (Firm, Liar) {
+pub async fn firm_with_liar() -> (Firm, Liar) {
     let mut firm = Firm::prepare(FUNDS).await;
     let liar = Liar::start(&firm.net).await;
     firm.config["members"][0]["url"] = json!(liar.url);
@@ -29,7 +29,7 @@ async fn firm_with_liar() -> (Firm, Liar) {
 fn command(firm: &Firm, liar: &Liar, command: &str) -> Result<Value, String> {
     let (token, from) = (firm.net.folder(member(0)).join("token"), firm.account);
     let node = format!("--url {} --token-file {}", liar.url, token.display());
-    let line = format!("{command} --key desk.key --from {from} {node}");
+    let line = format!("{command} --key desk.key --from {from} {node} {}", firm.net.naming());
     block_in_place(|| try_run(firm.folder.path(), &line))
 }
 
@@ -165,8 +165,7 @@ async fn a_made_up_item_ends_no_id_and_is_credited_to_nobody() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_service_leaves_a_liar_and_pays_through_the_next_member() {
-    let (mut firm, liar) = firm_with_liar().await;
-    firm.config["ledger"] = json!(firm.net.plan().ledger_url());
+    let (firm, liar) = firm_with_liar().await;
     let firm = firm.started().await;
     let lies = [("a", Lie::SavesNothing), ("b", Lie::DropsTransfers), ("c", Lie::Settled)];
     for (id, lie) in lies {
@@ -196,7 +195,8 @@ async fn a_withdrawal_is_final_on_the_ledgers_word() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn with_no_ledger_a_withdrawal_is_final_only_in_a_certificate() {
-    let (firm, liar) = firm_with_liar().await;
+    let (mut firm, liar) = firm_with_liar().await;
+    firm.config["ledger"] = json!(dead_url().await);
     let ledger = firm.net.ledger_admin().unwrap();
     ledger.set_block_ms(60_000).await.unwrap();
     liar.tell(Lie::PaysAtOnce);
@@ -221,13 +221,11 @@ async fn with_no_ledger_no_id_fails_on_a_members_word() {
     assert_eq!(pay(&firm, &liar, "before", "--journal new").unwrap()["id"], paid["id"]);
 
     firm.config["members"].as_array_mut().unwrap().pop();
+    firm.config["ledger"] = json!(dead_url().await);
     let firm = firm.started().await;
-    let is_told = |it: &Value| it["final"] == true || it.to_string().contains("set `ledger`");
-    let order = firm.order("rent", 7);
-    assert_ne!(
-        firm.until(Method::POST, "/v1/payments?wait_ms=0", &order, is_told).await["status"],
-        "failed"
-    );
+    assert_eq!(firm.submit("rent", 7).await["status"], "pending");
+    wait_for_log(&firm.process, "cannot use this member").await;
+    assert_eq!(firm.submit("rent", 7).await["status"], "pending");
     liar.tell(Lie::None);
     assert_eq!(firm.pay("rent", 7).await["status"], "saved");
 }

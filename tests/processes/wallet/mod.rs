@@ -2,14 +2,18 @@
 
 mod api;
 mod batches;
+mod desk;
 mod firm;
+mod hand_overs;
 mod incoming;
 mod journals;
+mod keys;
 mod liar;
 mod lies;
 mod partners;
 mod records;
 mod scopes;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -15,7 +15,7 @@ use super::firm::{FUNDS, Firm, Service, init};
 use crate::support::{assert_fails, wait_for_log};
 
 /// A URL that is known before the wallet behind it has chosen its port.
-async fn fixed_url() -> (String, watch::Sender<String>) {
+pub async fn fixed_url() -> (String, watch::Sender<String>) {
     let (listener, (target, watched)) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::channel(String::new()));
     let url = format!("http://{}", listener.local_addr().unwrap());

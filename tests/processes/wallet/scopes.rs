@@ -1,64 +1,13 @@
 //! Ids that leave their head, their account or their key, and what a payment shows its payee.
 
-use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use headwater_files::write_key;
-use headwater_format::{Address, Output, SecretKey};
+use headwater_format::Output;
 use serde_json::{Value, json};
 
+use super::desk::Desk;
 use super::firm::{FUNDS, Firm, init};
 use crate::support::*;
-
-/// Runs commands at member 0, with keys of its own.
-struct Desk<'a> {
-    net: &'a Net,
-    folder: PathBuf,
-    node: String,
-}
-
-impl<'a> Desk<'a> {
-    fn new(net: &'a Net, folder: &std::path::Path) -> Self {
-        let (url, token) =
-            (net.plan().member(member(0)).api_url(), net.folder(member(0)).join("token"));
-        Self {
-            net,
-            folder: folder.into(),
-            node: format!("--url {url} --token-file {}", token.display()),
-        }
-    }
-
-    async fn account(&self, name: &str, funds: u64) -> Address {
-        let key = SecretKey::generate();
-        let address = Address::owner_only(key.public());
-        write_key(&self.folder.join(format!("{name}.key")), &key).unwrap();
-        if funds > 0 {
-            self.net.pay(member(0), Output::new(funds, address)).await.unwrap();
-        }
-        address
-    }
-
-    /// Each row pays member 1.
-    fn sheet(&self, rows: &[(&str, u64)]) {
-        let payee = self.net.address(member(1));
-        let rows: String =
-            rows.iter().map(|(id, amount)| format!("{id},{payee},{amount}\n")).collect();
-        std::fs::write(self.folder.join("wages.csv"), format!("id,to,amount\n{rows}")).unwrap();
-    }
-
-    fn run(&self, command: &str) -> Result<Value, String> {
-        try_run(&self.folder, &format!("{command} {}", self.node))
-    }
-
-    #[track_caller]
-    fn fails(&self, command: &str, with: &str) {
-        assert_fails(&self.folder, &format!("{command} {}", self.node), with);
-    }
-
-    async fn paid(&self) -> u64 {
-        self.net.balance(member(1)).await.unwrap() - DEPOSIT
-    }
-}
 
 #[tokio::test]
 async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
@@ -76,19 +25,33 @@ async fn a_journal_keeps_an_id_to_its_head_and_its_account() {
     );
 
     desk.fails("pay --csv wages.csv --key second.key --journal j", "belongs to");
-    // A member could have made the other head up.
-    let manifest = |net: &Net| net.folder(member(0)).join("manifest.json").display().to_string();
-    later.fails(&format!("pay {payee} 1 --id new --key first.key --journal j"), "its --manifest");
-    let named = "pay --csv wages.csv --key first.key --journal j --manifest";
-    later.fails(&format!("{named} {}", manifest(&net)), "the member is in head");
-    later.fails(&format!("{named} {} --check", manifest(&next)), "lines are 2 to 3");
-    later.fails(&format!("{named} {}", manifest(&next)), "belongs to");
+    let wages = "pay --csv wages.csv --key first.key --journal j";
+    let misled = later.node.replace(&next.naming(), &net.naming());
+    assert_fails(folder.path(), &format!("{wages} {misled}"), "the member is in head");
+    later.fails(&format!("{wages} --check"), "lines are 2 to 3");
+    later.fails(wages, "belongs to");
     desk.fails(&format!("pay {payee} 100 --id march-a --key second.key --journal j"), "belongs to");
     assert_eq!(next.client(member(0)).unwrap().balance(&first).await.unwrap().amount, 1000);
     assert_eq!(desk.paid().await, 201);
 
     // What was never signed may go elsewhere.
     desk.run(&format!("pay {payee} 1000 --id large --key second.key --journal j")).unwrap();
+}
+
+/// A member could make a head up, in which nothing was ever paid.
+#[tokio::test]
+async fn an_id_needs_its_head_named() {
+    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let mut desk = Desk::new(&net, folder.path());
+    desk.node = desk.node.replace(&net.naming(), "");
+    let head = net.plan().manifests[0].head_id();
+    let (own, payee) = (desk.account("own", 100).await, net.address(member(1)).named(head));
+    desk.sheet(&[("wage", 5)]);
+    for command in [&format!("pay {payee} 5 --id a"), "withdraw 5 --id b", "pay --csv wages.csv"] {
+        desk.fails(&format!("{command} --key own.key"), "need their head named");
+    }
+    desk.run(&format!("pay {payee} 5 --id a --key own.key --from {}", own.named(head))).unwrap();
+    assert_eq!(desk.paid().await, 5);
 }
 
 #[tokio::test]

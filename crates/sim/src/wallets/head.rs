@@ -26,6 +26,7 @@ pub struct Head {
     /// So many of them are paid for good.
     pub final_withdrawals: u64,
     pub is_settled: bool,
+    pub takes_no_withdrawals: bool,
 }
 
 impl Head {
@@ -80,6 +81,9 @@ impl Head {
         let spender = transfer.body.inputs.iter().find_map(|input| self.spent_by.get(input));
         match (checked, spender) {
             _ if self.is_settled => Some(Answer::Rejected(Rejection::Settled)),
+            (Ok(()), _) if self.takes_no_withdrawals && transfer.body.outputs[0].to_main_ledger => {
+                Some(Answer::for_invalid(Invalid::UnpaidListFull))
+            }
             (Ok(()), _) => None,
             (_, Some(&by)) if is_kept(&by) => Some(Answer::Rejected(Rejection::Spent { by })),
             (_, Some(_)) => Some(Answer::Refused(Refusal::Invalid(Invalid::InputMissing))),

@@ -11,13 +11,14 @@ use crate::Verdict;
 #[derive(Default)]
 pub struct Liar {
     /// Until then it lies at random.
-    until_us: u64,
+    pub until_us: u64,
     has_lied: bool,
     /// The rest is for stories: what feeds lack, and what every listing claims.
     pub hidden_snapshots: BTreeSet<u64>,
     pub hidden_spends: BTreeSet<TransferId>,
     pub is_behind_until_listing: bool,
     pub listing: Option<(u64, Vec<Coin>)>,
+    pub height: Option<u64>,
 }
 
 impl World {
@@ -25,6 +26,7 @@ impl World {
     pub(super) fn begin_lying(&mut self, lasts_us: u64) {
         if !self.loses_history {
             self.liar.until_us = self.now_us() + lasts_us;
+            self.liar.height = lasts_us.is_multiple_of(4).then_some(1 << 40);
         }
     }
 
@@ -51,6 +53,10 @@ impl World {
         page.items.retain(|item| !hidden.contains(&item.transfer));
         self.liar.has_lied |= page.items.len() < count;
         self.books.has_short_feeds |= page.items.len() < count;
+    }
+
+    pub(super) fn told_height(&self) -> u64 {
+        self.liar.height.filter(|_| self.now_us() < self.liar.until_us).unwrap_or(self.head.height)
     }
 
     pub(super) fn falsify_listing(

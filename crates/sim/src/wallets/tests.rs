@@ -1,5 +1,7 @@
 //! Stories that take hours, or an order of events that seeds do not reach.
 
+mod stops;
+
 use headwater_format::{Body, Entry, Output};
 use headwater_mutants::with_mutant;
 use headwater_wallet_engine::{

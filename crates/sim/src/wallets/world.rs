@@ -278,7 +278,7 @@ impl World {
                 self.wallets[run.wallet].backlog.push(action)
             }
             Action::Tick(run) => {
-                let (is_settled, height) = (self.head.is_settled, self.head.height);
+                let (is_settled, height) = (self.head.is_settled, self.told_height());
                 let status = HeadStatus {
                     is_settled,
                     needs_ledger: false,

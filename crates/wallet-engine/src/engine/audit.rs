@@ -103,7 +103,10 @@ impl<R: Rows> Engine<R> {
         }
         for index in 0..self.accounts.len() {
             let swept_at = self.accounts[index].swept_at.min(self.attempts.newest_saved);
-            self.accounts[index].listed = None;
+            let account = &mut self.accounts[index];
+            // An empty listing is held against no sweep, and a false date would hide later money.
+            (account.listed, account.swept_at) =
+                (None, account.swept_at.min(account.feed.through()));
             let known = &mut self.bookmark(self.accounts[index].address).known_through;
             *known = swept_at.max(*known);
             let is_former = self.is_former(index);

@@ -1,5 +1,7 @@
 //! An id's scope: which addresses share the wallet's ids, and when it must leave them to another.
 
+use std::io;
+
 use headwater_format::Address;
 use headwater_mutants::mutant;
 
@@ -61,10 +63,16 @@ impl<R: Rows> Engine<R> {
         self.accounts.iter().find(|it| it.address == address).map(|it| it.heir)
     }
 
+    /// What the account of this address has now.
+    pub(super) fn present(&self, address: Address) -> Address {
+        self.heir_of(address).map_or(address, |heir| self.signers[heir].address)
+    }
+
     /// A change of key does not make it another order.
-    pub(super) fn as_of_now(&self, order: Order) -> Order {
-        let from = self.heir_of(order.from).map_or(order.from, |heir| self.signers[heir].address);
-        Order { from, ..order }
+    pub(super) fn report(&self, order: Option<Order>, state: State) -> Report {
+        let former = order.as_ref().map(|it| it.from).filter(|it| self.present(*it) != *it);
+        let order = order.map(|order| Order { from: self.present(order.from), ..order });
+        Report { order, former, state }
     }
 
     /// Anyone can send such money, so it counts only for an address that is still new.
@@ -146,14 +154,19 @@ impl<R: Rows> Engine<R> {
         !is_replaced(index) || (0..self.signers.len()).all(is_replaced)
     }
 
-    /// A former key may be a thief's. Once it is replaced only its payments count, and never against
-    /// one that is on its way.
-    pub(super) fn believes(&self, index: usize, key: IdHash, record: &Record) -> bool {
-        let is_in_flight = || self.open.get(&key).is_some_and(|open| open.flight.is_some());
-        let snapshot = record.snapshot.unwrap_or(u64::MAX);
-        !self.is_former(index)
-            || (!is_in_flight() && (record.is_paid() || !self.is_replaced(index, snapshot)))
-            || mutant("wallet-believes-a-thief")
+    /// A former key may be a thief's. Once it is replaced only its payments count. None counts against
+    /// a transfer that is on its way, or against an ending, unless it came before both that and the sweep.
+    pub(super) fn believes(&self, index: usize, key: IdHash, record: &Record) -> io::Result<bool> {
+        if !self.is_former(index) || mutant("wallet-believes-a-thief") {
+            return Ok(true);
+        }
+        let is_replaced = self.is_replaced(index, record.snapshot.unwrap_or(u64::MAX));
+        Ok(match self.cache.record(key)? {
+            Some(known) if known.ending == record.ending => true,
+            Some(known) => !is_replaced && record.snapshot < known.snapshot,
+            None if self.open.get(&key).is_some_and(|open| open.flight.is_some()) => false,
+            None => record.is_paid() || !is_replaced,
+        })
     }
 
     /// Whether ids may be paid from an account that this wallet does not read, or a command would

@@ -10,7 +10,7 @@ mod signing;
 mod sweeping;
 mod tasks;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 
 use headwater_format::Address;
@@ -97,8 +97,8 @@ pub struct Engine<R> {
     reads: u64,
     open: HashMap<IdHash, Open>,
     arrivals: u64,
-    /// Ids whose verdict is to be written. Like a queue, it may hold some that no longer wait.
-    verdicts: VecDeque<IdHash>,
+    /// By account: ids whose verdict is to be written. Like a queue, it may hold some that no longer wait.
+    verdicts: BTreeMap<Option<usize>, VecDeque<IdHash>>,
     /// By `created_at` and arrival: ids that wait for the head's clock.
     early: BTreeSet<(u64, u64, IdHash)>,
     clock: signing::HeadClock,
@@ -137,7 +137,7 @@ impl<R: Rows> Engine<R> {
             reads: 0,
             open: HashMap::new(),
             arrivals: 0,
-            verdicts: VecDeque::new(),
+            verdicts: BTreeMap::new(),
             early: BTreeSet::new(),
             clock: Default::default(),
             payouts: Recurring::default(),
@@ -148,7 +148,14 @@ impl<R: Rows> Engine<R> {
         engine.list_accounts();
         for mut task in tasks {
             if engine.named_record(task.key, &task.id)?.is_none() {
-                task.order = task.order.map(|order| engine.as_of_now(order));
+                // That key may be a thief's, and any other payee would not be what was ordered.
+                if task
+                    .order
+                    .as_ref()
+                    .is_some_and(|it| it.pays_replaced_owner(engine.present(it.from)))
+                {
+                    task.verdict.get_or_insert(Unpaid::Cancelled);
+                }
                 engine.keep(task);
             }
         }

@@ -217,7 +217,7 @@ impl<R: Rows> Engine<R> {
             ended.extend(self.doubted_payment(spend));
         }
         for (key, record) in ended {
-            if self.believes(index, key, &record) {
+            if self.believes(index, key, &record)? {
                 if record.is_paid() {
                     self.lineage(spend.from).last_paid = Some((transfer, key));
                 }

@@ -1,5 +1,6 @@
 //! Turning what is pending into transfers, and hearing what became of them.
 
+use std::collections::VecDeque;
 use std::io;
 
 use headwater_format::limits::MAX_INPUTS;
@@ -37,26 +38,37 @@ impl HeadClock {
 impl<R: Rows> Engine<R> {
     pub(super) fn sign_all(&mut self) {
         for index in 0..self.signers.len() {
-            self.take_in_arrivals(index);
             while self.pay_first(index) {}
         }
-        while self.write_verdicts() {}
+        for account in self.verdicts.keys().copied().collect::<Vec<_>>() {
+            while self.write_verdicts(account) {}
+        }
         self.move_head_clock();
         for index in 0..self.signers.len() {
+            self.take_in_arrivals(index);
             while let Some(coins) = self.accounts[index].purse.surplus() {
                 self.merge(index, &coins, None);
             }
         }
     }
 
+    /// Last, as a stream of new money would otherwise keep every entry busy.
     fn take_in_arrivals(&mut self, index: usize) {
+        let first = self.first_in_line(index).and_then(|(_, open)| open.task.order.as_ref());
+        let due = first.map(|order| order.output.amount);
+        if due.is_some_and(|amount| self.accounts[index].purse.needs_only_change(amount)) {
+            return;
+        }
         while let purse = &self.accounts[index].purse
             && purse.has_arrivals()
             && let Some(own) = { purse.largest().next_back() }
         {
             let coins: Vec<_> =
                 [own].into_iter().chain(purse.arrivals()).take(MAX_INPUTS).collect();
-            self.merge(index, &coins, None);
+            let amount = amount_of(&coins);
+            let outputs = self.split(index, amount, &vec![None; purse.pieces_of_merge(amount)]);
+            self.launch(index, &coins, outputs, None);
+            self.counts.merges += 1;
         }
     }
 
@@ -139,33 +151,31 @@ impl<R: Rows> Engine<R> {
         true
     }
 
-    /// Writes the oldest verdicts with one transfer. False if there is none, or no free entry.
-    fn write_verdicts(&mut self) -> bool {
-        let Some(first) = self.verdicts.front() else { return false };
-        // In the id's own account if it can be, where it outlasts the others.
-        let own = self.open.get(first).and_then(|open| self.account_of(&open.task));
+    /// Writes the oldest verdicts of an account, or of ids with none, with one transfer. False if there
+    /// is none, or no free entry.
+    fn write_verdicts(&mut self, own: Option<usize>) -> bool {
+        if self.verdicts[&own].is_empty() {
+            return false;
+        }
         let has_entries = |index: &usize| {
             !self.accounts[*index].purse.own().is_empty() && self.takes_verdicts(*index)
         };
-        let Some(index) = own.into_iter().chain(0..self.signers.len()).find(has_entries) else {
-            return false;
+        // In the id's own account if it can be, where it outlasts the others.
+        let places = match own.filter(has_entries) {
+            Some(own) => own..own + 1,
+            None => 0..self.signers.len(),
         };
-        let Some(coin) = self.accounts[index].purse.largest().next() else { return false };
+        let free = |index: usize| Some((index, self.accounts[index].purse.largest().next()?));
+        let Some((index, coin)) = places.filter(has_entries).find_map(free) else { return false };
         let (mut keys, mut memos) = (Vec::new(), Vec::new());
         while (keys.len() as u64) < coin.amount.min(MAX_PIECES)
-            && let Some(&key) = self.verdicts.front()
+            && let Some(key) = self.verdicts.get_mut(&own).and_then(VecDeque::pop_front)
         {
             let open = self.open.get(&key).filter(|it| it.flight.is_none() && !keys.contains(&key));
-            if let Some((open, why)) =
-                open.and_then(|open| Some((open, self.verdict_on(&open.task)?)))
-            {
-                if self.account_of(&open.task) != own {
-                    break;
-                }
+            if let Some(why) = open.and_then(|open| self.verdict_on(&open.task)) {
                 keys.push(key);
                 memos.push(Some(Memo::unpaid(key, why)));
             }
-            self.verdicts.pop_front();
         }
         if !keys.is_empty() {
             let outputs = self.split(index, coin.amount, &memos);
@@ -278,6 +288,8 @@ impl<R: Rows> Engine<R> {
             {
                 self.start_again()
             }
+            // It was signed on a member's word for the head's height, or for its entries.
+            _ if self.flights.stays_invalid(tag, answer, self.now_ms) => self.start_again(),
             // The feed will show it if it is saved, or if an input went elsewhere.
             _ => self.flights.delay(tag, answer, self.now_ms),
         }

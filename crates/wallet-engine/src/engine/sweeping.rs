@@ -95,9 +95,13 @@ impl<R: Rows> Engine<R> {
         if status.is_settled && !was_settled && self.has_swept() {
             self.start_again();
         }
+        // There is nothing left to compete for, and no memo tells of the ids that fail now.
+        if status.is_settled && self.role == Role::Service {
+            self.take_over();
+        }
     }
 
-    pub(super) fn is_settled(&self) -> bool {
+    pub fn is_settled(&self) -> bool {
         self.status.is_some_and(|status| status.is_settled)
     }
 

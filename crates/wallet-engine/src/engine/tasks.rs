@@ -38,6 +38,15 @@ impl<R: Rows> Engine<R> {
         Ok(request.action.checked(reply))
     }
 
+    /// False if it is pending, has ended, or is refused for history that is gone.
+    pub fn is_new(&self, request: &Request) -> io::Result<bool> {
+        let key = IdHash::of(&request.id);
+        let created_at_ms = self.first_date(key, request)?;
+        let task = Task { key, id: String::new(), order: None, created_at_ms, verdict: None };
+        let is_refused = self.standing() == Standing::Current && self.doubt(&task).is_some();
+        Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
+    }
+
     /// History has only the hash, so the cache learns the id from whoever names it.
     pub(super) fn named_record(&mut self, key: IdHash, id: &str) -> io::Result<Option<Record>> {
         match self.cache.record(key)? {
@@ -51,7 +60,7 @@ impl<R: Rows> Engine<R> {
     /// For an id that is neither pending nor known to have ended.
     fn take(&mut self, key: IdHash, request: &Request) -> io::Result<Reply> {
         let (order, verdict) = match &request.action {
-            Action::Pay(order) => (Some(order.clone()), None),
+            Action::Pay(order) | Action::PayOwner(order) => (Some(order.clone()), None),
             Action::Cancel => (None, Some(Unpaid::Cancelled)),
             Action::Look => (None, None),
         };
@@ -168,7 +177,7 @@ impl<R: Rows> Engine<R> {
         if let Some(created_at_ms) = task.created_at_ms.filter(|_| self.is_early(task)) {
             self.early.insert((created_at_ms, *arrival, key));
         } else if task.verdict.is_some() {
-            self.verdicts.push_back(key);
+            self.verdicts.entry(self.account_of(task)).or_default().push_back(key);
         } else {
             let account = self.account_of(task).expect("an order is from a listed account");
             self.accounts[account].queue.push_back(key);
@@ -234,14 +243,14 @@ impl<R: Rows> Engine<R> {
     pub(super) fn report_record(&self, record: Record) -> Report {
         let (ending, snapshot) = (record.ending, record.snapshot);
         let state = State::Ended { ending, snapshot, payout: self.memory.payout(&record) };
-        let from = record.order.as_ref().map(|order| order.from);
-        let order = record.order.map(|order| self.as_of_now(order));
-        Report { former: from.filter(|_| from != order.as_ref().map(|it| it.from)), order, state }
+        self.report(record.order, state)
     }
 
-    /// The oldest ids with no known ending.
+    /// The oldest ids with no known ending. Each order is from its account's present address.
     pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
-        self.open_in_order().iter().take(limit).map(|key| self.open[key].task.clone()).collect()
+        let task =
+            |key| Task { order: self.report_open(key).order, ..self.open[&key].task.clone() };
+        self.open_in_order().into_iter().take(limit).map(task).collect()
     }
 
     /// The oldest pending ids. None while some of them may have ended.
@@ -269,6 +278,6 @@ impl<R: Rows> Engine<R> {
             Some(why) => State::Ended { ending: Ending::Unpaid(why), snapshot: None, payout: None },
             None => State::Pending(delay),
         };
-        Report { order: task.order.clone(), former: None, state }
+        self.report(task.order.clone(), state)
     }
 }

@@ -4,16 +4,12 @@
 //! `ids-f`, by their first hex digit, and so on down. So a file that is lost is always missed.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, replace};
-use headwater_format::{decode, encode};
+use anyhow::{Context, Result};
 use headwater_wallet_engine::{IdHash, Scope};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::damaged;
+use super::{damaged, doubled};
 
 const FIRST_FILE: &str = "ids";
 const MOST_IN_A_FILE: usize = 8192;
@@ -68,15 +64,12 @@ impl List {
         if ids.len() == count { Ok(()) } else { self.write(digits, ids) }
     }
 
-    /// The content stands twice, so that a flipped bit loses nothing.
     fn write(&self, digits: &str, ids: Ids) -> Result<()> {
         let mut ids = Some(ids);
         if let Some(ids) = ids.take_if(|it| it.len() > MOST_IN_A_FILE) {
             split(digits, ids).try_for_each(|(more, ids)| self.write(&more, ids))?;
         }
-        let body = encode(&(self.scope, ids));
-        let copy = [&xxh3_64(&body).to_le_bytes()[..], &body].concat();
-        replace(&path(&self.folder, digits), copy.repeat(2), Readers::OwnerOnly)
+        doubled::write(&path(&self.folder, digits), &(self.scope, ids))
     }
 }
 
@@ -95,18 +88,13 @@ fn path(folder: &Path, digits: &str) -> PathBuf {
 
 /// It has no ids once they are split.
 fn read(folder: &Path, digits: &str) -> Result<(Scope, Option<Ids>)> {
-    let parse = |copy: &[u8]| {
-        let (checksum, body) = copy.split_first_chunk().context("its list of ids is cut short")?;
-        ensure!(xxh3_64(body).to_le_bytes() == *checksum, "its list of ids fails its checksum");
-        Ok(decode(body)?)
-    };
-    let bytes = fs::read(path(folder, digits)).with_context(|| damaged(folder))?;
-    let (first, second) = bytes.split_at(bytes.len() / 2);
-    parse(first).or_else(|_| parse(second)).with_context(|| damaged(folder))
+    doubled::read(&path(folder, digits)).with_context(|| damaged(folder))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use headwater_format::{Address, HeadId, SecretKey};
 
     use super::*;

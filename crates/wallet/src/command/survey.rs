@@ -10,6 +10,7 @@ use headwater_wallet_engine::*;
 use tokio::time::sleep;
 
 use super::{Command, PAUSE, Progress, free_ids, say_corrections};
+use crate::config::Remotes;
 use crate::core::{Core, Handle};
 use crate::journal::Store;
 
@@ -66,7 +67,7 @@ impl Command {
             Ok(())
         });
         let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
-        let survey = core.run(vec![self.client], self.verifier, work).await?;
+        let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
         self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;
         Ok(survey)
     }
@@ -84,10 +85,7 @@ async fn caught_up(core: &Handle, mut progress: Progress<'_>) -> Result<()> {
 }
 
 fn output_of(request: &Request) -> Option<&Output> {
-    match &request.action {
-        Action::Pay(order) => Some(&order.output),
-        Action::Cancel | Action::Look => None,
-    }
+    request.action.order().map(|order| &order.output)
 }
 
 /// Each earlier payment stands for one of `outputs` at most.

@@ -1,10 +1,12 @@
 //! The embedded store under the cache.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::time::{Duration, Instant};
-use std::{error::Error, fs};
+use std::{error::Error, fs, panic};
 
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -20,6 +22,36 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A note of damage that a start would not come across, as in a filter.
 const DAMAGE_FILE: &str = "damage";
+const STRAYS_FOLDER: &str = "strays";
+
+thread_local! {
+    static OPENING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
+}
+
+/// While it lives, a panic on this thread marks the folder as damaged, for the next start to set
+/// aside. The store panics on some damage, and that ends the process.
+struct Opening;
+
+impl Opening {
+    fn of(folder: &Path) -> Self {
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let report = panic::take_hook();
+            panic::set_hook(Box::new(move |why| {
+                let _ = OPENING.take().map(|it| fs::write(it.join(DAMAGE_FILE), why.to_string()));
+                report(why)
+            }));
+        });
+        OPENING.set(Some(folder.into()));
+        Self
+    }
+}
+
+impl Drop for Opening {
+    fn drop(&mut self) {
+        OPENING.set(None);
+    }
+}
 
 /// Damage gives an error of the kind `InvalidData`, and the folder then never opens again.
 pub struct Store {
@@ -33,7 +65,9 @@ impl Store {
         if let Ok(damage) = fs::read_to_string(folder.join(DAMAGE_FILE)) {
             return Err(io::Error::new(ErrorKind::InvalidData, damage));
         }
+        move_strays(folder).map_err(classified)?;
         check_manifests(&folder.join("keyspaces")).map_err(classified)?;
+        let _opening = Opening::of(folder);
         let builder = Database::builder(folder).cache_size(CACHE_BYTES);
         let database = builder.max_journaling_size(LOG_BYTES).worker_threads(2).open();
         Self::table_of(folder.into(), database.map_err(classified)?, table)
@@ -132,6 +166,29 @@ fn classified(error: impl Error + Send + Sync + 'static) -> io::Error {
         Some(refusal) => io::Error::new(refusal.kind(), refusal.to_string()),
         None => io::Error::new(ErrorKind::InvalidData, error),
     }
+}
+
+/// File servers and backups add entries of their own. Where the store names all by number, it cannot
+/// pass over them, and a sound cache may have what history no longer does.
+fn move_strays(folder: &Path) -> io::Result<()> {
+    let numbered = |place: &Path| {
+        let mut kept = Vec::new();
+        for entry in place.is_dir().then(|| fs::read_dir(place)).transpose()?.into_iter().flatten()
+        {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(|name| name.parse::<u64>().is_ok()) {
+                kept.push(entry.path());
+                continue;
+            }
+            let strays = folder.join(STRAYS_FOLDER);
+            fs::create_dir_all(&strays)?;
+            fs::rename(entry.path(), strays.join(rand::random::<u64>().to_string()))?;
+        }
+        io::Result::Ok(kept)
+    };
+    numbered(&folder.join("keyspaces"))?
+        .iter()
+        .try_for_each(|it| numbered(&it.join("tables")).map(drop))
 }
 
 /// The store keeps a checksum of each table's manifest but never compares it, and panics on some

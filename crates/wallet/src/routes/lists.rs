@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, skip_serializing_none};
 use tokio::time::{Instant, sleep};
 
-use super::{Caller, Routes, Shared};
+use super::{Caller, Routes, Shared, unreadable};
 use crate::explain_refusal;
 use crate::incoming::{self, IncomingPage};
 use crate::questions::api_error;
@@ -75,9 +75,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     let is_read = read_feeds(&service).await?;
     let first = query.from.map_or(Place::FIRST, |cursor| cursor.0);
     let found = service.inspect(move |wallet| wallet.list(first, limit)).await?;
-    let found = found.map_err(|why| {
-        Problem::new(ErrorCode::DiskFailure, format!("cannot read the journal: {why}"))
-    })?;
+    let found = found.map_err(unreadable)?;
     let Place { snapshot, key } = found.last().map_or(first, |(last, ..)| last.next());
     let hash = u128::from_be_bytes(key.0);
     let payments: Vec<_> =

@@ -7,7 +7,9 @@ mod status;
 
 use std::sync::Arc;
 
-use axum::{Extension, Router, extract::State};
+use axum::extract::{Request, State};
+use axum::middleware::map_request_with_state;
+use axum::{Extension, Router};
 use headwater_client::api::ErrorCode;
 use headwater_format::Address;
 use headwater_http::Scope;
@@ -15,6 +17,7 @@ use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
 
 use crate::core::Wallet;
+use crate::remote::HEAD_HEADER;
 use crate::state::ServiceState;
 
 type Shared = State<Arc<ServiceState>>;
@@ -23,13 +26,24 @@ type Routes = Router<Arc<ServiceState>>;
 
 pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
+    let in_head = map_request_with_state(service.clone(), require_head);
+    let (whole, orders) = (whole.layer(in_head.clone()), orders::routes().layer(in_head));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
         .merge(
             access.guard_by_account(Scope::Read, orders::reads().merge(lists::incoming_routes())),
         )
-        .merge(access.guard_by_account(Scope::Pay, orders::routes()));
+        .merge(access.guard_by_account(Scope::Pay, orders));
     problem::with_fallbacks(all).with_state(service)
+}
+
+/// An id means nothing in another head, where it could be paid once more.
+async fn require_head(State(service): Shared, request: Request) -> Result<Request> {
+    let head = service.core.members.head;
+    match request.headers().get(HEAD_HEADER).is_none_or(|named| *named == head.to_string()) {
+        true => Ok(request),
+        false => Err(bad(format!("this wallet is in another head, {head}"))),
+    }
 }
 
 impl ServiceState {
@@ -56,6 +70,10 @@ impl ServiceState {
 
 fn bad(message: impl Into<String>) -> Problem {
     Problem::new(ErrorCode::BadRequest, message)
+}
+
+fn unreadable(why: std::io::Error) -> Problem {
+    Problem::new(ErrorCode::DiskFailure, format!("cannot read the journal: {why}"))
 }
 
 fn stopping() -> Problem {

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Caller, Routes, ServiceState, Shared, bad, stopping};
-use crate::core::Ticket;
+use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
+use crate::core::{Ticket, Wallet};
 use crate::report::{PaymentId, PaymentJson};
 use crate::{Time, explain_refusal};
 
@@ -77,7 +77,7 @@ pub fn routes() -> Routes {
                         Query(query): Query<WaitQuery>,
                         body: Body| {
                 let request = service.order(&grant, body.json()?, to_main_ledger)?;
-                if grant.allow_transfers(1) == 0 {
+                if !service.admit(&grant, std::slice::from_ref(&request)).await?[0] {
                     return Err(Problem::rate_limited("transfers_per_s"));
                 }
                 service.answer(&grant, request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
@@ -132,21 +132,26 @@ async fn batch(
         let request = service.order(&grant, body, false);
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
-    let allowed = grant.allow_transfers(requests.len());
-    let replies = service.settle(&grant, &requests[..allowed], Instant::now() + wait).await?;
+    let is_admitted = service.admit(&grant, &requests).await?;
+    let admitted = requests.iter().zip(&is_admitted).filter(|it| *it.1).map(|it| it.0.clone());
+    let admitted: Vec<_> = admitted.collect();
+    let replies = service.settle(&grant, &admitted, Instant::now() + wait).await?;
     // As an error, so that a caller with the partner's URL turns to that.
     if replies.contains(&Err(Refusal::StandingBy)) {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
     }
     let mut replies = replies.into_iter();
-    let item = |request: Request| {
-        let reply = replies.next().ok_or_else(|| Problem::rate_limited("transfers_per_s"));
+    let item = |(request, is_admitted): (Request, bool)| {
+        let reply = is_admitted
+            .then(|| replies.next())
+            .flatten()
+            .ok_or_else(|| Problem::rate_limited("transfers_per_s"));
         match reply.and_then(|reply| service.show(&grant, &request, reply)) {
             Ok(report) => BatchItem::Report(report.into()),
             Err(Problem(error)) => BatchItem::Refused { id: request.id, error },
         }
     };
-    Ok(Json(BatchReport { payments: requests.into_iter().map(item).collect() }))
+    Ok(Json(BatchReport { payments: requests.into_iter().zip(is_admitted).map(item).collect() }))
 }
 
 pub fn reads() -> Routes {
@@ -180,7 +185,28 @@ impl ServiceState {
         let (amount, reference) = (body.amount.get(), body.reference.into_bytes());
         let order = Order { from, output: Output { amount, address, reference, to_main_ledger } };
         let created_at_ms = body.created_at.map(|time| time.0);
-        Ok(Request { id: body.id.0, action: Action::Pay(order), created_at_ms })
+        let action = if body.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
+        Ok(Request { id: body.id.0, action, created_at_ms })
+    }
+
+    /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
+    /// sent again would never get past its first ones.
+    async fn admit(&self, grant: &Grant, orders: &[Request]) -> Result<Vec<bool>> {
+        let mut allowed = grant.allow_transfers(orders.len());
+        if allowed == orders.len() {
+            return Ok(vec![true; allowed]);
+        }
+        let orders = orders.to_vec();
+        let admit = move |wallet: &mut Wallet| {
+            let admits = |order: &Request| {
+                let is_new = wallet.is_new(order)?;
+                let has_room = allowed > 0;
+                allowed -= usize::from(is_new && has_room);
+                Ok(!is_new || has_room)
+            };
+            orders.iter().map(admits).collect::<std::io::Result<_>>()
+        };
+        self.inspect(admit).await?.map_err(unreadable)
     }
 
     async fn answer(
@@ -211,10 +237,10 @@ impl ServiceState {
             ),
             refusal => explain_refusal(id, &refusal).into(),
         })?;
-        match (&report.order, &request.action) {
-            (Some(order), _) | (None, Action::Pay(order)) => grant.require_account(&order.from)?,
-            (None, _) if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
-            (None, _) => {}
+        match report.order.as_ref().or(request.action.order()) {
+            Some(order) => grant.require_account(&order.from)?,
+            None if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
+            None => {}
         }
         Ok(PaymentJson::new(Some(id.clone()), &report, self.core.members.head))
     }
@@ -229,8 +255,8 @@ impl ServiceState {
         let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
         let mut open: Vec<_> = (0..requests.len()).collect();
         // An order that the token could not create is still answered if the wallet has it.
-        let allowed = |request: &Request| match request.action {
-            Action::Pay(_) if !grant.may_create(&request.id) => {
+        let allowed = |request: &Request| match request.action.order() {
+            Some(_) if !grant.may_create(&request.id) => {
                 Request { action: Action::Look, ..request.clone() }
             }
             _ => request.clone(),

@@ -69,21 +69,21 @@ impl Verifier {
         Ok(())
     }
 
-    /// Fails unless this is the withdrawal of that payer's transfer.
-    pub async fn check_withdrawal(
+    /// The number of the withdrawal that this payer's transfer made.
+    pub async fn withdrawal_number(
         &self,
         client: &Client,
         (payer, snapshot, id): (Address, u64, TransferId),
-        number: u64,
-    ) -> Result<()> {
-        let is_it = |it: &Movement| {
-            it.id == id
-                && matches!(it.kind, MovementKind::Withdrawal { number: own, .. } if own == number)
+    ) -> Result<u64> {
+        let number = |it: Movement| match it.kind {
+            MovementKind::Withdrawal { number, .. } if it.id == id => Some(number),
+            _ => None,
         };
-        if !self.movements(client, payer, [snapshot].into()).await?.iter().any(is_it) {
-            Err(lie(format!("transfer {id} did not make withdrawal {number}")))?;
-        }
-        Ok(())
+        let found = self.movements(client, payer, [snapshot].into()).await?;
+        Ok(found
+            .into_iter()
+            .find_map(number)
+            .ok_or_else(|| lie(format!("{id} withdrew nothing")))?)
     }
 
     /// For a withdrawal that the member calls final. False if a later header may still show that.

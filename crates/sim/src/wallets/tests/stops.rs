@@ -1,0 +1,111 @@
+//! What must not keep a wallet from ending its ids.
+
+use headwater_wallet_engine::{Reply, State};
+
+use super::*;
+
+impl World {
+    /// Gives the reply to an order for a new id, or to its resend.
+    pub(super) fn order(&mut self, id: &str, account: usize, amount: u64) -> Verdict<Reply> {
+        let payee = super::account(&self.owner, 9).address;
+        let output = Output { reference: id.into(), ..Output::new(amount, payee) };
+        let order = Order { from: self.books.origin(self.signers[account].address), output };
+        if !self.books.invoices.contains_key(id) {
+            self.books.open(id.into(), order.clone(), None);
+        }
+        let request = Request { id: id.into(), action: Action::Pay(order), created_at_ms: None };
+        Ok(self.request(SERVICE, request)?.expect("it runs"))
+    }
+}
+
+fn has_ended(reply: Reply) -> bool {
+    matches!(reply.map(|it| it.state), Ok(State::Ended { .. }))
+}
+
+fn serving(balances: [u64; 2]) -> Verdict<World> {
+    let mut world = World::with_balances(balances)?;
+    world.page_items = 1000;
+    world.start(SERVICE, Role::Service);
+    world.wait(2)?;
+    Ok(world)
+}
+
+#[test]
+fn new_money_that_waits_to_be_merged_holds_up_no_payment() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    let address = world.signers[MAIN].address;
+    (0..20_000).for_each(|_| world.deposit(Entry { amount: 1, address }));
+    let merges =
+        |world: &World| world.wallets[SERVICE].engine.as_ref().unwrap().summary().counts.merges;
+    let before = merges(&world);
+    while merges(&world) == before {
+        world.run_us(100)?;
+    }
+    while !has_ended(world.order("refund", MAIN, 7)?) {
+        world.run_us(100)?;
+    }
+    assert!(world.head.coins(address).len() > 2000, "it waited for the merges");
+    world.wait(2)?;
+    assert!(world.head.coins(address).len() < 100);
+    Ok(())
+}
+
+#[test]
+fn a_payment_that_was_signed_for_a_false_height_is_swept_away_and_signed_again() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    (world.liar.height, world.liar.until_us) = (Some(1 << 40), world.now_us() + 2 * SECOND_US);
+    world.wait(1)?;
+    assert!(!has_ended(world.order("rent", MAIN, 7)?));
+    world.wait(20)?;
+    assert!(has_ended(world.order("rent", MAIN, 7)?));
+    assert_eq!(world.balances(), [993, 1000]);
+    Ok(())
+}
+
+#[test]
+fn a_false_date_on_an_empty_listing_hides_no_later_money() -> Verdict {
+    let mut world = World::with_balances([0, 0])?;
+    world.liar.listing = Some((1 << 40, Vec::new()));
+    world.start(SERVICE, Role::Service);
+    world.wait(2)?;
+    world.liar.listing = None;
+    world.fund(MAIN, 1000)?;
+    world.wait(2)?;
+    assert!(world.order("rent", MAIN, 7)?.is_ok());
+    world.wait(2)?;
+    assert_eq!(world.balances(), [993, 0]);
+    Ok(())
+}
+
+#[test]
+fn an_account_with_no_free_entry_holds_up_no_other_accounts_endings() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    world.head.takes_no_withdrawals = true;
+    let from = world.signers[MAIN].address;
+    let output =
+        Output { reference: "out".into(), to_main_ledger: true, ..Output::new(1000, from) };
+    world.books.open("out".into(), Order { from, output: output.clone() }, None);
+    let action = Action::Pay(Order { from, output });
+    world.request(SERVICE, Request { id: "out".into(), action, created_at_ms: None })?;
+    for (id, account) in [("waits", MAIN), ("fails", SIDE)] {
+        assert!(!has_ended(world.order(id, account, 5000)?));
+        world.wait(2)?;
+    }
+    assert!(has_ended(world.order("fails", SIDE, 5000)?));
+    Ok(())
+}
+
+#[test]
+fn a_wallet_that_was_replaced_ends_its_orders_once_the_head_has_settled() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    world.wallets[SERVICE].is_frozen = true;
+    world.start(COMMAND, Role::Service);
+    world.wait(2)?;
+    world.thaw(SERVICE);
+    assert!(!has_ended(world.order("rent", MAIN, 7)?));
+    world.wait(2)?;
+    world.head.is_settled = true;
+    world.wait(2)?;
+    assert!(has_ended(world.order("rent", MAIN, 7)?));
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! Small files whose content stands twice, so that a flipped bit loses nothing.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_files::{Readers, replace};
+use headwater_format::{decode, encode};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Durable on return.
+pub fn write(path: &Path, content: &impl BorshSerialize) -> Result<()> {
+    let body = encode(content);
+    let copy = [&xxh3_64(&body).to_le_bytes()[..], &body].concat();
+    replace(path, copy.repeat(2), Readers::OwnerOnly)
+}
+
+pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    let parse = |copy: &[u8]| {
+        let (checksum, body) = copy.split_first_chunk().context("it is cut short")?;
+        ensure!(xxh3_64(body).to_le_bytes() == *checksum, "it fails its checksum");
+        Ok(decode(body)?)
+    };
+    let name = || path.display().to_string();
+    let bytes = fs::read(path).with_context(name)?;
+    let (first, second) = bytes.split_at(bytes.len() / 2);
+    parse(first).or_else(|_| parse(second)).with_context(name)
+}

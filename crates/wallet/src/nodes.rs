@@ -1,0 +1,27 @@
+//! The members' nodes. The wallet chooses among them itself, as it must leave one that answers and
+//! cannot save.
+
+use std::path::Path;
+
+use anyhow::Result;
+use headwater_client::Client;
+
+#[derive(Clone)]
+pub struct Node {
+    pub client: Client,
+    /// The same for the nodes of one group.
+    pub(crate) member: usize,
+}
+
+impl Node {
+    /// `urls` has one, or a group's with commas between them.
+    pub fn of_member(
+        member: usize,
+        urls: &str,
+        token: &str,
+        ca_file: Option<&Path>,
+    ) -> Result<Vec<Self>> {
+        let node = |url| Ok(Self { client: Client::new(url, token, ca_file)?, member });
+        urls.split(',').map(node).collect()
+    }
+}

@@ -1,0 +1,55 @@
+//! What the journal has of an order, also from before a change of key.
+
+use anyhow::{Result, bail};
+use headwater_client::{Journal, Signed};
+use headwater_format::{Address, Answer, HeadId, Output};
+use headwater_wallet::engine::{Action, Order, Refusal, Scope};
+use headwater_wallet::explain_refusal;
+
+use super::{Member, PayerArgs, within};
+
+impl PayerArgs {
+    /// The order's journal, and the order as that has it.
+    pub(super) fn journal_of(&self, head: HeadId, action: &Action) -> Result<(Journal, Order)> {
+        let mut order = action.order().expect("a command only pays").clone();
+        if let Some(id) = &self.id
+            && let Some(account) = self.payer_of(head, id)?.filter(|it| *it != order.from)
+        {
+            if !self.formers(head)?.contains(&account) {
+                bail!(explain_refusal(id, &Refusal::Elsewhere(Scope { head, account }.into())));
+            }
+            order = action.order_at(account).expect("a command only pays");
+        }
+        Ok((self.journal_from(head, &describe(&order.output), order.from)?, order))
+    }
+
+    /// The address that the journal has the id for, if that is in this head.
+    fn payer_of(&self, head: HeadId, id: &str) -> Result<Option<Address>> {
+        let details = Journal::details_of(&self.journal_folder(head)?, id)?.unwrap_or_default();
+        let rest = details.strip_suffix(&format!(", in head {head}"));
+        Ok(rest.and_then(|rest| rest.rsplit_once(", from ")?.1.parse().ok()))
+    }
+
+    /// Whether a run with this id has paid the order, as far as the journal knows. Fails if that has
+    /// the id for another.
+    pub async fn has_paid(&self, member: &Member, action: &Action) -> Result<bool> {
+        let Member { client, verifier, .. } = member;
+        let (journal, _) = self.journal_of(verifier.head(), action)?;
+        let Some(Signed { transfer, saved_in, .. }) = journal.recall()? else { return Ok(false) };
+        let (id, patience) = (transfer.id(), self.head_patience());
+        if let Some(snapshot) = saved_in
+            && (!journal.is_old()
+                || within(patience, verifier.bears_out(client, id, snapshot)).await?)
+        {
+            return Ok(true);
+        }
+        Ok(matches!(within(patience, client.lookup(id)).await?, Answer::Saved { .. }))
+    }
+}
+
+/// Journals are looked up by this text, so it must not change between versions.
+fn describe(output: &Output) -> String {
+    let verb = if output.to_main_ledger { "withdraw" } else { "pay" };
+    let reference = output.reference.escape_ascii();
+    format!("{verb} {} to {} with reference '{reference}'", output.amount, output.address)
+}

@@ -1,0 +1,83 @@
+//! Partners that are in different heads, or of which one cannot pay.
+
+use headwater_format::Output;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::firm::{FUNDS, Firm, Service, init};
+use super::liar::{Liar, Lie};
+use super::partners::fixed_url;
+use crate::support::*;
+
+fn beside(config: &Value, partner: &str) -> Value {
+    let mut config = config.clone();
+    config["partner"] = json!({ "url": partner, "token_file": "../token" });
+    config
+}
+
+/// Leaves a wallet that has taken the order "wage", and is stopped. Its partner is at `partner`.
+async fn stopped_with_an_order(firm: &Firm, partner: &str) -> Service {
+    let wallet = firm.serve("first", &beside(&firm.config, partner), init).await;
+    wallet.status_when(|it| it["role"] == "paying").await;
+    firm.net.members().for_each(|(_, process)| process.kill());
+    assert_eq!(wallet.submit("wage", 5).await["status"], "pending");
+    wallet.process.stop().await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    firm.net.wait_until_all_saving().await.unwrap();
+    wallet
+}
+
+async fn ending(wallet: &Service) -> Value {
+    wallet.until(Method::GET, "/v1/payments/wage", &Value::Null, |it| it["final"] == true).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_passes_to_a_partner_in_another_head() {
+    let (firm, next) = (Firm::prepare(FUNDS).await, Firm::prepare(0).await);
+    let (url, target) = fixed_url().await;
+    let first = stopped_with_an_order(&firm, &url).await;
+    next.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
+    let mut config = next.config.clone();
+    config["accounts"] = firm.config["accounts"].clone();
+    let second = firm.serve("second", &config, init).await;
+    second.status_when(|it| it["role"] == "paying").await;
+    target.send_replace(second.url.lock().unwrap().clone());
+
+    first.crash().await;
+    wait_for_log(&first.process, "is in another head").await;
+    assert_eq!(ending(&first).await["status"], "saved");
+    let there = second.call(Method::GET, "/v1/payments/wage", &Value::Null).await;
+    assert_eq!(there["error"]["code"], "not_found");
+
+    // The partner may move between its status and the next request.
+    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+    let cancel = http.post(format!("{url}/v1/payments/wage/cancel")).bearer_auth(&second.token);
+    let head = firm.net.plan().manifests[0].head_id().to_string();
+    assert_eq!(cancel.header("headwater-head", head).send().await.unwrap().status(), 400);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_ends_its_orders_once_the_head_has_settled() {
+    let (firm, (url, target)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let first = stopped_with_an_order(&firm, &url).await;
+    let second = firm.serve("second", &firm.config, init).await;
+    target.send_replace(second.url.lock().unwrap().clone());
+    firm.end().await;
+    second.status_when(|it| it["condition"] == "settled" && it["role"] == "paying").await;
+    first.crash().await;
+    assert_eq!(ending(&first).await["code"], "head_settled");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_from_a_partner_whose_member_is_not_saving() {
+    let firm = Firm::prepare(FUNDS).await;
+    let (node, mut config) = (Liar::start(&firm.net).await, firm.config.clone());
+    config["members"].as_array_mut().unwrap().pop();
+    config["members"][0]["url"] = json!(node.url);
+    let first = firm.serve("first", &config, init).await;
+    first.status_when(|it| it["role"] == "paying").await;
+    let url = first.url.lock().unwrap().clone();
+    let second = firm.serve("second", &beside(&firm.config, &url), init).await;
+    node.tell(Lie::IsCutOff);
+    assert_eq!(second.pay("wage", 5).await["status"], "saved");
+}

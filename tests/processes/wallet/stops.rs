@@ -1,0 +1,117 @@
+//! What must not keep a wallet or a command from paying.
+
+use std::path::Path;
+
+use headwater_devnet::Signal;
+use headwater_format::Output;
+use headwater_http::Token;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::task::block_in_place;
+
+use super::desk::Desk;
+use super::firm::{FUNDS, Firm};
+use super::liar::{Liar, Lie};
+use super::lies::firm_with_liar;
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_of_more_money_than_there_is_only_costs_its_member_the_wallet() {
+    let (firm, liar) = firm_with_liar().await;
+    firm.net.pay(member(0), Output::new(1, firm.account)).await.unwrap();
+    liar.tell(Lie::Inflates);
+    let firm = firm.started().await;
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+}
+
+fn add_strays(folder: &Path) {
+    let inside = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+    inside.filter(|it| it.is_dir()).for_each(|it| add_strays(&it));
+    std::fs::create_dir(folder.join("@eaDir")).unwrap();
+}
+
+#[tokio::test]
+async fn strays_in_the_cache_cost_nothing_and_what_the_store_cannot_open_is_set_aside() {
+    let firm = Firm::start(FUNDS).await;
+    let paid = firm.pay("rent", 7).await;
+    firm.crash_and(|home| add_strays(&home.join("journal"))).await;
+    assert_eq!(firm.pay("rent", 7).await, paid);
+    assert_eq!(firm.status_when(|_| true).await["journal_damage"], json!([]));
+
+    firm.crash_and(|home| {
+        std::fs::create_dir(home.join("journal/cache/77.jnl")).unwrap();
+        let mut serve = std::process::Command::new(BINARY);
+        assert!(
+            !serve.current_dir(home).args(["wallet", "serve"]).output().unwrap().status.success()
+        );
+    })
+    .await;
+    assert_eq!(firm.pay("rent", 7).await, paid);
+    assert_ne!(firm.status_when(|_| true).await["journal_damage"], json!([]));
+}
+
+#[tokio::test]
+async fn a_wallet_needs_the_ledger_in_its_file() {
+    let mut firm = Firm::prepare(0).await;
+    firm.config.as_object_mut().unwrap().remove("ledger");
+    let home = firm.folder.path().join("home");
+    std::fs::create_dir(&home).unwrap();
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&firm.config).unwrap()).unwrap();
+    assert_fails(&home, "wallet init", "`ledger`");
+}
+
+#[tokio::test]
+async fn a_batch_that_is_sent_again_gets_past_its_rate_limit() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    firm.config["api"]["tokens"][0]["transfers_per_s"] = json!(20);
+    let firm = firm.started().await;
+    let orders: Vec<_> = (0..50).map(|it| firm.order(&format!("wage-{it}"), 1)).collect();
+    let is_paid = |it: &Value| {
+        it["payments"].as_array().is_some_and(|all| all.iter().all(|it| it["status"] == "saved"))
+    };
+    firm.until(Method::POST, "/v1/batches", &json!({ "payments": orders }), is_paid).await;
+    assert_eq!(firm.received().await.len(), 50);
+}
+
+#[tokio::test]
+async fn a_reload_reads_the_members_tokens_again() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let token = firm.folder.path().join("member.token");
+    Token::create(&token).unwrap();
+    firm.config["members"].as_array_mut().unwrap().pop();
+    firm.config["members"][0]["token_file"] = json!(token);
+    let firm = firm.started().await;
+    wait_for_log(&firm.process, "cannot use this member").await;
+    std::fs::copy(firm.net.folder(member(0)).join("token"), token).unwrap();
+    firm.process.signal(Signal::HUP);
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_several_urls_one_that_answers_and_does_not_save_is_left() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (stuck, sound) =
+        (Liar::start(&firm.net).await, firm.net.plan().member(member(0)).api_url());
+    stuck.tell(Lie::IsCutOff);
+    let both = format!("{},{sound}", stuck.url);
+    firm.config["members"].as_array_mut().unwrap().pop();
+    firm.config["members"][0]["url"] = json!(both);
+    let firm = firm.started().await;
+    assert_eq!(firm.pay("rent", 7).await["status"], "saved");
+
+    let mut desk = Desk::new(&firm.net, firm.folder.path());
+    desk.node = desk.node.replace(&sound, &both);
+    desk.account("own", 10).await;
+    block_in_place(|| desk.run(&format!("pay {} 3 --id a --key own.key", firm.payee))).unwrap();
+}
+
+#[tokio::test]
+async fn a_commands_time_out_covers_its_first_request() {
+    let firm = Firm::prepare(0).await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let own = desk.account("own", 10).await;
+    firm.net.member(member(0)).pause();
+    for command in ["withdraw 1".into(), format!("sweep --from {own} --to {}", firm.account)] {
+        desk.fails(&format!("{command} --key own.key --timeout 2"), "not answered for 2 s");
+    }
+}
