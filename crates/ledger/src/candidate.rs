@@ -52,11 +52,17 @@ impl Candidate {
         Verified(self)
     }
 
+    pub(crate) fn verify_witnesses(&self) -> Result<(), OfferError> {
+        let witnesses: Vec<_> = self.transfer.claims(self.id).collect();
+        Ok(require(all_valid(&witnesses), Invalid::BadWitness)?)
+    }
+
     /// `manifest` is that of [`Self::head`], if the ledger has it. A head's id hashes its
     /// manifest, so the result holds on every fork.
-    pub(crate) fn verify(self, manifest: Option<&Manifest>) -> Result<Verified, OfferError> {
-        let witnesses: Vec<_> = self.transfer.claims(self.id).collect();
-        require(all_valid(&witnesses), Invalid::BadWitness)?;
+    pub(crate) fn verify_operation(
+        self,
+        manifest: Option<&Manifest>,
+    ) -> Result<Verified, OfferError> {
         if let Some(Operation::Open { manifest, certificate }) = self.operation() {
             manifest.check().map_err(|bad| Violation::Manifest(bad.to_string()))?;
             certificate.verify(manifest)?;
@@ -65,6 +71,10 @@ impl Candidate {
             require(all_valid(&claims), BadCertificate::Signature)?;
         }
         Ok(Verified(self))
+    }
+
+    pub fn witness_count(&self) -> usize {
+        self.transfer.witnesses.len()
     }
 
     pub(crate) fn fee(&self) -> u64 {

@@ -25,6 +25,6 @@ pub use chain::{Ledger, Rules};
 pub use config::{Config, Flood};
 pub use error::{ControlError, OfferError, Violation};
 pub use fork::{Erased, Rollback};
-pub use offer::{Offered, Screened, Unverified};
+pub use offer::{Offered, Screened, Unverified, Witnessed};
 pub use query::{DepositStatus, EntryCursor, EntryPage, HeadStatus, Supply, TransferStatus};
 pub use state::DepositState;

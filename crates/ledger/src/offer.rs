@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer, all_valid};
+use headwater_format::{Address, Invalid, Manifest, PublicKey, Transfer};
 
 use crate::contract::Plan;
 use crate::error::require;
@@ -35,17 +35,36 @@ pub struct Unverified {
     address: Option<Address>,
 }
 
+/// One whose witnesses are all true. They are no part of its id, so until then it may be anyone's
+/// spoilt copy of another's transfer.
+#[derive(Debug)]
+pub struct Witnessed {
+    unverified: Unverified,
+    /// The key that spends the first input.
+    pub payer: PublicKey,
+}
+
 impl Unverified {
-    /// Checks one signature only: that of the key which spends the first input.
-    pub fn verify_payer(&self) -> Result<PublicKey, OfferError> {
-        let mut claims = self.candidate.transfer.claims(self.candidate.id);
-        let claim = claims.find(|it| self.address.is_some_and(|at| at.is_spendable_by(&it.key)));
-        let proven = claim.filter(|claim| all_valid(std::slice::from_ref(claim)));
-        Ok(proven.ok_or(Invalid::BadWitness)?.key)
+    pub fn verify_witnesses(self) -> Result<Witnessed, OfferError> {
+        self.candidate.verify_witnesses()?;
+        let mut keys = self.candidate.transfer.witnesses.iter().map(|witness| witness.key);
+        let payer = keys.find(|key| self.address.is_some_and(|at| at.is_spendable_by(key)));
+        Ok(Witnessed { payer: payer.ok_or(Invalid::BadWitness)?, unverified: self })
     }
 
     pub fn verify(self) -> Result<Verified, OfferError> {
-        self.candidate.verify(self.manifest.as_deref())
+        self.candidate.verify_witnesses()?;
+        self.verify_operation()
+    }
+
+    fn verify_operation(self) -> Result<Verified, OfferError> {
+        self.candidate.verify_operation(self.manifest.as_deref())
+    }
+}
+
+impl Witnessed {
+    pub fn verify(self) -> Result<Verified, OfferError> {
+        self.unverified.verify_operation()
     }
 }
 

@@ -1,17 +1,20 @@
 //! Checks offers, so that no load of them holds up a block for long or keeps a dispute out of one.
 //!
 //! A false dispute costs its sender nothing, and a window runs on while a true one is unchecked. So
-//! a dispute first shows one true signature, of a key with money on the ledger. Each such key has
-//! one turn at a time at the full check, and a block waits for the disputes that came before it.
+//! a dispute's witnesses are checked first, in order of arrival. They show a key with money on the
+//! ledger, and each such key has one turn at a time at the check of the certificate. A block waits
+//! for the disputes that came before it, but not so long that members' leases could lapse.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::num::NonZeroU32;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use headwater_format::PublicKey;
-use headwater_ledger::{Candidate, OfferError, Offered, Screened};
+use headwater_ledger::{Candidate, OfferError, Offered, Screened, Unverified, Verified};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -21,6 +24,8 @@ use crate::threads::{Threads, joined};
 
 /// Offers other than disputes that may wait to be checked: at most 64 MiB, and a second or two.
 const MAX_WAITING_OFFERS: usize = 4_096;
+/// A guard's dispute has its fuel key's, and at most the closer's.
+const USUAL_WITNESSES: usize = 2;
 
 type Outcome = Result<Result<Offered, OfferError>, Failure>;
 type PayerLock = tokio::sync::Mutex<()>;
@@ -31,7 +36,9 @@ pub(crate) struct Admission {
     rate: DefaultDirectRateLimiter,
     places: Semaphore,
     threads: Threads,
-    payer_threads: Threads,
+    witness_threads: Threads,
+    /// For disputes with more than the usual witnesses, which can cost sixty times as much.
+    many_witness_threads: Threads,
     dispute_threads: Threads,
     dispute_places: Arc<Semaphore>,
     payers: Mutex<HashMap<PublicKey, Weak<PayerLock>>>,
@@ -47,7 +54,8 @@ impl Admission {
             rate: RateLimiter::direct(Quota::per_second(per_s)),
             places: Semaphore::new(MAX_WAITING_OFFERS),
             threads: Threads::new(cores.div_ceil(2).min(8)),
-            payer_threads: Threads::new(cores.div_ceil(4).min(4)),
+            witness_threads: Threads::new(cores.div_ceil(4).min(4)),
+            many_witness_threads: Threads::new(1),
             dispute_threads: Threads::new(cores.div_ceil(4).min(4)),
             dispute_places: Arc::new(Semaphore::new(MAX_CONNECTIONS.into())),
             payers: Mutex::default(),
@@ -65,31 +73,36 @@ impl Admission {
         (self.rate.check())
             .map_err(|_| Failure::Busy(format!("it takes {} offers a second", self.per_s)))?;
         let service = self.service.clone();
-        self.threads.run(move || check(&service, candidate)).await
+        self.threads.run(move || check(&service, candidate, Unverified::verify)).await
     }
 
-    /// Makes blocks, once every dispute that has come so far is checked. This blocks the thread.
+    /// Makes blocks, once every dispute that has come so far is checked, or after half a block time.
+    /// This blocks the thread.
     pub fn check_and_mine(&self, blocks: u64) -> Result<(), Failure> {
+        let block_ms = self.service.read(|ledger| ledger.config().block_ms)?;
         let (sender, earlier) = std::mem::replace(&mut *self.unchecked.lock(), mpsc::channel());
         drop(sender);
-        let Err(mpsc::RecvError) = earlier.recv();
+        let _ = earlier.recv_timeout(Duration::from_millis(block_ms) / 2);
         self.service.mine(blocks)
     }
 
     async fn offer_dispute(&self, candidate: Candidate) -> Outcome {
         let hold_block = || self.unchecked.lock().0.clone();
-        let (mut hold, service, copy) = (hold_block(), self.service.clone(), candidate.clone());
-        let prove_payer = move || {
-            Ok::<_, Failure>(match service.read(|ledger| ledger.screen(copy))? {
-                Ok(Screened::New(unverified)) => unverified.verify_payer().map_err(Err),
-                Ok(Screened::Known(offered)) => Err(Ok(offered)),
-                Err(error) => Err(Err(error)),
-            })
+        let mut hold = hold_block();
+        // What needs no signature to be refused, such as a member's probe, waits for nothing.
+        let unverified = match screen(&self.service, candidate.clone()) {
+            Continue(unverified) => unverified,
+            Break(outcome) => return outcome,
         };
-        let lock = match self.payer_threads.run(prove_payer).await? {
-            Ok(payer) => self.lock_of(payer),
-            Err(answer) => return Ok(answer),
+        let threads = match candidate.witness_count() {
+            ..=USUAL_WITNESSES => &self.witness_threads,
+            _ => &self.many_witness_threads,
         };
+        let witnessed = match threads.run(move || unverified.verify_witnesses()).await {
+            Ok(witnessed) => witnessed,
+            Err(error) => return Ok(Err(error)),
+        };
+        let lock = self.lock_of(witnessed.payer);
         let turn = match lock.clone().try_lock_owned() {
             Ok(turn) => turn,
             Err(_) => {
@@ -100,10 +113,15 @@ impl Admission {
                 turn
             }
         };
+        // Anyone can repeat a true dispute. Once one copy is in, the others give their turn back.
+        if let Break(outcome) = screen(&self.service, candidate.clone()) {
+            return outcome;
+        }
         let place = self.dispute_places.clone().acquire_owned().await;
         let (service, threads) = (self.service.clone(), self.dispute_threads.clone());
         // From here on it is checked even if its sender gives up waiting.
-        let work = move || (check(&service, candidate), hold, turn, place).0;
+        let work =
+            move || (check(&service, candidate, |_| witnessed.verify()), hold, turn, place).0;
         joined(tokio::spawn(async move { threads.run(work).await })).await
     }
 
@@ -123,15 +141,25 @@ impl Admission {
 }
 
 /// Screens it only now: by its turn most duplicates have lost, and cost no signature.
-fn check(service: &Service, candidate: Candidate) -> Outcome {
-    Ok(match service.read(|ledger| ledger.screen(candidate))? {
-        Ok(Screened::New(unverified)) => match unverified.verify() {
-            Ok(verified) => service.admit(verified)?,
-            Err(error) => Err(error),
-        },
-        Ok(Screened::Known(offered)) => Ok(offered),
-        Err(error) => Err(error),
-    })
+fn check(
+    service: &Service,
+    candidate: Candidate,
+    verify: impl FnOnce(Unverified) -> Result<Verified, OfferError>,
+) -> Outcome {
+    match screen(service, candidate).map_continue(verify) {
+        Continue(Ok(verified)) => service.admit(verified),
+        Continue(Err(error)) => Ok(Err(error)),
+        Break(outcome) => outcome,
+    }
+}
+
+fn screen(service: &Service, candidate: Candidate) -> ControlFlow<Outcome, Unverified> {
+    match service.read(|ledger| ledger.screen(candidate)) {
+        Ok(Ok(Screened::New(unverified))) => Continue(unverified),
+        Ok(Ok(Screened::Known(offered))) => Break(Ok(Ok(offered))),
+        Ok(Err(error)) => Break(Ok(Err(error))),
+        Err(failure) => Break(Err(failure)),
+    }
 }
 
 #[cfg(test)]

@@ -109,3 +109,39 @@ async fn offers_beyond_the_waiting_places_are_refused_until_one_is_done() {
     drop(places.split(1));
     assert!(rig.admission.offer(candidate).await.is_ok());
 }
+
+#[tokio::test]
+async fn a_copy_with_any_witness_spoilt_never_takes_its_payers_turn() {
+    let rig = Rig::new().await;
+    let _stall = rig.stall_checks().await;
+    let (payer, closer) = (testkit::key("fuel", 0), testkit::key("member", 0));
+    let mut copy = rig.paid(&payer, rig.settle.clone()).body.sign([&payer, &closer]);
+    copy.witnesses[1].signature.0[0] ^= 1;
+    let sent = rig.send(copy);
+    while !sent.is_finished() {
+        assert_eq!(rig.awaiting_check(), 0);
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(sent.await.unwrap(), Err(Invalid::BadWitness.into()));
+}
+
+#[tokio::test]
+async fn unchecked_disputes_hold_up_neither_a_block_for_long_nor_a_refusal_that_needs_no_check() {
+    let rig = Rig::new().await;
+    let quick = crate::ConfigChange { block_ms: Some(100), ..Default::default() };
+    rig.admission.service.configure(quick).unwrap();
+    let _stall = rig.stall_checks().await;
+    let mut dispute = rig.paid(&testkit::key("member", 0), rig.settle.clone());
+    rig.send(dispute.clone());
+    while rig.awaiting_check() == 0 {
+        tokio::task::yield_now().await;
+    }
+    let admission = rig.admission.clone();
+    let mining = tokio::task::spawn_blocking(move || admission.check_and_mine(1));
+    let mined = tokio::time::timeout(Duration::from_secs(30), mining).await;
+    mined.expect("the block waits for ever").unwrap().unwrap();
+
+    dispute.body.inputs = vec![Default::default()];
+    let refusal = rig.admission.offer(Candidate::new(dispute).unwrap()).now_or_never();
+    assert!(matches!(refusal, Some(Ok(Err(OfferError::Invalid(Invalid::InputMissing))))));
+}
