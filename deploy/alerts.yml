@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: The member has no fresh view of the main ledger, so it can neither save nor contest.
 
+      - alert: HeadwaterOffersFail
+        expr: headwater_ledger_offers_fail == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: The node reads the main ledger but cannot send to it, so it could neither close nor contest.
+
       - alert: HeadwaterFuelLow
         expr: headwater_needs_fuel == 1 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
         for: 1m

@@ -942,7 +942,7 @@ components:
       type: object
       required:
         [height, final_height, block_ms, lag_ms, fuel, has_dispute_reserve, needs_fuel,
-         deposits_waiting, deposits_uncredited, window_blocks_left, closes_in_blocks, is_lost,
+         deposits_waiting, deposits_uncredited, window_blocks_left, closes_in_blocks, is_lost, offers_fail,
          paid_height]
       properties:
         height: { $ref: "#/components/schemas/Count" }
@@ -959,6 +959,9 @@ components:
         window_blocks_left: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         closes_in_blocks: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         is_lost: { type: boolean }
+        offers_fail:
+          type: boolean
+          description: The ledger shows its blocks, but this node's transactions do not get through to it.
         paid_height: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
     Recent:
       description: This member's own clients' transfers, over the last 5 to 10 seconds.

@@ -51,6 +51,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         .zip(args.tls_key)
         .map(|(certificate, key)| TlsFiles { certificate, key });
     let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
+    let reloaded = ledger.clone();
     let config = TowerConfig {
         manifest,
         fuel_key,
@@ -68,6 +69,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             replace_token.send_if_modified(|old| std::mem::replace(old, new).id() != old.id());
             Ok(())
         })?;
+        on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
         let tower = Tower::bind(config).await?;
         let (url, token_file) = (tower.url(), token_file.display().to_string());
         out.announce(

@@ -114,6 +114,7 @@ for (const [name, samples, alerts] of [
     ["NoSlack", "NodeTrouble"],
   ],
   ["a group with a dead watchtower", { headwater_group_tower_out: 1 }, ["WatchtowerOut"]],
+  ["offers that fail", { headwater_ledger_offers_fail: 1 }, ["OffersFail"]],
   ["a halt", condition("halted"), ["Halted"]],
   ["a close", { ...condition("closing"), ...cut, ...spent }, ["Closing"]],
   ["a settled head", { ...condition("settled"), ...cut, ...spent }, []],

@@ -10,6 +10,7 @@ mod group;
 mod history;
 mod hosting;
 mod joining;
+mod ledger_path;
 mod limited_answers;
 mod limited_tokens;
 mod links;

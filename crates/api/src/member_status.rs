@@ -103,6 +103,9 @@ pub struct LedgerStatus {
     /// That is too long ago to rely on.
     #[serde(default)]
     pub is_lost: bool,
+    /// It shows its blocks, but this node's transactions do not get through to it.
+    #[serde(default)]
+    pub offers_fail: bool,
     #[serde_as(as = "DisplayFromStr")]
     pub fuel: u64,
     pub has_dispute_reserve: bool,

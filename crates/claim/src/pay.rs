@@ -1,11 +1,9 @@
 //! Offering pages to the ledger until they are paid, by anyone, and that is final.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result, ensure};
 use headwater_format::{HeadView, Manifest, Operation, Page, Phase, SecretKey, Transfer};
 use headwater_guard::{Guard, pay_for};
-use headwater_ledger_net::{Views, start_offering};
+use headwater_ledger_net::{Offers, Views};
 
 use crate::Pages;
 
@@ -71,11 +69,11 @@ async fn offer_until_final(
     is_paid: impl Fn(&HeadView) -> bool,
     mut offers: impl FnMut(&HeadView) -> Result<Vec<Transfer>>,
 ) -> Result<()> {
-    let (ledger, mut seen_paid_at) = (start_offering(views.client()), None);
+    let (ledger, mut seen_paid_at) = (Offers::start(views.client()), None);
     loop {
         if !is_paid(&view) {
             seen_paid_at = None;
-            offers(&view)?.into_iter().for_each(|offer| _ = ledger.send(Arc::new(offer)));
+            offers(&view)?.into_iter().for_each(|offer| ledger.send(offer));
         } else if *seen_paid_at.get_or_insert(view.tip.height) <= view.last_final.height {
             return Ok(());
         }

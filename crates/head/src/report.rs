@@ -287,6 +287,7 @@ impl Report<'_> {
             block_ms: view.block_ms,
             lag_ms: self.ledger.lag_ms(self.out),
             is_lost: self.has_lost_ledger(),
+            offers_fail: self.ledger.do_offers_fail(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
             needs_fuel: self.duties.needs_fuel(view),

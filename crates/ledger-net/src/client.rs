@@ -24,7 +24,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::endpoints::{Call, Endpoints};
+use crate::endpoints::{Call, Endpoints, Way};
 use crate::wire::{
     BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest, RollbackRequest,
     VIEW_VERSION, ViewRequest,
@@ -72,6 +72,33 @@ impl LedgerClient {
     /// than `least` or than an answer before it.
     pub fn expecting(&self, least: Stamp) -> Self {
         Self { endpoints: self.endpoints.expecting(least), ..self.clone() }
+    }
+
+    /// Reads the `ca_file`, or the system's authorities, for all later connections of every clone.
+    pub fn read_authorities_again(&self) -> anyhow::Result<()> {
+        self.endpoints.read_authorities_again()
+    }
+
+    pub(crate) fn by(&self, way: Way) -> Self {
+        Self { endpoints: self.endpoints.by(way), ..self.clone() }
+    }
+
+    /// Leaves a dispute for [`Self::offer_stranded`], in place of any earlier one.
+    pub(crate) fn strand(&self, dispute: Arc<Transfer>) {
+        *self.endpoints.first().stranded().lock() = Some(dispute);
+    }
+
+    /// For a caller whose connection may be the last that works.
+    pub(crate) async fn offer_stranded(&self) {
+        let Some(dispute) = self.endpoints.first().stranded().lock().take() else { return };
+        let result = self.offer_promptly(&dispute).await;
+        tracing::debug!(id = %dispute.id(), ?result, "offered a dispute between two polls");
+    }
+
+    /// Gives up within about a block.
+    pub(crate) async fn offer_promptly(&self, transfer: &Transfer) -> Answer<Offered> {
+        let block = Duration::from_millis(self.block_ms.load(Relaxed).min(MAX_WAIT_MS));
+        offer_once(&self.endpoints.first(), encode(transfer).into(), block + POLL_GRACE).await
     }
 
     pub(crate) fn each_endpoint(&self) -> impl Iterator<Item = Self> {
@@ -133,15 +160,11 @@ impl LedgerClient {
         // A dispute may wait for its turn until the next block.
         let timeout = REPLY_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
         loop {
-            let request = call.request(Method::POST, "offer").timeout(timeout).body(bytes.clone());
-            match call.send(request).await {
+            match offer_once(&call, bytes.clone(), timeout).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
                         && began.elapsed() < REPLY_TIMEOUT => {}
-                reply => {
-                    let outcome = decode::<Result<Offered, OfferError>>(&reply?);
-                    return Ok(outcome.map_err(|error| call.garbled(error))??);
-                }
+                outcome => return outcome,
             }
             tokio::time::sleep(jittered(BUSY_PAUSE)).await;
         }
@@ -272,6 +295,12 @@ impl LedgerClient {
         };
         self.endpoints.any(wait, ask).await
     }
+}
+
+async fn offer_once(call: &Call<'_>, transfer: Bytes, timeout: Duration) -> Answer<Offered> {
+    let request = call.request(Method::POST, "offer").timeout(timeout).body(transfer);
+    let outcome = decode::<Result<Offered, OfferError>>(&call.send(request).await?);
+    Ok(outcome.map_err(|error| call.garbled(error))??)
 }
 
 fn parse<T: DeserializeOwned>(call: &Call, reply: &[u8]) -> Answer<T> {

@@ -1,16 +1,17 @@
 //! The URLs of one ledger: which to ask, and whether to believe its reply.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use headwater_format::LedgerId;
+use headwater_format::{LedgerId, Transfer};
 use headwater_http::client_builder;
 use headwater_http::failover::{Cause, Failover};
 use headwater_lookout::Stamp;
+use parking_lot::{Mutex, RwLock};
 use reqwest::{Method, RequestBuilder};
 
 use crate::LedgerError;
@@ -24,15 +25,35 @@ pub(crate) struct Endpoints {
     all: Arc<[Endpoint]>,
     /// The place of the only one to ask, if there is no choice.
     only: Option<usize>,
+    way: Way,
     expected: Option<Arc<Expected>>,
     /// It prefers the one that was first with the newest final block.
     failover: Arc<Failover>,
 }
 
+/// Which connections a request takes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Way {
+    Shared,
+    /// Kept open, and used only on the ledger's thread, which therefore runs them.
+    Apart,
+    /// A new one each time, so that an answer shows that the next can be made too.
+    Fresh,
+}
+
 #[derive(Debug)]
 struct Endpoint {
-    http: reqwest::Client,
     url: String,
+    ca_file: Option<PathBuf>,
+    /// One for each [`Way`].
+    http: RwLock<[reqwest::Client; 3]>,
+    /// A dispute for which no connection could be made.
+    stranded: Mutex<Option<Arc<Transfer>>>,
+}
+
+fn http_clients(url: &str, ca_file: Option<&Path>) -> anyhow::Result<[reqwest::Client; 3]> {
+    let builder = || client_builder(url, ca_file);
+    Ok([builder()?.build()?, builder()?.build()?, builder()?.pool_max_idle_per_host(0).build()?])
 }
 
 #[derive(Debug)]
@@ -55,12 +76,29 @@ impl Endpoints {
         let urls: Vec<_> = urls.split(',').map(str::trim).collect();
         anyhow::ensure!(urls.len() <= MAX_ENDPOINTS, "give at most {MAX_ENDPOINTS} ledger URLs");
         let endpoint = |url: &str| {
-            let http = client_builder(url, ca_file)?.build()?;
-            Ok(Endpoint { http, url: url.trim_end_matches('/').into() })
+            Ok(Endpoint {
+                url: url.trim_end_matches('/').into(),
+                ca_file: ca_file.map(Path::to_owned),
+                http: http_clients(url, ca_file)?.into(),
+                stranded: Mutex::default(),
+            })
         };
         let failover = Failover::new(urls.len()).into();
         let all = urls.into_iter().map(endpoint).collect::<anyhow::Result<_>>()?;
-        Ok(Self { all, only: None, expected: None, failover })
+        Ok(Self { all, only: None, way: Way::Shared, expected: None, failover })
+    }
+
+    /// Changes nothing if it fails.
+    pub fn read_authorities_again(&self) -> anyhow::Result<()> {
+        let built = self.all.iter().map(|it| http_clients(&it.url, it.ca_file.as_deref()));
+        for (http, endpoint) in built.collect::<Result<Vec<_>, _>>()?.into_iter().zip(&*self.all) {
+            *endpoint.http.write() = http;
+        }
+        Ok(())
+    }
+
+    pub fn by(&self, way: Way) -> Self {
+        Self { way, ..self.clone() }
     }
 
     pub fn expecting(&self, least: Stamp) -> Self {
@@ -116,7 +154,12 @@ impl<'a> Call<'a> {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.endpoints.all[self.place].http.request(method, format!("{}/v1/{path}", self.url()))
+        let http = &self.endpoints.all[self.place].http.read()[self.endpoints.way as usize];
+        http.request(method, format!("{}/v1/{path}", self.url()))
+    }
+
+    pub fn stranded(&self) -> &'a Mutex<Option<Arc<Transfer>>> {
+        &self.endpoints.all[self.place].stranded
     }
 
     /// Sends `request`, and checks who answered if a certain ledger is expected.

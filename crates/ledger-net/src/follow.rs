@@ -10,7 +10,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{LeaseFile, LedgerClient};
+use crate::endpoints::Way;
+use crate::probe::keep_probing;
+use crate::{LeaseFile, LedgerClient, ledger_thread};
 
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
@@ -32,13 +34,29 @@ pub struct Polls {
 }
 
 impl Polls {
-    /// Each sighting must be answered with a query, if only the same again.
+    /// Each sighting must be answered with a query, if only the same again. It also probes whether
+    /// offers get through, as a lease needs.
     pub fn start(client: &LedgerClient, queries: &watch::Receiver<Option<ViewQuery>>) -> Self {
-        let (sender, sightings) = mpsc::channel(1);
-        let polls = client.each_endpoint().enumerate();
-        let polls =
-            polls.map(|(place, client)| poll(place, client, queries.clone(), sender.clone()));
-        Self { sightings, _tasks: polls.collect() }
+        Self::with(client, queries, true)
+    }
+
+    fn with(
+        client: &LedgerClient,
+        queries: &watch::Receiver<Option<ViewQuery>>,
+        probes: bool,
+    ) -> Self {
+        let ((sender, sightings), mut tasks) = (mpsc::channel(1), JoinSet::new());
+        let answered = watch::Sender::new(None);
+        for (endpoint, client) in client.by(Way::Apart).each_endpoint().enumerate() {
+            let (block_ms, offer_answered) = (watch::Sender::new(0), answered.subscribe());
+            if probes {
+                let probing = keep_probing(client.clone(), block_ms.subscribe(), answered.clone());
+                tasks.spawn_on(probing, ledger_thread());
+            }
+            let poll = Poll { endpoint, client, block_ms, offer_answered };
+            tasks.spawn_on(poll.run(queries.clone(), sender.clone()), ledger_thread());
+        }
+        Self { sightings, _tasks: tasks }
     }
 
     /// Cancel-safe. None once no more queries can come.
@@ -47,38 +65,55 @@ impl Polls {
     }
 }
 
-async fn poll(
+struct Poll {
     endpoint: usize,
     client: LedgerClient,
-    mut queries: watch::Receiver<Option<ViewQuery>>,
-    sightings: mpsc::Sender<Sighting>,
-) {
-    let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
-    let mut seen: Option<Seen> = None;
-    while queries.changed().await.is_ok() {
-        let sighting = loop {
-            let Some(query) = queries.borrow_and_update().clone() else { return };
-            let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
-            let (sent, began) = (now(), Instant::now());
-            let Some(view) = retry.check(client.view(&query, wait_past).await).await else {
-                continue;
+    /// Paces the probes.
+    block_ms: watch::Sender<u64>,
+    offer_answered: watch::Receiver<Option<Now>>,
+}
+
+impl Poll {
+    async fn run(
+        mut self,
+        mut queries: watch::Receiver<Option<ViewQuery>>,
+        sightings: mpsc::Sender<Sighting>,
+    ) {
+        let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
+        let mut seen: Option<Seen> = None;
+        while queries.changed().await.is_ok() {
+            self.client.offer_stranded().await;
+            let sighting = loop {
+                let Some(query) = queries.borrow_and_update().clone() else { return };
+                let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
+                let (sent, began) = (now(), Instant::now());
+                let view = tokio::select! {
+                    view = self.client.view(&query, wait_past) => view,
+                    // The lease must not wait for a block to hear of it.
+                    Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
+                };
+                let Some(view) = retry.check(view).await else { continue };
+                if wait_past == Some(view.tip) {
+                    // A stuck endpoint may answer at once, for ever.
+                    let block = Duration::from_millis(view.block_ms);
+                    sleep_until(began + LONGEST_RETRY.min(block)).await;
+                }
+                break Sighting {
+                    endpoint: self.endpoint,
+                    sent,
+                    received: now(),
+                    known_final: query.known_final,
+                    view,
+                    inherited: None,
+                    offer_answered: *self.offer_answered.borrow_and_update(),
+                };
             };
-            if wait_past == Some(view.tip) {
-                // A stuck endpoint may answer at once, for ever.
-                sleep_until(began + LONGEST_RETRY.min(Duration::from_millis(view.block_ms))).await;
+            seen = Some(Seen::from(&sighting.view));
+            self.block_ms.send_replace(sighting.view.block_ms);
+            queries.mark_unchanged();
+            if sightings.send(sighting).await.is_err() {
+                return;
             }
-            break Sighting {
-                endpoint,
-                sent,
-                known_final: query.known_final,
-                view,
-                inherited: None,
-            };
-        };
-        seen = Some(Seen::from(&sighting.view));
-        queries.mark_unchanged();
-        if sightings.send(sighting).await.is_err() {
-            return;
         }
     }
 }
@@ -134,6 +169,7 @@ impl Views {
         }
     }
 
+    /// For a follower that needs a lease.
     pub fn with_lease_file(self, file: LeaseFile) -> Self {
         Self { lease_file: Some(file), ..self }
     }
@@ -155,7 +191,8 @@ impl Views {
     /// Waits for a usable view: of a new tip, or of the same after about a block time. Cancel-safe.
     pub async fn next(&mut self) -> HeadView {
         let polls = self.polls.get_or_insert_with(|| {
-            let polls = Polls::start(&self.client, &self.queries.subscribe());
+            let polls =
+                Polls::with(&self.client, &self.queries.subscribe(), self.lease_file.is_some());
             self.queries.send_replace(Some(self.query.clone()));
             polls
         });

@@ -3,28 +3,32 @@
 //! A lease passes on only within one boot, where the boot clock still measures its age. So the
 //! file needs no sync, and without it the process only waits.
 
-use std::io;
 use std::path::{Path, PathBuf};
 
 use headwater_lookout::{Lookout, Renewal, Sighting, Stamp};
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::ledger_thread;
 
 const FILE: &str = "lease";
 
 pub struct LeaseFile {
-    path: PathBuf,
-    boot: Option<String>,
     inherited: Option<Renewal>,
     /// Sees what the process's own lookout sees, and so has the same lease.
     lookout: Lookout,
     unwritten: Option<Renewal>,
+    to_write: watch::Sender<Option<Renewal>>,
+    writer: JoinHandle<()>,
 }
 
 impl LeaseFile {
     pub fn open(folder: &Path, least: Stamp) -> Self {
         let (path, boot) = (folder.join(FILE), headwater_files::boot_id());
         let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
-        Self { path, boot, inherited, lookout: Lookout::new(least), unwritten: None }
+        let (to_write, renewals) = watch::channel(None);
+        let writer = ledger_thread().spawn(write_each(path, boot, renewals));
+        Self { inherited, lookout: Lookout::new(least), unwritten: None, to_write, writer }
     }
 
     /// Adds the lease of the process before this one, and notes any that `sighting` gives.
@@ -41,9 +45,30 @@ impl LeaseFile {
     }
 
     /// Writes the lease that was noted last, in the background.
-    pub fn keep(&mut self) -> Option<JoinHandle<io::Result<()>>> {
-        let (renewal, boot, path) = (self.unwritten.take()?, self.boot.clone()?, self.path.clone());
-        Some(spawn_blocking(move || std::fs::write(path, borsh::to_vec(&(boot, renewal))?)))
+    pub fn keep(&mut self) {
+        if let Some(renewal) = self.unwritten.take() {
+            self.to_write.send_replace(Some(renewal));
+        }
+    }
+
+    /// Returns once the lease that was noted last is written.
+    pub async fn finish(mut self) {
+        self.keep();
+        drop(self.to_write);
+        let _ = self.writer.await;
+    }
+}
+
+/// One write at a time, so that a hung disk takes one thread, and the newest lease is written last.
+async fn write_each(
+    path: PathBuf,
+    boot: Option<String>,
+    mut renewals: watch::Receiver<Option<Renewal>>,
+) {
+    while renewals.changed().await.is_ok() {
+        let Some(lease) = boot.clone().zip(*renewals.borrow_and_update()) else { continue };
+        let path = path.clone();
+        let _ = spawn_blocking(move || std::fs::write(path, borsh::to_vec(&lease)?)).await;
     }
 }
 

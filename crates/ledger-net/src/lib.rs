@@ -2,6 +2,7 @@
 //! ([`LedgerClient`]). The rules are in `headwater_ledger`.
 
 mod admission;
+mod apart;
 mod client;
 mod endpoints;
 mod follow;
@@ -9,6 +10,7 @@ mod journal;
 mod lease_file;
 mod miner;
 mod offers;
+mod probe;
 mod routes;
 mod server;
 mod service;
@@ -16,6 +18,7 @@ mod stamp;
 mod threads;
 mod wire;
 
+pub use apart::ledger_thread;
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
 pub use follow::{Polls, Views, mono_us, now};
 pub use headwater_ledger::{
@@ -23,9 +26,9 @@ pub use headwater_ledger::{
     HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
     TransferStatus, Violation,
 };
-pub use headwater_lookout::{Lookout, Stamp};
+pub use headwater_lookout::{BY_HAND_BLOCK_MS, Lookout, Stamp};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
-pub use offers::start_offering;
+pub use offers::Offers;
 pub use server::{DEFAULT_OFFERS_PER_S, LedgerServer, ServerOptions};
 pub use wire::{ConfigChange, Info, RolledBack};

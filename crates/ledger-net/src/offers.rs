@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use headwater_format::{Operation, Transfer};
 use headwater_http::retry::Backoff;
-use tokio::sync::Semaphore;
+use headwater_ledger::OfferError;
+use parking_lot::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
-use tracing::debug;
+use tokio::sync::{Semaphore, watch};
+use tracing::{debug, warn};
 
+use crate::endpoints::Way;
 use crate::follow::LONGEST_RETRY;
-use crate::{LedgerClient, LedgerError};
+use crate::{LedgerClient, LedgerError, ledger_thread};
 
 /// Beyond this the oldest are dropped. A guard offers again whatever the next tip still lacks.
 const QUEUED_OFFERS: usize = 256;
@@ -20,36 +23,31 @@ const CONCURRENT_ROUTINE: usize = 2;
 const CONCURRENT_DISPUTES: usize = 8;
 const OFFER_ATTEMPTS: usize = 10;
 
-/// What is sent here is offered in the background, until the sender is dropped.
-pub fn start_offering(client: &LedgerClient) -> broadcast::Sender<Arc<Transfer>> {
-    let offers = broadcast::Sender::new(QUEUED_OFFERS);
-    for endpoint in client.each_endpoint() {
-        for disputes in [true, false] {
-            tokio::spawn(offer_all(endpoint.clone(), offers.subscribe(), disputes));
-        }
-    }
-    offers
+type NewestDispute = Option<Arc<Transfer>>;
+
+/// Offers one guard's transactions in the background, until it is dropped.
+pub struct Offers {
+    routine: broadcast::Sender<Arc<Transfer>>,
+    /// A guard has one at a time, which waits behind nothing.
+    dispute: watch::Sender<NewestDispute>,
 }
 
-/// Takes either the `disputes` or all the rest, so that no dispute waits behind routine work.
-async fn offer_all(
-    client: LedgerClient,
-    mut offers: broadcast::Receiver<Arc<Transfer>>,
-    disputes: bool,
-) {
-    let slots = if disputes { CONCURRENT_DISPUTES } else { CONCURRENT_ROUTINE };
-    let slots = Arc::new(Semaphore::new(slots));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        match offers.recv().await {
-            Ok(transfer) if is_dispute(&transfer) == disputes => {
-                let client = client.clone();
-                tokio::spawn(async move {
-                    offer(&client, &transfer).await;
-                    drop(slot);
-                });
-            }
-            Ok(_) | Err(RecvError::Lagged(_)) => {}
-            Err(RecvError::Closed) => return,
+impl Offers {
+    pub fn start(client: &LedgerClient) -> Self {
+        let (routine, dispute) = (broadcast::Sender::new(QUEUED_OFFERS), watch::Sender::new(None));
+        for endpoint in client.each_endpoint() {
+            let by = |way| Arc::new(Outlet { client: endpoint.by(way), logged: Mutex::default() });
+            ledger_thread().spawn(by(Way::Apart).offer_routine(routine.subscribe()));
+            ledger_thread().spawn(by(Way::Fresh).offer_disputes(dispute.subscribe()));
+        }
+        Self { routine, dispute }
+    }
+
+    pub fn send(&self, transfer: Transfer) {
+        if is_dispute(&transfer) {
+            self.dispute.send_replace(Some(transfer.into()));
+        } else {
+            let _ = self.routine.send(transfer.into());
         }
     }
 }
@@ -58,16 +56,75 @@ fn is_dispute(transfer: &Transfer) -> bool {
     transfer.body.operation.as_deref().is_some_and(Operation::is_dispute)
 }
 
-async fn offer(client: &LedgerClient, transfer: &Transfer) {
-    let mut backoff = Backoff::new(LONGEST_RETRY);
-    for _ in 0..OFFER_ATTEMPTS {
-        let result = client.offer(transfer).await;
-        // Refusals are routine, as all members offer the same dispute. The polls report outages.
-        debug!(id = %transfer.id(), ?result, "offered a transaction");
-        if matches!(result, Ok(_) | Err(LedgerError::Refused(_))) {
-            return;
+/// One endpoint, for one kind of offer.
+struct Outlet {
+    client: LedgerClient,
+    /// The last failure, if it has not answered since.
+    logged: Mutex<Option<String>>,
+}
+
+impl Outlet {
+    async fn offer_routine(self: Arc<Self>, mut offers: broadcast::Receiver<Arc<Transfer>>) {
+        let slots = Arc::new(Semaphore::new(CONCURRENT_ROUTINE));
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            let transfer = match offers.recv().await {
+                Ok(transfer) => transfer,
+                Err(RecvError::Lagged(_)) => continue,
+                Err(RecvError::Closed) => return,
+            };
+            let outlet = self.clone();
+            tokio::spawn(async move {
+                outlet.offer(transfer, || true).await;
+                drop(slot);
+            });
         }
-        backoff.wait().await;
+    }
+
+    /// An earlier attempt runs on, as it may have a place in the ledger's queue of checks.
+    async fn offer_disputes(self: Arc<Self>, mut disputes: watch::Receiver<NewestDispute>) {
+        let slots = Arc::new(Semaphore::new(CONCURRENT_DISPUTES));
+        while let Ok(slot) = slots.clone().acquire_owned().await
+            && disputes.changed().await.is_ok()
+        {
+            let Some(dispute) = disputes.borrow_and_update().clone() else { continue };
+            let (outlet, later) = (self.clone(), disputes.clone());
+            tokio::spawn(async move {
+                outlet.offer(dispute, || later.has_changed().is_ok_and(|has| !has)).await;
+                drop(slot);
+            });
+        }
+    }
+
+    async fn offer(&self, transfer: Arc<Transfer>, is_wanted: impl Fn() -> bool) {
+        let mut backoff = Backoff::new(LONGEST_RETRY);
+        for _ in 0..OFFER_ATTEMPTS {
+            let result = self.client.offer(&transfer).await;
+            debug!(id = %transfer.id(), ?result, "offered a transaction");
+            match result {
+                Err(error @ LedgerError::Refused(OfferError::TooLarge { .. })) => {
+                    return self.log_failure(&error);
+                }
+                // Other refusals are routine, as all members offer the same dispute.
+                Ok(_) | Err(LedgerError::Refused(_)) => return *self.logged.lock() = None,
+                Err(error) => {
+                    self.log_failure(&error);
+                    if matches!(error, LedgerError::Unreachable { .. }) && is_dispute(&transfer) {
+                        self.client.strand(transfer.clone());
+                    }
+                }
+            }
+            backoff.wait().await;
+            if !is_wanted() {
+                return;
+            }
+        }
+    }
+
+    fn log_failure(&self, error: &LedgerError) {
+        let why = error.to_string();
+        if self.logged.lock().replace(why.clone()).as_ref() != Some(&why) {
+            warn!(why, "cannot send a transaction to the main ledger; still trying");
+        }
     }
 }
 
@@ -93,11 +150,11 @@ mod tests {
             axum::serve(listener, Router::new().route("/v1/offer", post(hang))).into_future(),
         );
 
-        let offers = start_offering(&LedgerClient::new(&url, None).unwrap());
+        let offers = Offers::start(&LedgerClient::new(&url, None).unwrap());
         let send = |operation: Option<Operation>| {
             let body = Body::new(vec![EntryId::default()], Vec::new());
             let body = Body { operation: operation.map(Box::new), ..body };
-            offers.send(Arc::new(body.sign([&testkit::key("fuel", 0)]))).unwrap();
+            offers.send(body.sign([&testkit::key("fuel", 0)]));
         };
         (0..48).for_each(|_| send(None));
         for _ in 0..CONCURRENT_ROUTINE {

@@ -4,11 +4,13 @@
 //! stuck, behind or serving another ledger. None of that proves anything, so it is waited out.
 
 mod lookout;
+mod pace;
 mod stamp;
 #[cfg(test)]
 mod tests;
 
-pub use lookout::{LEASE_BLOCKS, Lapse, Lookout, Renewal, Sighting};
+pub use lookout::{LEASE_BLOCKS, Lapse, Lookout, Renewal, Sighting, probe_interval_ms};
+pub use pace::BY_HAND_BLOCK_MS;
 pub use stamp::{Stamp, Unusable};
 
 #[derive(
@@ -18,4 +20,16 @@ pub struct Now {
     /// From a clock that never goes back, and runs through suspends.
     pub mono_us: u64,
     pub wall_ms: u64,
+}
+
+impl Now {
+    /// The boot clock stands still while a virtual machine is paused, and the wall clock can be set
+    /// back. So the one that has run further counts.
+    pub fn ms_since(self, then: Self) -> u64 {
+        let by_boot_clock = self.mono_us.saturating_sub(then.mono_us) / 1000;
+        if headwater_mutants::mutant("lease-by-boot-clock") {
+            return by_boot_clock;
+        }
+        by_boot_clock.max(self.wall_ms.saturating_sub(then.wall_ms))
+    }
 }

@@ -6,12 +6,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{BlockRef, HeadView};
 use headwater_mutants::mutant;
 
+use crate::pace::Pace;
 use crate::{Now, Stamp, Unusable};
 
 /// A close that a lookout has not heard of is at most this old, which is far inside any window.
 pub const LEASE_BLOCKS: u64 = 5;
 /// Older tips have a lower final height, which gives them away.
 const REMEMBERED_TIPS: usize = 32;
+/// A chain that is short of what the clock predicts by no more than this is the present one.
+const SLACK_BLOCKS: u64 = 2;
+/// Each probe takes a new connection.
+const SHORTEST_PROBE_INTERVAL_MS: u64 = 500;
+
+/// How often to try whether offers get through. An answer counts for [`LEASE_BLOCKS`] of these.
+pub fn probe_interval_ms(block_ms: u64) -> u64 {
+    block_ms.max(SHORTEST_PROBE_INTERVAL_MS)
+}
 
 /// One endpoint's answer to one query.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -20,11 +30,14 @@ pub struct Sighting {
     pub endpoint: usize,
     /// When the query left. The answer may have sat in a buffer for any length of time.
     pub sent: Now,
+    pub received: Now,
     /// The query's, which is what `view.final_erased` speaks of.
     pub known_final: Option<BlockRef>,
     pub view: HeadView,
     /// The last renewal of the process that ran before this one, if both clocks have run since.
     pub inherited: Option<Renewal>,
+    /// When the newest probe left that the ledger has answered, at any endpoint.
+    pub offer_answered: Option<Now>,
 }
 
 /// An endpoint was seen to move to a new tip.
@@ -40,6 +53,8 @@ pub struct Renewal {
 pub enum Lapse {
     NoAnswer,
     NoNewBlock,
+    OldBlocks,
+    NoOffers,
 }
 
 impl Lapse {
@@ -47,6 +62,8 @@ impl Lapse {
         match self {
             Self::NoAnswer => "the main ledger is not answering",
             Self::NoNewBlock => "the main ledger answers, but has shown no new block",
+            Self::OldBlocks => "the main ledger's blocks come too fast to be new ones",
+            Self::NoOffers => "offers do not get through to the main ledger",
         }
     }
 }
@@ -59,7 +76,9 @@ pub struct Lookout {
     tips: VecDeque<BlockRef>,
     /// What each endpoint showed last.
     endpoint_tips: BTreeMap<usize, BlockRef>,
+    paces: BTreeMap<usize, Pace>,
     renewal: Option<Renewal>,
+    offer_answered: Option<Now>,
     first_sent: Option<Now>,
     is_finality_broken: bool,
 }
@@ -82,7 +101,9 @@ impl Lookout {
             newest: None,
             tips: VecDeque::new(),
             endpoint_tips: BTreeMap::new(),
+            paces: BTreeMap::new(),
             renewal: None,
+            offer_answered: None,
             first_sent: None,
             is_finality_broken: false,
         }
@@ -98,6 +119,9 @@ impl Lookout {
         let &Sighting { endpoint, sent, ref view, .. } = sighting;
         Stamp::of(view).check(self.least)?;
         let erases_final = self.erases_final(sighting)?;
+        let is_present = self.shows_present(sighting);
+        let answers = self.offer_answered.into_iter().chain(sighting.offer_answered);
+        self.offer_answered = answers.max_by_key(|it| it.mono_us);
         let is_new = !self.tips.contains(&view.tip);
         let before = self.endpoint_tips.insert(endpoint, view.tip);
         // An endpoint may itself go back in a rollback. Another that shows a former tip is late.
@@ -110,8 +134,13 @@ impl Lookout {
         let inherited = sighting.inherited.filter(|it| it.final_height <= final_height);
         self.renewal = self.renewal.or(inherited.filter(|it| lasts(it.sent, sent, view.block_ms)));
         // An endpoint's first tip may be of any age, even if it is higher than all others.
-        let has_moved = before.map_or(mutant("lease-from-first-view"), |tip| tip != view.tip);
-        if (is_new && has_moved) || mutant("lease-without-new-block") {
+        let is_fresh = before.map_or(mutant("lease-from-first-view"), |tip| {
+            let is_unbroken = self.renewal.is_some_and(|it| lasts(it.sent, sent, view.block_ms));
+            // A lookout that goes by when answers arrive sees no lapse in a pause of its own.
+            tip != view.tip && (is_unbroken || is_present || mutant("lease-from-receipt"))
+        });
+        if (is_new && is_fresh) || mutant("lease-without-new-block") {
+            self.paces.values_mut().for_each(Pace::forgive);
             let later = self.renewal.filter(|it| it.sent.mono_us > sent.mono_us);
             self.renewal = later.or(Some(Renewal { sent, final_height }));
         }
@@ -127,6 +156,20 @@ impl Lookout {
         let &HeadView { tip, last_final, block_ms, .. } = view;
         self.newest = Some(Newest { endpoint, sent, tip, last_final, block_ms });
         Ok(())
+    }
+
+    /// Whether a new tip may end a lapse: it came at the ledger's own pace, or the chain has grown
+    /// by about as much as the clock says since the last lease.
+    fn shows_present(&mut self, sighting: &Sighting) -> bool {
+        let &Sighting { endpoint, received, ref view, .. } = sighting;
+        let pace = self.paces.entry(endpoint).or_insert_with(|| Pace::new(view, received));
+        let has_kept_up = |last: Renewal| {
+            let due = last.final_height + received.ms_since(last.sent) / view.block_ms.max(1);
+            view.last_final.height.saturating_add(SLACK_BLOCKS) >= due
+        };
+        let is_on_time =
+            !pace.is_hurried() && self.renewal.or(sighting.inherited).is_some_and(has_kept_up);
+        pace.is_kept_by(view, received) || is_on_time
     }
 
     /// Only for a view that is not behind: below its final height, another block is no mere fork.
@@ -146,15 +189,32 @@ impl Lookout {
         self.is_finality_broken
     }
 
-    /// Holds while the view in use is under [`LEASE_BLOCKS`] block times old.
+    /// Holds while the view in use is under [`LEASE_BLOCKS`] block times old, and a dispute would get
+    /// through to the ledger.
     pub fn lease(&self, now: Now) -> Result<(), Lapse> {
         let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
         let is_recent = |then| lasts(then, now, newest.block_ms);
-        match self.renewal {
-            Some(renewal) if is_recent(renewal.sent) => Ok(()),
-            _ if is_recent(newest.sent) => Err(Lapse::NoNewBlock),
-            _ => Err(Lapse::NoAnswer),
+        if self.renewal.is_some_and(|it| is_recent(it.sent)) {
+            let is_answered = self.is_recent_for_probe(self.offer_answered, now);
+            if is_answered { Ok(()) } else { Err(Lapse::NoOffers) }
+        } else if !is_recent(newest.sent) {
+            Err(Lapse::NoAnswer)
+        } else if self.paces[&newest.endpoint].is_hurried() {
+            Err(Lapse::OldBlocks)
+        } else {
+            Err(Lapse::NoNewBlock)
         }
+    }
+
+    /// Whether the ledger shows its blocks, and yet has had ample time to answer an offer.
+    pub fn do_offers_fail(&self, now: Now) -> bool {
+        self.lease(now) == Err(Lapse::NoOffers)
+            && !self.is_recent_for_probe(self.offer_answered.or(self.first_sent), now)
+    }
+
+    fn is_recent_for_probe(&self, then: Option<Now>, now: Now) -> bool {
+        let block_ms = self.newest.as_ref().map_or(0, |newest| newest.block_ms);
+        then.is_some_and(|then| lasts(then, now, probe_interval_ms(block_ms)))
     }
 
     pub fn renewal(&self) -> Option<Renewal> {
@@ -163,20 +223,10 @@ impl Lookout {
 
     /// The time since the tip was last seen to move, or else was first seen.
     pub fn lag_ms(&self, now: Now) -> u64 {
-        self.renewal.map(|it| it.sent).or(self.first_sent).map_or(0, |then| age_ms(then, now))
+        self.renewal.map(|it| it.sent).or(self.first_sent).map_or(0, |then| now.ms_since(then))
     }
 }
 
-fn lasts(then: Now, now: Now, block_ms: u64) -> bool {
-    age_ms(then, now) < block_ms.saturating_mul(LEASE_BLOCKS)
-}
-
-/// The boot clock stands still while a virtual machine is paused, and the wall clock can be set
-/// back. So the one that has run further counts.
-fn age_ms(then: Now, now: Now) -> u64 {
-    let by_boot_clock = now.mono_us.saturating_sub(then.mono_us) / 1000;
-    if mutant("lease-by-boot-clock") {
-        return by_boot_clock;
-    }
-    by_boot_clock.max(now.wall_ms.saturating_sub(then.wall_ms))
+pub(crate) fn lasts(then: Now, now: Now, block_ms: u64) -> bool {
+    now.ms_since(then) < block_ms.saturating_mul(LEASE_BLOCKS)
 }

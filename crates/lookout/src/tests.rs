@@ -36,7 +36,9 @@ fn lookout() -> Lookout {
 fn ask(lookout: &Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Sighting {
     let (fuel, known_final) = (testkit::key("fuel", 0).public(), lookout.known_final());
     let query = ViewQuery { head: HeadId([0; 32]), fuel, events_after: 0, known_final };
-    Sighting { endpoint, sent: at(time), known_final, view: ledger.view(&query), inherited: None }
+    let (now, view, inherited) = (at(time), ledger.view(&query), None);
+    let offer_answered = Some(now);
+    Sighting { endpoint, sent: now, received: now, known_final, view, inherited, offer_answered }
 }
 
 fn see(it: &mut Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Result<(), Unusable> {
@@ -46,13 +48,14 @@ fn see(it: &mut Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Result<
 /// With a lease from time 1.
 fn following(blocks: u64) -> Lookout {
     let mut lookout = lookout();
+    see(&mut lookout, 0, &chain(blocks - 2), 0).unwrap();
     see(&mut lookout, 0, &chain(blocks - 1), 0).unwrap();
     see(&mut lookout, 0, &chain(blocks), 1).unwrap();
     lookout
 }
 
 #[test]
-fn a_start_gives_no_lease_until_the_tip_moves() {
+fn a_start_gives_no_lease_until_the_tip_has_moved_twice() {
     let mut lookout = lookout();
     assert_eq!(lookout.lease(at(0)), Err(Lapse::NoAnswer));
     for time in 0..3 {
@@ -60,7 +63,56 @@ fn a_start_gives_no_lease_until_the_tip_moves() {
         assert_eq!(lookout.lease(at(time)), Err(Lapse::NoNewBlock));
     }
     see(&mut lookout, 0, &chain(31), 3).unwrap();
-    assert_eq!(lookout.lease(at(3)), Ok(()));
+    assert_eq!(lookout.lease(at(3)), Err(Lapse::NoNewBlock));
+    see(&mut lookout, 0, &chain(32), 4).unwrap();
+    assert_eq!(lookout.lease(at(4)), Ok(()));
+}
+
+/// Shows the blocks after `from`, each so many ms after the last. Returns the lease after each.
+fn show(lookout: &mut Lookout, from: u64, start: u64, gaps_ms: &[u64]) -> Vec<Result<(), Lapse>> {
+    let mut ms = start * BLOCK_MS;
+    let next = |(height, gap_ms): (u64, &u64)| {
+        ms += gap_ms;
+        let now = Now { mono_us: ms * 1000, wall_ms: ms };
+        let (sighting, offer_answered) = (ask(lookout, 0, &chain(height), 0), Some(now));
+        lookout.take(&Sighting { sent: now, received: now, offer_answered, ..sighting }).unwrap();
+        lookout.lease(now)
+    };
+    (from + 1..).zip(gaps_ms).map(next).collect()
+}
+
+#[test]
+fn an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles() {
+    let mut answered_throughout = following(30);
+    (2..100).for_each(|time| see(&mut answered_throughout, 0, &chain(30), time).unwrap());
+    for mut lookout in [following(30), answered_throughout, lookout()] {
+        let gaps_ms = [0, 250, 250, 250, 1000, 250, 250, 9000, 1000, 250, 250];
+        let leases = show(&mut lookout, 30, 100, &gaps_ms);
+        assert!(leases.iter().all(Result::is_err), "{leases:?}");
+        assert_eq!(leases.last(), Some(&Err(Lapse::OldBlocks)));
+        assert_eq!(show(&mut lookout, 41, 113, &[1000; 4]).last(), Some(&Ok(())));
+    }
+}
+
+#[test]
+fn a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none() {
+    let mut paused = following(30);
+    see(&mut paused, 0, &chain(30), 500).unwrap();
+    assert_eq!(show(&mut paused, 30, 500, &[1000, 1000]), [Err(Lapse::NoNewBlock), Ok(())]);
+    assert_eq!(show(&mut following(30), 128, 100, &[0]), [Ok(())]);
+}
+
+#[test]
+fn a_lease_needs_an_offer_that_was_answered_lately() {
+    let mut lookout = following(30);
+    for time in 2..=6 {
+        let sighting = ask(&lookout, 0, &chain(29 + time), time);
+        lookout.take(&Sighting { offer_answered: None, ..sighting }).unwrap();
+    }
+    assert_eq!((lookout.lease(at(5)), lookout.do_offers_fail(at(5))), (Ok(()), false));
+    assert_eq!((lookout.lease(at(6)), lookout.do_offers_fail(at(6))), (Err(Lapse::NoOffers), true));
+    see(&mut lookout, 0, &chain(35), 6).unwrap();
+    assert_eq!(lookout.lease(at(6)), Ok(()));
 }
 
 #[test]
@@ -95,7 +147,8 @@ fn two_stuck_endpoints_do_not_add_up_to_one_that_moves() {
     see(&mut lookout, 2, &chain(25), 50).unwrap();
     assert_eq!(lookout.lease(at(50)), Err(Lapse::NoNewBlock));
     see(&mut lookout, 2, &chain(26), 51).unwrap();
-    assert_eq!(lookout.lease(at(51)), Ok(()));
+    see(&mut lookout, 2, &chain(27), 52).unwrap();
+    assert_eq!(lookout.lease(at(52)), Ok(()));
 }
 
 #[test]

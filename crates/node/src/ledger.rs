@@ -14,7 +14,6 @@ pub async fn follow(
     mut saved: Option<watch::Receiver<u64>>,
     inputs: Inputs,
 ) {
-    let mut writing = None;
     loop {
         let is_worth_keeping = async {
             if let Some(saved) = &mut saved {
@@ -26,15 +25,9 @@ pub async fn follow(
                 lease_file.note(&mut sighting);
                 let _ = inputs.send(Event::Ledger(Box::new(sighting)).into()).await;
             }
-            () = is_worth_keeping, if lease_file.is_behind() => writing = lease_file.keep(),
+            () = is_worth_keeping, if lease_file.is_behind() => lease_file.keep(),
             () = inputs.closed() => break,
         }
     }
-    // The driver's end also wakes `saved`, so the last lease may be on its way already.
-    if let Some(writing) = writing {
-        let _ = writing.await;
-    }
-    if let Some(writing) = lease_file.keep() {
-        let _ = writing.await;
-    }
+    lease_file.finish().await;
 }

@@ -11,7 +11,7 @@ use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::{Server, on_hangup};
-use headwater_ledger_net::{LeaseFile, LedgerClient, Polls, Stamp, start_offering};
+use headwater_ledger_net::{LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -79,6 +79,8 @@ async fn start(
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
     let (ledger, tower) = clients(&config)?;
+    let reloaded = ledger.clone();
+    on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
     // A member with an exit kit has signed already, and its restart must not wait for the ledger.
     if !config.data.join(headwater_files::KIT_FILE).exists()
         && let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await?
@@ -152,7 +154,7 @@ async fn start(
         pools,
         saved: watch::Sender::new(0),
         queries: watch::Sender::new(None),
-        offers: start_offering(&ledger),
+        offers: Offers::start(&ledger),
         to_tower: watch::Sender::default(),
         beats,
     };
@@ -160,7 +162,7 @@ async fn start(
     let lease_file = LeaseFile::open(&config.data, least);
     let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
     let saves = links_in_group.is_some().then_some(saves);
-    let following = tokio::spawn(ledger::follow(polls, lease_file, saves, inputs.clone()));
+    let following = ledger_thread().spawn(ledger::follow(polls, lease_file, saves, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }

@@ -8,14 +8,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::unconstrained;
 
 const DISK_THREADS: usize = 4;
-/// For clients' reads of history, and for resolving names.
+/// For clients' reads of history, and for small files.
 const BLOCKING_THREADS: usize = 24;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(5);
 
 pub struct Threads {
     /// The driver, with the connections that carry votes.
     voter: Runtime,
-    /// Handshakes, bulk data, links within a group, the client API and the ledger's subscriber.
+    /// Handshakes, bulk data, links within a group, and the client API.
     network: Runtime,
     compute: Runtime,
     /// One thread each, so that neither queues behind signatures, and its data stays in one cache.

@@ -67,9 +67,16 @@ impl World {
         if this.lies {
             self.heads[this.head].plot.blinker(&mut view);
         }
-        let sighting =
-            Sighting { endpoint: 0, sent, known_final: query.known_final, view, inherited: None };
         let delay_us = self.dice.up_to(self.setup.block_us() / 5);
+        let sighting = Sighting {
+            endpoint: 0,
+            sent,
+            received: self.nodes[node].clock(self.now_us() + delay_us),
+            known_final: query.known_final,
+            view,
+            inherited: None,
+            offer_answered: Some(sent),
+        };
         self.schedule(node, delay_us, Task::Event(Event::Ledger(Box::new(sighting))));
     }
 }

@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use headwater_format::{Certificate, HeadView, Phase};
 use headwater_guard::{Guard, Knowledge};
-use headwater_ledger_net::{Lookout, Views, start_offering};
+use headwater_ledger_net::{Lookout, Offers, Views};
 use tokio::sync::watch;
 
 /// The highest verified certificate so far.
@@ -18,7 +18,7 @@ pub(crate) async fn keep_guard<T>(
     closing: bool,
     mut at_view: impl FnMut(&HeadView, &Guard, &Lookout) -> ControlFlow<T>,
 ) -> T {
-    let offers = start_offering(views.client());
+    let offers = Offers::start(views.client());
     let mut view = views.next().await;
     loop {
         if let ControlFlow::Break(outcome) = at_view(&view, &guard, views.lookout()) {
@@ -28,7 +28,7 @@ pub(crate) async fn keep_guard<T>(
             let certificate = best.borrow_and_update().clone();
             let knows = || Knowledge::of_certificate(certificate.as_deref(), closing);
             for transfer in guard.offers(&view, &knows()) {
-                let _ = offers.send(Arc::new(transfer));
+                offers.send(transfer);
             }
             tokio::select! {
                 biased;

@@ -24,6 +24,11 @@ impl NodeStatus {
         if self.has_lost_ledger() {
             add(Tone::Bad, "the main ledger is lost", &self.ledger_advice());
         }
+        if !self.has_paid() && status.ledger.as_ref().is_some_and(|ledger| ledger.offers_fail) {
+            let advice = "This node reads the main ledger, but cannot send to it, so it could \
+                          neither close nor contest. Its log says why.";
+            add(Tone::Bad, "offers to the main ledger fail", advice);
+        }
         if self.lacks_leader() {
             add(Tone::Bad, "the group has no leader", "Two of its nodes must reach each other.");
         }

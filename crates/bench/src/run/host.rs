@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use headwater_devnet::MemberId;
-use headwater_ledger_net::ConfigChange;
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, ConfigChange};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -158,6 +158,8 @@ impl Host<'_> {
         }
         milestones.wait_for(Milestone::Up, &self.all_hosts).await?;
         let members = stage.devnet.plan().all_machines().count() as u32;
+        // At any other block time, members would take hurried blocks for old ones.
+        stage.admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
         let hurry = async {
             loop {
                 tokio::time::sleep(SET_UP_BLOCK + SET_UP_BLOCK_PER_MEMBER * members).await;
@@ -170,6 +172,7 @@ impl Host<'_> {
             funded = milestones.wait_for(Milestone::Funded, &self.all_hosts) => funded?,
             error = hurry => bail!(error),
         }
+        stage.admin.set_block_ms(stage.workload.ledger.block_ms()).await?;
         milestones.wait_for(Milestone::Loaded, &self.all_hosts).await?;
         let background_tx = Some(stage.workload.ledger.background_tx as u32);
         stage.admin.configure(ConfigChange { background_tx, ..ConfigChange::default() }).await?;

@@ -16,6 +16,8 @@ use crate::timing::SETTLE_PATIENCE_US;
 
 pub(crate) struct LedgerView {
     lookout: Lookout,
+    /// A lone node holds only what its watchtower could enforce, so its own offers may fail.
+    leans_on_tower: bool,
     view: Option<HeadView>,
     final_height: u64,
     /// Each with the time it became known.
@@ -25,9 +27,9 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
-    pub fn new(least: Stamp) -> Self {
+    pub fn new(least: Stamp, leans_on_tower: bool) -> Self {
         let (view, final_height, events, settled) = Default::default();
-        Self { lookout: Lookout::new(least), view, final_height, events, settled }
+        Self { lookout: Lookout::new(least), leans_on_tower, view, final_height, events, settled }
     }
 
     pub fn query(&self, identity: &Identity) -> ViewQuery {
@@ -82,7 +84,14 @@ impl LedgerView {
     }
 
     pub fn lease(&self, out: &Outbox) -> Result<(), Lapse> {
-        self.lookout.lease(out.now())
+        match self.lookout.lease(out.now()) {
+            Err(Lapse::NoOffers) if self.leans_on_tower => Ok(()),
+            lease => lease,
+        }
+    }
+
+    pub fn do_offers_fail(&self, out: &Outbox) -> bool {
+        self.lookout.do_offers_fail(out.now())
     }
 
     pub fn is_leased(&self, out: &Outbox) -> bool {

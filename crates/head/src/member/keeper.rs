@@ -70,7 +70,10 @@ impl Keeper {
             filling: Filling::new(identity.clone()),
             skipped: SkippedCopying::default(),
             serving: Serving::default(),
-            ledger: LedgerView::new(Stamp::known_from(&identity.manifest, summary.best.as_deref())),
+            ledger: LedgerView::new(
+                Stamp::known_from(&identity.manifest, summary.best.as_deref()),
+                config.has_tower,
+            ),
             duties: Duties::new(guard, life.is_closing(), &summary),
             countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
             proposes_end: summary.ending,

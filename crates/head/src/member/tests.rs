@@ -243,7 +243,15 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let certificate = head.sign(Header::first(&head.manifest), Vec::new());
     let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
     view.head = Some(HeadOnLedger { certificate, phase, balance: 0, absorbed: 0 });
-    let sighting = Sighting { endpoint: 0, sent: at(0), known_final: None, inherited: None, view };
+    let sighting = Sighting {
+        endpoint: 0,
+        sent: at(0),
+        received: at(0),
+        known_final: None,
+        inherited: None,
+        offer_answered: None,
+        view,
+    };
     member.handle(at(0), Event::Ledger(Box::new(sighting)));
     member.follow(at(0), false);
     // Or it would settle without having closed, which it asserts against.

@@ -11,8 +11,8 @@ use anyhow::Result;
 use futures_util::future::OptionFuture;
 use headwater_head::LinkId;
 use headwater_http::retry::{Backoff, jittered};
-use headwater_http::{Doorway, next_connection};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use headwater_http::{Doorway, look_up, next_connection};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -211,8 +211,8 @@ impl<P: Parties> Links<P> {
     async fn reserve_for(&self, Contact { name, address, .. }: &Contact<P::Name>) {
         let mut backoff = Backoff::new(LONGEST_LOOKUP_RETRY);
         loop {
-            if let Ok(found) = lookup_host(address).await {
-                return found.for_each(|at| self.doorway.expect(&name.to_string(), at.ip()));
+            if let Ok(found) = look_up(address).await {
+                return found.iter().for_each(|at| self.doorway.expect(&name.to_string(), at.ip()));
             }
             backoff.wait().await;
         }

@@ -81,7 +81,7 @@ impl Secured {
 pub async fn connect(address: &str) -> Result<TcpStream> {
     // Resolving has its own time limits, and would go on in the background past ours.
     let mut last_error = None;
-    for target in tokio::net::lookup_host(address).await? {
+    for target in headwater_http::look_up(address).await? {
         match timeout(CONNECT_LIMIT, TcpStream::connect(target)).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => last_error = Some(error),

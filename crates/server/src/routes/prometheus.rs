@@ -142,6 +142,11 @@ impl Gauges {
         self.seconds("ledger_lag", "Age of the member's newest view of it", ledger.lag_ms);
         self.add("fuel", "What the fuel key owns", ledger.fuel);
         self.add("dispute_reserve", "1 if the fuel covers a dispute", ledger.has_dispute_reserve);
+        self.add(
+            "ledger_offers_fail",
+            "1 if nothing can be sent to the ledger",
+            ledger.offers_fail,
+        );
         self.add("needs_fuel", "1 if the fuel key must be paid", ledger.needs_fuel);
         self.add("deposits_waiting", "Amount locked and not absorbed", ledger.deposits_waiting);
         self.add("deposits_uncredited", "Absorbed, not credited", ledger.deposits_uncredited);

@@ -1,0 +1,56 @@
+//! Finding out that offers get through, before a dispute needs them to.
+//!
+//! A poll proves little: its connection may be the last that could be made, and a gateway may pass
+//! only reads. So a probe goes the way of a dispute. It spends entries that nobody has, which the
+//! ledger refuses at once, for no fee and ahead of any queue.
+
+use headwater_format::{Body, EntryId, HeadId, Operation, SecretKey, Transfer};
+use headwater_http::retry::Retry;
+use headwater_lookout::{Now, probe_interval_ms};
+use tokio::sync::watch;
+
+use crate::endpoints::Way;
+use crate::follow::LONGEST_RETRY;
+use crate::{LedgerClient, LedgerError, now};
+
+/// As large as a contest among the most members, as a path may drop only large packets.
+const PROBE_INPUTS: u8 = 64;
+
+/// Probes one endpoint at once, and then about once a block: `block_ms` is sent at each of its views.
+/// `answered` has when the newest answered probe of any endpoint left. It wakes its receivers only
+/// if they cannot wait for the next block to hear of that.
+pub(crate) async fn keep_probing(
+    client: LedgerClient,
+    mut block_ms: watch::Receiver<u64>,
+    answered: watch::Sender<Option<Now>>,
+) {
+    let (client, probe) = (client.by(Way::Fresh), probe());
+    let mut retry = Retry::new("the main ledger for offers", LONGEST_RETRY);
+    loop {
+        let sent = now();
+        let answer = match client.offer_promptly(&probe).await {
+            Ok(_) | Err(LedgerError::Refused(_)) => Ok(()),
+            Err(error) => Err(error),
+        };
+        if retry.check(answer).await.is_none() {
+            continue;
+        }
+        let interval_ms = probe_interval_ms(*block_ms.borrow());
+        answered.send_if_modified(|newest| {
+            let is_news = newest.is_none_or(|it| now().ms_since(it) / 3 >= interval_ms);
+            *newest = newest.filter(|it| it.mono_us > sent.mono_us).or(Some(sent));
+            is_news
+        });
+        // A view comes with each block, give or take.
+        let is_due = |&block_ms: &u64| now().ms_since(sent) >= probe_interval_ms(block_ms) * 3 / 4;
+        if block_ms.wait_for(is_due).await.is_err() {
+            return;
+        }
+    }
+}
+
+fn probe() -> Transfer {
+    let inputs = (0..PROBE_INPUTS).map(|byte| EntryId([byte; 32])).collect();
+    let operation = Some(Box::new(Operation::Settle { head: HeadId::default(), last: None }));
+    Body { operation, ..Body::new(inputs, Vec::new()) }.sign([&SecretKey::from_seed([0; 32])])
+}
