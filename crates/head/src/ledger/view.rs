@@ -44,7 +44,7 @@ impl LedgerView {
     /// Returns the view, unless it proves nothing.
     pub fn on_sighting(&mut self, mut sighting: Sighting, out: &Outbox) -> Option<&HeadView> {
         if mutant("lease-from-receipt") {
-            sighting.sent = out.now();
+            (sighting.sent, sighting.offer_answered) = (out.now(), Some(out.now()));
         }
         self.lookout.take(&sighting).ok()?;
         let (mut view, now_us) = (sighting.view, out.now_us());
