@@ -5,7 +5,7 @@ use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Closer, Debt, GroupStatus, PeerReport};
+use crate::{CloseHold, Closer, Debt, GroupStatus, PeerReport};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -78,6 +78,9 @@ pub struct Status {
     /// Those that say so, this one included.
     #[serde(default)]
     pub closed_by: Vec<Closer>,
+    /// Why it would start no close by itself just now.
+    #[serde(default)]
+    pub close_held_by: Option<CloseHold>,
     /// None at a lone node.
     pub group: Option<GroupStatus>,
 }

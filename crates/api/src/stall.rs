@@ -81,6 +81,34 @@ pub enum CloseReason {
     Agreed,
 }
 
+/// Why a member starts no close by itself. It still contests, settles and obeys its operator.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum CloseHold {
+    #[error("a newer process has taken its place")]
+    Replaced,
+    #[error(
+        "its disk is new, damaged or a copy, so it may lack the newest snapshot until every peer, \
+         its watchtower or its group has been heard"
+    )]
+    Unvouched,
+    #[error("it has yet to read its own log")]
+    Loading,
+    #[error("its operator has postponed that")]
+    Postponed,
+}
+
 /// A member that decided by itself to close the head. The main ledger does not record that.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,

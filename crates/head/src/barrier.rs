@@ -1,8 +1,8 @@
 //! Confirms that no other process has taken this member's place.
 //!
 //! A successor must replace every link before it signs, and an honest peer answers only on its
-//! newest. But any peer may lie, so all must answer. The member's own group or watchtower
-//! is asked in their place, which holds even if they all lie.
+//! newest. But any peer may lie, so all must answer. A watchtower is asked as well, which holds even
+//! if they all lie. It is not enough by itself, as a successor may have another. A group is.
 
 use headwater_mutants::mutant;
 
@@ -20,7 +20,9 @@ pub(crate) struct Barrier {
     owed_us: Vec<Option<u64>>,
     pinged_us: Option<u64>,
     vouched_us: Option<u64>,
-    asks_peers: bool,
+    has_tower: bool,
+    /// When the newest question was put that the watchtower has answered.
+    tower_us: Option<u64>,
 }
 
 impl Barrier {
@@ -33,12 +35,25 @@ impl Barrier {
             owed_us,
             pinged_us: None,
             vouched_us: None,
-            asks_peers: true,
+            has_tower: false,
+            tower_us: None,
         }
     }
 
-    pub fn rely_on_tower(&mut self) {
-        self.asks_peers = false;
+    pub fn ask_tower_too(&mut self) {
+        self.has_tower = true;
+    }
+
+    pub fn has_tower(&self) -> bool {
+        self.has_tower
+    }
+
+    pub fn tower_us(&self) -> Option<u64> {
+        self.tower_us
+    }
+
+    pub fn on_tower(&mut self, asked_us: u64) {
+        self.tower_us = self.tower_us.max(Some(asked_us));
     }
 
     /// When the newest question was put.
@@ -51,7 +66,8 @@ impl Barrier {
         let peers = (0..).zip(&self.answered_us).filter(|(peer, _)| *peer != self.me);
         let answers = peers.map(|(_, answered_us)| *answered_us);
         let by_peers = if mutant("trust-one-pong") { answers.max() } else { answers.min() };
-        by_peers.flatten().filter(|_| self.asks_peers).max(self.vouched_us)
+        let by_tower = if self.has_tower { self.tower_us } else { Some(u64::MAX) };
+        by_peers.flatten().min(by_tower).max(self.vouched_us)
     }
 
     pub fn owed_since_us(&self, peer: usize) -> Option<u64> {
@@ -74,8 +90,7 @@ impl Barrier {
             && unanswered.is_none_or(|at_us| out.reached_or_wake(at_us + PING_AGAIN_US))
         {
             let now_us = out.now_us();
-            let is_needed =
-                |peer: usize| self.asks_peers && self.answered_us[peer] < Some(since_us);
+            let is_needed = |peer: usize| self.answered_us[peer] < Some(since_us);
             links.broadcast_where(Message::Ping(now_us), is_needed, out);
             for peer in (0..self.owed_us.len()).filter(|&peer| peer != self.me && is_needed(peer)) {
                 self.owed_us[peer].get_or_insert(now_us);

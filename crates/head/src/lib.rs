@@ -47,8 +47,8 @@ mod member;
 
 pub use config::{Config, LinkId, Now, Tuning};
 pub use headwater_api::{
-    Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed, Standing,
-    Status,
+    CloseHold, Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed,
+    Standing, Status,
 };
 pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};

@@ -40,6 +40,7 @@ impl Role {
     }
 }
 
+mod closing;
 mod events;
 mod follower;
 mod grouped;
@@ -68,6 +69,7 @@ impl Member {
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
         self.recover();
+        self.keeper.votes.end_doubt_if_vouched(&self.keeper.links, &mut self.keeper.out);
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {
             voter.tend_links(&mut self.keeper);
@@ -87,6 +89,8 @@ impl Member {
             Role::Voter(voter) => voter.end_poll(&mut self.keeper),
             Role::Follower(follower) => follower.end_poll(&mut self.keeper),
         }
+        self.close_if_due();
+        self.keeper.out.watch_disk(self.role.voter().is_none_or(|voter| voter.term.is_none()));
         self.keeper.check_invariants();
         self.keeper.out.take_effects()
     }

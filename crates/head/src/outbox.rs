@@ -11,7 +11,7 @@ use crate::jobs::{Done, Job, Task};
 use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
-use crate::timing::LONGEST_SLEEP_US;
+use crate::timing::{HUNG_LOOK_US, HUNG_LOOKS, LONGEST_SLEEP_US};
 
 /// A place in the log. Whatever a record backs must wait until its place is durable.
 /// The default is the start, and so stands for what an earlier process wrote.
@@ -25,6 +25,8 @@ pub(crate) struct Outbox {
     appended: LogPosition,
     durable: LogPosition,
     has_log_failed: bool,
+    /// While records wait for this node's disk: the looks that found none synced, and the last one.
+    unsynced_looks: Option<(u32, u64)>,
     /// Counts changes of role. Each job carries it.
     era: u64,
     pub rules: Rules,
@@ -40,6 +42,7 @@ impl Outbox {
             appended,
             durable,
             has_log_failed: false,
+            unsynced_looks: None,
             era: 0,
             rules: Rules::default(),
         }
@@ -99,7 +102,9 @@ impl Outbox {
     }
 
     pub fn on_durable(&mut self, records: u64) {
-        self.durable = self.durable.max(LogPosition(records));
+        if self.durable < LogPosition(records) {
+            (self.durable, self.unsynced_looks) = (LogPosition(records), None);
+        }
         self.rules.on_durable(self.durable);
     }
 
@@ -130,6 +135,31 @@ impl Outbox {
 
     pub fn has_log_failed(&self) -> bool {
         self.has_log_failed
+    }
+
+    /// A leader's records wait for a majority too, which says nothing about its own disk.
+    pub fn watch_disk(&mut self, is_own_disk: bool) {
+        if self.is_done_writing() || !is_own_disk {
+            return self.unsynced_looks = None;
+        }
+        let now_us = self.now_us();
+        let (looks, looked_us) = self.unsynced_looks.get_or_insert((0, now_us));
+        if *looked_us + HUNG_LOOK_US <= now_us {
+            (*looks, *looked_us) = (looks.saturating_add(1), now_us);
+        }
+        // The poll that finds it hung has passed the stages that were waiting.
+        let is_news = *looks == HUNG_LOOKS && *looked_us == now_us;
+        let next_us = if is_news { now_us + 1 } else { *looked_us + HUNG_LOOK_US };
+        self.wake_by(next_us);
+    }
+
+    pub fn has_disk_hung(&self) -> bool {
+        self.unsynced_looks.is_some_and(|(looks, _)| looks >= HUNG_LOOKS)
+    }
+
+    /// What must happen with or without its record should wait no longer.
+    pub fn cannot_write(&self) -> bool {
+        self.has_log_failed || self.has_disk_hung()
     }
 
     pub fn push(&mut self, effect: Effect) {

@@ -74,6 +74,10 @@ impl Lifecycle {
         self.halts.iter().any(|halt| matches!(halt, Halt::Superseded { .. }))
     }
 
+    pub fn has_met_rival(&self) -> bool {
+        self.halts.iter().any(|halt| matches!(halt, Halt::Rival { .. }))
+    }
+
     pub fn has_lost_final_state(&self) -> bool {
         self.halts.contains(&Halt::FinalStateLost)
     }

@@ -94,9 +94,15 @@ impl Reads {
         self.barrier.on_vouched(u64::MAX);
     }
 
-    /// No process with this member's key signs without its watchtower's knowledge.
-    pub fn trust_tower(&mut self) {
-        self.barrier.rely_on_tower();
+    /// No process that shares this member's watchtower signs without its knowledge.
+    pub fn ask_tower_too(&mut self) {
+        self.barrier.ask_tower_too();
+    }
+
+    /// With a watchtower, a missing pong only fails the read. The peer may have moved on to a
+    /// successor, in a head that is saving.
+    pub fn do_pongs_stall(&self) -> bool {
+        !self.barrier.has_tower()
     }
 
     pub fn asked_us(&self) -> Option<u64> {
@@ -105,7 +111,7 @@ impl Reads {
 
     /// At `asked_us` or later, the watchtower knew of no header above `highest`.
     pub fn on_tower(&mut self, asked_us: Option<u64>, highest: u64) {
-        let confirmed_us = self.barrier.confirmed_us();
+        let confirmed_us = self.barrier.tower_us();
         let Some(asked_us) = asked_us.filter(|&at_us| Some(at_us) > confirmed_us) else { return };
         if !mutant("read-behind-tower") {
             self.raise_floor(highest);
@@ -115,7 +121,7 @@ impl Reads {
             };
             self.waiting.iter_mut().skip_while(is_current).for_each(|read| read.value = None);
         }
-        self.barrier.on_vouched(asked_us);
+        self.barrier.on_tower(asked_us);
     }
 
     pub fn raise_floor(&mut self, round: u64) {
@@ -139,8 +145,9 @@ impl Reads {
     /// A read that is held up starts one round, as a transfer would. Every member then sees for
     /// itself what stands in the way.
     pub fn wants_round(&self, now_us: u64) -> bool {
+        let confirmed_us = self.barrier.confirmed_us().max(self.barrier.tower_us());
         self.waiting.front().is_some_and(|read| {
-            Some(read.arrived_us) > self.sealed_us.max(self.barrier.confirmed_us())
+            Some(read.arrived_us) > self.sealed_us.max(confirmed_us)
                 && read.arrived_us + ROUND_AFTER_US <= now_us
         })
     }
@@ -149,7 +156,7 @@ impl Reads {
         self.sealed_us = Some(now_us);
     }
 
-    /// Replies `Accepted` once all that has been logged so far is durable.
+    /// Replies `Accepted` once all that has been logged so far is durable, or says that it cannot be.
     pub fn accept(&mut self, ticket: Ticket, out: &Outbox) {
         self.acceptances.push((ticket, out.appended()));
     }
@@ -176,9 +183,12 @@ impl Reads {
 
     /// Gives every reply that has become possible.
     pub fn answer(&mut self, is_caught_up: bool, from: Sources, out: &mut Outbox) {
-        let is_done = |(_, at): &mut (_, _)| out.is_durable(*at) || out.has_log_failed();
-        for (ticket, _) in self.acceptances.extract_if(.., is_done).collect::<Vec<_>>() {
-            out.reply(ticket, Reply::Accepted);
+        let is_done = |(_, at): &mut (_, _)| out.is_durable(*at) || out.cannot_write();
+        for (ticket, at) in self.acceptances.extract_if(.., is_done).collect::<Vec<_>>() {
+            out.reply(
+                ticket,
+                if out.is_durable(at) { Reply::Accepted } else { Reply::AcceptedForNow },
+            );
         }
         let horizon = from.evidence.horizon;
         if horizon.settled || (is_caught_up && from.executed >= self.floor) {

@@ -1,10 +1,11 @@
 //! Works out what the member waits for, and its status. It reads every module, and changes none.
 
 use headwater_api::{
-    CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing, Status,
+    CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing,
+    Status,
 };
-use headwater_format::{HeadView, Phase as LedgerPhase, Refusal};
-use headwater_lookout::{LEASE_BLOCKS, Lapse};
+use headwater_format::{Phase as LedgerPhase, Refusal};
+use headwater_lookout::Lapse;
 
 use crate::config::Identity;
 use crate::executor::Executor;
@@ -57,14 +58,25 @@ impl Report<'_> {
     }
 
     pub fn oldest_work_us(&self) -> Option<u64> {
+        self.own_work_us().into_iter().chain(self.inherited_work_us()).min()
+    }
+
+    fn inherited_work_us(&self) -> Option<u64> {
+        let is_counting = self.stalls.is_some() && !self.life.is_closing();
+        self.countdown.inherited_since_us().filter(|_| is_counting)
+    }
+
+    /// The oldest that this process or leader has seen for itself.
+    pub fn own_work_us(&self) -> Option<u64> {
         let peers = self.identity.peers().filter(|_| self.life.may_vote());
         let debts = self.debts();
-        let side_debts = peers.filter_map(|peer| Some(debts.as_ref()?.side_debt(peer)?.1));
+        let side_debts = peers.filter_map(|peer| Some(debts.as_ref()?.stalling_debt(peer)?.1));
         side_debts.chain(self.round_work_us()).min().filter(|_| !self.life.is_settled())
     }
 
     fn stall_us(&self) -> u64 {
-        self.oldest_work_us().map_or(0, |since_us| self.out.now_us().saturating_sub(since_us))
+        let own_us = self.oldest_work_us().map_or(0, |it| self.out.now_us().saturating_sub(it));
+        self.inherited_work_us().map_or(own_us, |_| own_us.max(self.countdown.counted_us()))
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -72,8 +84,22 @@ impl Report<'_> {
     }
 
     /// Until the present stall makes this member close.
-    pub fn closes_in_blocks(&self) -> Option<u64> {
-        self.oldest_work_us().and(self.countdown.blocks_left(self.stall_us(), self.ledger))
+    fn closes_in_blocks(&self) -> Option<u64> {
+        let left = self.countdown.blocks_left(self.ledger, self.out.now_us())?;
+        let will_close = matches!(self.close_hold(), None | Some(CloseHold::Postponed));
+        will_close.then(|| left.max(self.countdown.postponed_blocks(self.ledger)))
+    }
+
+    /// Why this member may start no close by itself.
+    pub fn close_hold(&self) -> Option<CloseHold> {
+        let holds = [
+            (self.life.is_fenced(), CloseHold::Replaced),
+            (self.votes.may_lack_newest(), CloseHold::Unvouched),
+            // Only the load shows whether the log reaches the best certificate.
+            (!self.executor.has_ever_loaded(), CloseHold::Loading),
+            (self.countdown.postponed_blocks(self.ledger) > 0, CloseHold::Postponed),
+        ];
+        holds.into_iter().find_map(|(applies, hold)| applies.then_some(hold))
     }
 
     pub fn refusing(&self) -> Refusing {
@@ -147,8 +173,7 @@ impl Report<'_> {
 
     /// A node that has just started has no lease either, but has lost nothing.
     fn has_lost_ledger(&self) -> bool {
-        let lease_ms = |view: &HeadView| view.block_ms.saturating_mul(LEASE_BLOCKS);
-        self.ledger.view().is_some_and(|view| self.ledger.lag_ms(self.out) >= lease_ms(view))
+        self.ledger.view().is_some() && !self.ledger.is_current(self.out)
     }
 
     fn closed_by(&self) -> Vec<Closer> {
@@ -198,7 +223,7 @@ impl Report<'_> {
         match self.life.phase() {
             Phase::Settled => Condition::Settled,
             // With no disk to catch up on, it gets no nearer to the final snapshot than this.
-            _ if self.out.has_log_failed() && self.has_given_up() => Condition::Settled,
+            _ if self.out.cannot_write() && self.has_given_up() => Condition::Settled,
             Phase::Closing { .. } => Condition::Closing,
             _ if has_ended => Condition::Closing,
             _ if self.life.halted().is_some() => Condition::Halted,
@@ -229,7 +254,8 @@ impl Report<'_> {
             (tower.doubt().is_some(), "a round was signed anew, and no later header is final yet"),
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
-        first.filter(|_| !self.life.is_closing())
+        let hung = self.out.has_disk_hung().then_some("its disk has stopped answering");
+        hung.or(first.filter(|_| !self.life.is_closing()))
     }
 
     pub fn status(&self) -> Status {
@@ -272,6 +298,7 @@ impl Report<'_> {
                 .map_or(0, |best| best.unpaid.iter().map(|it| u128::from(it.amount)).sum()),
             proposes_end: self.proposes_end,
             closed_by: self.closed_by(),
+            close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
             group: None,
         }
     }

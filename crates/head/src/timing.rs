@@ -43,7 +43,7 @@ pub const RELAY_PASSED_OVER_US: u64 = 10_000_000;
 
 pub const IDLE_PING_US: u64 = 4_000_000;
 /// In a stall, a dead link is worth finding quickly.
-pub const STALLED_PING_US: u64 = 1_000_000;
+pub const STALLED_PING_US: u64 = 1_500_000;
 pub const EARLY_PING_US: u64 = 250_000;
 pub const GROUP_PING_US: u64 = 20_000;
 /// A peer that owes something, and has said nothing for this long, is pinged.
@@ -58,6 +58,8 @@ pub const KNOCK_GAP_US: u64 = 1_000_000;
 
 /// Work that has waited this long is reported as a stall.
 pub const STALL_US: u64 = 1_000_000;
+/// A member that has not looked at a stall for this long was paused, or had no leader.
+pub const ABSENT_US: u64 = 5_000_000;
 /// For a vote, on top of the time that it takes to cross the network.
 pub const PATIENCE_US: u64 = 200_000;
 /// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
@@ -93,6 +95,10 @@ pub const SKIPPED_GAP_US: u64 = 3_000_000;
 
 // The disk
 
+/// A disk has hung once this many looks, this far apart, have found no more records synced.
+/// Counting looks, not time, keeps a member that was itself paused from blaming its disk.
+pub const HUNG_LOOKS: u32 = 5;
+pub const HUNG_LOOK_US: u64 = 1_000_000;
 /// Writing a checkpoint's pieces more often would slow the log's syncs.
 pub const WRITE_GAP_US: u64 = 15_000;
 /// Often, so that each has little to write.

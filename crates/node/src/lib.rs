@@ -11,6 +11,7 @@ mod key_reuse;
 mod ledger;
 mod link;
 mod node;
+mod origin;
 mod payout;
 mod storage;
 mod threads;

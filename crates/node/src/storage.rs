@@ -18,7 +18,7 @@ use headwater_store::{
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
-use crate::{Config, history};
+use crate::{Config, history, origin};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -59,7 +59,13 @@ pub fn open(
         }
         other => other,
     };
-    let (log, db, mut summary) = opened.context("`data`")?;
+    let (mut log, db, mut summary) = opened.context("`data`")?;
+    if failure.is_none() && origin::may_be_copy(&config.data) {
+        summary.vouched = Vouched::NotYet;
+        if log.append(&[Record::Vouched(summary.vouched)]).is_ok() {
+            origin::adopt(&config.data);
+        }
+    }
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));

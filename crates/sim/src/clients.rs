@@ -194,7 +194,7 @@ impl World {
             Answer::Saved { snapshot } => self.on_saved(node, snapshot)?,
             Answer::Pending => self.check_pending_is_durable(node, ticket)?,
             Answer::Unknown => self.check_may_give_up(node, ticket)?,
-            _ => {}
+            _ => self.check_refusal_is_durable(node, ticket, answer)?,
         }
         self.judge(node, |history, truth| history.answer(ticket, answer, truth))
     }

@@ -56,6 +56,10 @@ pub enum Fault {
     SlowDisk {
         node: usize,
     },
+    /// The log's syncs neither end nor fail.
+    HungDisk {
+        node: usize,
+    },
     /// Healed by making room and restarting.
     FullDisk {
         node: usize,
@@ -112,6 +116,7 @@ impl Fault {
             | Self::LoseData { node, .. }
             | Self::SilentRot { node }
             | Self::SlowDisk { node }
+            | Self::HungDisk { node }
             | Self::FullDisk { node }
             | Self::FailedSync { node }
             | Self::Twin { node, .. }
@@ -186,6 +191,7 @@ impl World {
                 self.rot(node);
             }
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = true,
+            Fault::HungDisk { node } => self.nodes[node].has_hung_disk = true,
             Fault::FullDisk { node } => {
                 let disk = &self.nodes[node].disk;
                 disk.set_capacity(Some(disk.used_bytes()));
@@ -244,6 +250,11 @@ impl World {
                 return self.restart(node);
             }
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = false,
+            Fault::HungDisk { node } => {
+                self.nodes[node].has_hung_disk = false;
+                let syncs = std::mem::take(&mut self.nodes[node].hung);
+                syncs.into_iter().for_each(|sync| self.schedule(node, 0, sync));
+            }
             Fault::Twin { node, .. } => return self.end_twin(node),
             Fault::LedgerCut { node } => {
                 self.nodes[node].ledger_cut = false;
@@ -306,7 +317,9 @@ impl World {
             _ => fault.node().is_some_and(|node| machines.contains(&node)),
         };
         let own = self.faults.iter().copied().filter(is_own);
-        own.collect::<Vec<_>>().into_iter().try_for_each(|fault| self.heal(fault))
+        own.collect::<Vec<_>>().into_iter().try_for_each(|fault| self.heal(fault))?;
+        self.end_postponement(node);
+        Ok(())
     }
 
     /// Restarts on an empty disk, whatever the assumptions say.
@@ -317,7 +330,7 @@ impl World {
     }
 
     fn mark_data_lost(&mut self, node: usize) {
-        self.nodes[node].has_lost_data = true;
+        (self.nodes[node].has_lost_data, self.nodes[node].postponed_to) = (true, 0);
         if self.group_of(node).is_some() {
             return;
         }
@@ -339,6 +352,7 @@ impl World {
             _ => {
                 self.paths.reach("restart on an empty disk");
                 this.disk.wipe();
+                this.was_wiped = true;
             }
         }
     }

@@ -21,6 +21,7 @@ mod audit;
 mod cast;
 mod chain;
 mod clients;
+mod closing;
 mod describe;
 mod dice;
 mod effects;

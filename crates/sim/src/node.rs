@@ -7,7 +7,7 @@ use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
 use headwater_marks::Contact;
-use headwater_store::{Database, FakeDisk, Log, Record};
+use headwater_store::{Database, FakeDisk, Log, Record, Summary};
 
 use crate::Verdict;
 use crate::dice::Dice;
@@ -55,6 +55,8 @@ pub(crate) struct Process {
     wake_at_us: u64,
     idle_wakes: u32,
     pub announced: Option<u64>,
+    /// The highest certificate that it has handed to its log.
+    pub best_logged: u64,
     /// What fell due during a pause.
     backlog: Vec<Task>,
 }
@@ -105,6 +107,14 @@ pub struct Node {
     pub(crate) logged: BTreeMap<u64, Hash>,
     pub(crate) promised: Vec<Chunk>,
     pub(crate) durable_best: u64,
+    pub(crate) facts: Summary,
+    /// It must start no close below this height.
+    pub(crate) postponed_to: u64,
+    pub(crate) has_postponed: bool,
+    pub(crate) was_wiped: bool,
+    pub(crate) has_hung_disk: bool,
+    /// The syncs that wait for that disk.
+    pub(crate) hung: Vec<Task>,
 }
 
 impl Node {
@@ -140,6 +150,12 @@ impl Node {
             logged: BTreeMap::new(),
             promised: Vec::new(),
             durable_best: 0,
+            facts: Summary::default(),
+            postponed_to: 0,
+            has_postponed: false,
+            was_wiped: false,
+            has_hung_disk: false,
+            hung: Vec::new(),
         }
     }
 
@@ -179,6 +195,7 @@ impl Node {
     }
 
     fn note_durable(&mut self, record: &Record) {
+        self.facts.apply(record);
         match record {
             Record::Round(round) => {
                 _ = self.logged.insert(round.header.number, round.header.hash())
@@ -220,7 +237,7 @@ impl World {
             best >= had || this.has_lost_data,
             "node {node} synced {had}, and found {best}"
         );
-        this.durable_best = best;
+        (this.durable_best, this.facts) = (best, summary.clone());
         if std::mem::take(&mut this.has_rot) {
             (this.signed, this.logged) = Default::default();
         }
@@ -269,6 +286,7 @@ impl World {
             wake_at_us: u64::MAX,
             idle_wakes: 0,
             announced: None,
+            best_logged: 0,
             backlog: Vec::new(),
         });
         let beat = this.listed.map(|_| Task::Beat);
@@ -286,6 +304,7 @@ impl World {
         let this = &mut self.nodes[node];
         (this.paused, this.fuse, this.last_write) = (false, None, None);
         this.frozen_since_us = None;
+        this.hung.clear();
         let links = this.process.take().map(|process| process.links);
         if loses_power {
             this.disk.crash()
@@ -324,6 +343,7 @@ impl World {
         let Some(process) = &mut this.process else { return Ok(()) };
         match task {
             task if this.paused => process.backlog.push(task),
+            Task::Sync if this.has_hung_disk => this.hung.push(task),
             Task::Event(event) => self.deliver(node, event),
             Task::Group(event) => self.deliver_any(node, event),
             Task::Receive(socket, packet) => {

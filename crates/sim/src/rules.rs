@@ -37,8 +37,12 @@ impl World {
                 Ok(())
             }
             Record::Certified(certificate) | Record::Best(certificate) => {
+                if let Some(process) = &mut this.process {
+                    process.best_logged = process.best_logged.max(certificate.number());
+                }
                 head.model.certify(certificate, may_fork)
             }
+            Record::CloseReason(reason) if this.listed.is_none() => self.check_close(node, reason),
             _ => Ok(()),
         }
     }

@@ -6,6 +6,7 @@ use headwater_ledger::Flood;
 
 use crate::dice::Dice;
 use crate::schemes::Scheme;
+use crate::setup::NO_STALL_LIMIT;
 use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, SliceLie, Verdict, World};
 
 pub struct Outcome {
@@ -141,6 +142,9 @@ impl World {
         let longest_us = if self.dice.percent(5) { 60 * block_us } else { 10 * block_us };
         let lasts_us = self.dice.up_to(longest_us / 1000) * 1000;
         let loses_power = self.dice.percent(70);
+        if self.setup.terms.stall_limit_blocks < NO_STALL_LIMIT && self.dice.percent(15) {
+            self.postpone_at_random(peer)?;
+        }
         let fault = match trouble {
             Trouble::Links => match self.dice.index(4) {
                 0 => {
@@ -188,6 +192,7 @@ impl World {
             }
             Trouble::BadDisks => self.dice.one_of(&[
                 Fault::SlowDisk { node },
+                Fault::HungDisk { node },
                 Fault::FullDisk { node },
                 Fault::FailedSync { node },
                 Fault::SilentRot { node },

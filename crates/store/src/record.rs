@@ -81,11 +81,13 @@ pub enum Vouched {
     Through(u64),
 }
 
-/// What has been counted of a stall. It is no height, as time when nobody ran does not count.
+/// What has been counted of a stall. Time in which nobody ran does not count.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stall {
     pub blocks: u64,
     pub time_us: u64,
+    /// The main ledger's height when `blocks` was counted.
+    pub height: u64,
     /// The nodes of a group that have had their turn at leading.
     pub turns: Vec<u64>,
 }

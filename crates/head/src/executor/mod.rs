@@ -234,6 +234,10 @@ impl Executor {
         self.is_loaded() && !self.is_running()
     }
 
+    pub fn has_ever_loaded(&self) -> bool {
+        self.loads > 0
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.loaded().is_some()
     }

@@ -76,7 +76,7 @@ impl Intake {
     fn open_transfers(&self) -> usize {
         let before_lane =
             self.queue.transfers() + self.resends.transfers() + self.screen.transfers();
-        before_lane + self.outcomes.transfers() + self.verdicts.transfers()
+        before_lane + self.outcomes.transfers() + self.outcomes.ending() + self.verdicts.transfers()
     }
 
     /// Fills this member's lane again, after it has been cleared.

@@ -1,7 +1,8 @@
 //! The transfers in this member's lane, until their clients have been told how they ended.
 //!
 //! Invariant: they are in lane order, so those that have run, and those that are `pending`, come
-//! first. None is called `pending` before it is on disk.
+//! first. None is called `pending` before it is on disk, and none that is on disk is refused before
+//! its end is too: a restart or a new leader would offer it again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,13 +18,9 @@ use super::verdicts::Verdicts;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{MAX_OPEN_WEIGHT, Placed, weight};
+use crate::lanes::{Placed, weight};
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::Ticket;
-
-/// Outdated `pending` records are dropped from the log once they weigh this much. A restart offers
-/// them again with the live ones, and together they must fit a lane's tail.
-const MAX_STALE_WEIGHT: usize = MAX_OPEN_WEIGHT / 2;
 
 /// The transfers of one chunk.
 struct Open {
@@ -84,6 +81,29 @@ impl Open {
         answers
     }
 
+    /// Answers those that its round has applied.
+    fn tell_saved(&mut self, answers: &mut Vec<(Ticket, Answer)>) {
+        let Some((round, first)) = &self.placed else { return };
+        let saved = Answer::Saved { snapshot: round.header.number };
+        for (position, (ticket, _)) in (*first..).zip(&mut self.waiting) {
+            let applied = ticket.take_if(|_| round.results.skip_reason(position).is_none());
+            answers.extend(applied.map(|ticket| (ticket, saved)));
+        }
+    }
+
+    /// What to ask history about the rest.
+    fn questions(&self) -> impl Iterator<Item = (Ticket, Question)> {
+        // Only a chunk that was offered again can have had an effect outside its round.
+        let is_owed =
+            self.pending == Pending::Told || !self.is_first_offer || self.placed.is_none();
+        let transfers = (0..).zip(self.waiting.iter().zip(self.chunk.transfers()));
+        transfers.filter_map(move |(offset, (&(ticket, _), bytes))| {
+            let (ticket, placed) = (ticket?, self.placed.as_ref());
+            let skipped = placed.and_then(|(round, at)| round.results.skip_reason(at + offset));
+            Some((ticket, Question::ran(bytes, skipped).owed_if(is_owed)))
+        })
+    }
+
     /// Those that its round has skipped.
     fn skipped(&self) -> impl Iterator<Item = SkippedTransfer> {
         let transfers = (0..).zip(self.waiting.iter().zip(self.chunk.transfers()));
@@ -107,13 +127,21 @@ pub(super) struct Outcomes {
     promised: Promised,
     /// For the bytes of each restored transfer, its chunk's number and its offset there.
     restored: HashMap<Vec<u8>, (u64, usize)>,
-    /// Of the transfers in the log's `pending` records that have had their outcome.
-    stale_weight: usize,
+    /// Chunks numbered below this were restored.
+    restored_end: u64,
+    /// Those with a skipped transfer, each until the record of its end is durable.
+    ending: VecDeque<(Open, LogPosition)>,
 }
 
 impl Outcomes {
+    /// Those in the lane.
     pub fn transfers(&self) -> usize {
         self.transfers
+    }
+
+    /// Those that have left the lane, and wait for the log.
+    pub fn ending(&self) -> usize {
+        self.ending.iter().map(|(open, _)| open.chunk.count()).sum()
     }
 
     pub fn weight(&self) -> usize {
@@ -162,6 +190,37 @@ impl Outcomes {
         self.restored.extend(places);
         self.open(chunk, None, waiting, now_us);
         self.mark_told(self.open.len() - 1);
+        self.restored_end = self.ended + self.transfers as u64;
+    }
+
+    /// The log that they came from was out of date, so any of them may since have been refused.
+    /// Only those that a client has sent again stay. The lane must be filled anew.
+    pub fn drop_restored(&mut self, out: &mut Outbox) {
+        self.restored.clear();
+        let mut hashes = Vec::new();
+        for mut open in std::mem::take(&mut self.open) {
+            if open.number < self.restored_end && open.waiting.iter().any(|it| it.0.is_none()) {
+                hashes.push(open.chunk.hash());
+                let (count, weight) = (open.chunk.count(), open.weight());
+                let transfers = open.waiting.iter().zip(open.chunk.transfers());
+                let resent = transfers.filter_map(|((ticket, _), bytes)| ticket.and(Some(bytes)));
+                let chunk = Chunk::pack_up_to(usize::MAX, resent).pop();
+                let dropped = open.waiting.extract_if(.., |(ticket, _)| ticket.is_none());
+                self.promised.close(dropped.map(|(_, id)| id));
+                self.transfers -= count - open.waiting.len();
+                self.ended += (count - open.waiting.len()) as u64;
+                self.weight -= weight;
+                let Some(chunk) = chunk else { continue };
+                out.append(Record::Pending { replaces: false, chunks: vec![chunk.clone()] });
+                // A new number, as questions to history name their transfers by the old offsets.
+                (open.number, open.chunk) = (open.number + 1, chunk);
+                self.weight += open.weight();
+            }
+            self.open.push_back(open);
+        }
+        if !hashes.is_empty() {
+            out.append(Record::Ended(hashes));
+        }
     }
 
     /// Makes `ticket` the client of a restored transfer with these very bytes, if there is one. Its
@@ -211,59 +270,67 @@ impl Outcomes {
         out: &mut Outbox,
     ) -> Vec<(Ticket, Answer)> {
         let (mut answers, mut questions) = (Vec::new(), Vec::new());
+        let (mut hashes, mut ending) = (Vec::new(), Vec::new());
         let is_saved =
             |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
         let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
-        while let Some(open) = self.open.pop_front_if(is_finished) {
+        while let Some(mut open) = self.open.pop_front_if(is_finished) {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
             if !self.restored.is_empty() {
                 open.chunk.transfers().for_each(|bytes| _ = self.restored.remove(bytes));
             }
-            if open.pending == Pending::Told && open.placed.as_ref().is_some_and(is_saved) {
-                self.log_skipped(&open, out);
+            open.placed.take_if(|placed| !is_saved(placed));
+            open.tell_saved(&mut answers);
+            // One that the head has ended without stays in the log, as its bytes are all that can
+            // prove a look-up's `rejected`.
+            if open.pending == Pending::No || open.placed.is_none() {
+                questions.extend(open.questions());
+                continue;
             }
-            // After a settlement these bytes are all that can prove a look-up's `rejected`.
-            if !evidence.horizon.settled {
-                self.retire_pending(&open);
+            hashes.push(open.chunk.hash());
+            let mut transfers = Skipped::default();
+            transfers.extend(open.skipped());
+            if transfers.is_empty() {
+                self.retire(&open);
+                continue;
             }
-            let placed = open.placed.filter(is_saved);
-            // Only a chunk that was offered again can have had an effect outside its round.
-            let is_owed = open.pending == Pending::Told || !open.is_first_offer || placed.is_none();
-            let transfers = open.waiting.iter().zip(open.chunk.transfers());
-            for (offset, (&(ticket, _), bytes)) in (0..).zip(transfers) {
-                let Some(ticket) = ticket else { continue };
-                let ran = placed.as_ref().map(|(round, first)| {
-                    (round.header.number, round.results.skip_reason(first + offset))
-                });
-                match ran {
-                    Some((snapshot, None)) => answers.push((ticket, Answer::Saved { snapshot })),
-                    _ => questions.push((
-                        ticket,
-                        Question::ran(bytes, ran.and_then(|it| it.1)).owed_if(is_owed),
-                    )),
-                }
+            // It comes before their end, so that a restart finds one or the other.
+            if open.pending == Pending::Told && !mutant("forget-skipped") {
+                out.append(Record::Skipped { replaces: false, transfers });
             }
+            ending.push(open);
+        }
+        if !hashes.is_empty() {
+            let ended_at = out.append(Record::Ended(hashes));
+            self.ending.extend(ending.into_iter().map(|open| (open, ended_at)));
+        }
+        let has_ended = |(_, at): &mut (Open, LogPosition)| {
+            is_over || out.is_durable(*at) || mutant("refuse-before-sync")
+        };
+        while let Some((open, _)) = self.ending.pop_front_if(has_ended) {
+            self.retire(&open);
+            questions.extend(open.questions());
         }
         verdicts.ask_for_clients(questions, evidence, out);
         answers
     }
 
-    /// This comes before they are dropped as `pending`, so a look-up or a restart finds one or the other.
-    fn log_skipped(&mut self, open: &Open, out: &mut Outbox) {
-        let skipped: Vec<_> = open.skipped().collect();
-        if !skipped.is_empty() && !mutant("forget-skipped") {
-            let mut transfers = Skipped::default();
-            transfers.extend(skipped);
-            self.promised.add_skipped(&transfers);
-            out.append(Record::Skipped { replaces: false, transfers });
+    /// Look-ups no longer find it `pending`.
+    fn retire(&self, open: &Open) {
+        if open.pending == Pending::Told {
+            let mut skipped = Skipped::default();
+            skipped.extend(open.skipped().filter(|_| !mutant("forget-skipped")));
+            if !skipped.is_empty() {
+                self.promised.add_skipped(&skipped);
+            }
+            self.promised.close(open.ids());
         }
     }
 
     /// Writes the waiting transfers to the log, once nothing has moved for `wait_us`.
     pub fn log_if_stalled(&mut self, saved_us: u64, wait_us: u64, out: &mut Outbox) {
-        self.drop_stale_records(out);
         let unlogged = self.open.partition_point(|open| open.pending != Pending::No);
         if let Some(oldest_us) = self.oldest_us()
             && unlogged < self.open.len()
@@ -321,25 +388,6 @@ impl Outcomes {
         let open = &mut self.open[index];
         open.pending = Pending::Told;
         self.promised.open(open.ids().zip(open.chunk.transfers()));
-    }
-
-    fn retire_pending(&mut self, open: &Open) {
-        if open.pending != Pending::No {
-            self.stale_weight += open.weight();
-        }
-        if open.pending == Pending::Told {
-            self.promised.close(open.ids());
-        }
-    }
-
-    fn drop_stale_records(&mut self, out: &mut Outbox) {
-        let is_all_stale = self.open.front().is_none_or(|open| open.pending == Pending::No);
-        if self.stale_weight > if is_all_stale { 0 } else { MAX_STALE_WEIGHT } {
-            self.stale_weight = 0;
-            let live = self.open.iter().take_while(|open| open.pending != Pending::No);
-            let chunks = live.map(|open| open.chunk.clone()).collect();
-            out.append(Record::Pending { replaces: true, chunks });
-        }
     }
 
     pub fn check_invariants(&self) {

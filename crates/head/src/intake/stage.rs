@@ -28,6 +28,7 @@ pub(crate) enum Mail {
     Sealed { round: u64 },
     Executed(Placed),
     LaneCleared,
+    LogOutdated,
 }
 
 impl Mail {
@@ -80,6 +81,7 @@ impl Turn {
                 Mail::Verdicts { asker, verdicts } => intake.on_verdicts(asker, verdicts, out),
                 Mail::Sealed { round } => intake.screen.on_sealed(round),
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
+                Mail::LogOutdated => intake.outcomes.drop_restored(out),
                 Mail::LaneCleared => intake.offer_again(),
             }
         }
@@ -111,12 +113,14 @@ pub(crate) struct IntakeStage {
     /// The places in the log of the intake's records that it does not know to be durable.
     unsynced: VecDeque<LogPosition>,
     synced: u64,
+    has_restored: bool,
 }
 
 impl IntakeStage {
     /// Offers again what an earlier process or leader answered `pending`.
     pub fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now: Now) -> Self {
-        let inline_transfers = identity.tuning.inline_transfers;
+        let (inline_transfers, has_restored) =
+            (identity.tuning.inline_transfers, !restored.is_empty());
         let intake = Intake::new(identity, restored, now.mono_us);
         Self {
             inline_transfers,
@@ -128,6 +132,7 @@ impl IntakeStage {
             promised: intake.outcomes.promised().clone(),
             unsynced: VecDeque::new(),
             synced: 0,
+            has_restored,
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
     }
@@ -147,6 +152,15 @@ impl IntakeStage {
 
     pub fn promised(&self) -> &Promised {
         &self.promised
+    }
+
+    /// Takes back what an outdated log had as `pending`. If it returns true, the lane must be cleared.
+    pub fn drop_restored(&mut self) -> bool {
+        let had_any = std::mem::take(&mut self.has_restored);
+        if had_any {
+            self.post(Mail::LogOutdated);
+        }
+        had_any
     }
 
     pub fn post(&mut self, mail: Mail) {

@@ -1,40 +1,235 @@
-//! Counts the blocks until a stall makes this member close the head.
+//! Counts the blocks and the time until a stall makes this member close the head.
+//!
+//! Invariant: a count ends only when the work that began it is done. It is in the log, so the next
+//! process or leader carries it on. Time in which nobody was there to count adds nothing.
+
+use headwater_store::{Postponement, Record, Stall, Summary};
 
 use super::view::LedgerView;
+use crate::outbox::Outbox;
+use crate::timing::{ABSENT_US, STALL_US};
+
+/// A close waits at most this long past the limit for a group's other nodes to try their paths.
+const TURN_BLOCKS: u64 = 20;
+
+/// What a voter waits for.
+#[derive(Clone, Copy)]
+pub(crate) struct Work {
+    pub oldest_us: Option<u64>,
+    /// None until it has caught up.
+    pub executed: Option<u64>,
+    pub saved: u64,
+    /// Its term may end before its work is old enough to be a stall.
+    pub is_new_leader: bool,
+}
+
+struct Count {
+    stall: Stall,
+    /// The work that is counted is all that waited then.
+    began_us: u64,
+    counted_us: u64,
+    /// The highest tip that it has seen.
+    tip: u64,
+    /// False until a block has come. The view before that may be of any age.
+    is_counting_blocks: bool,
+    trial: Trial,
+}
+
+/// The work behind an earlier voter's count may have left no trace, as a read does. So a new round
+/// stands for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trial {
+    None,
+    Wanted,
+    Round(u64),
+}
 
 pub(crate) struct Countdown {
     limit_blocks: u64,
-    /// The time and tip at which work that still waits was first noticed.
-    noticed: Option<(u64, u64)>,
-    postponed_to: u64,
+    postponed: Postponement,
+    count: Option<Count>,
+    logged: Option<Stall>,
+    last_tip: u64,
+    /// A process that takes over a count gets some time to reach its peers, who may be back.
+    spared_until_us: u64,
 }
 
 impl Countdown {
-    pub fn new(limit_blocks: u64) -> Self {
-        Self { limit_blocks, noticed: None, postponed_to: 0 }
+    pub fn new(limit_blocks: u64, facts: &Summary, ledger: &LedgerView, now_us: u64) -> Self {
+        let spared_until_us = if facts.stall.is_some() { now_us + ABSENT_US } else { 0 };
+        let (postponed, count, logged, last_tip) = Default::default();
+        let mut countdown =
+            Self { limit_blocks, postponed, count, logged, last_tip, spared_until_us };
+        countdown.copy(facts, ledger, now_us);
+        countdown
     }
 
-    pub fn postpone(&mut self, blocks: u64, ledger: &LedgerView) {
-        self.postponed_to = ledger.tip().saturating_add(blocks);
+    /// Takes over what another process or leader has logged.
+    pub fn copy(&mut self, facts: &Summary, ledger: &LedgerView, now_us: u64) {
+        self.postponed = facts.postponed;
+        if self.logged != facts.stall {
+            self.logged.clone_from(&facts.stall);
+            self.count = facts.stall.clone().map(|stall| Count {
+                tip: ledger.view().map_or(0, |view| view.tip.height.max(stall.height)),
+                stall,
+                began_us: now_us,
+                counted_us: now_us,
+                is_counting_blocks: ledger.view().is_some(),
+                trial: Trial::Wanted,
+            });
+        }
     }
 
-    pub fn restart(&mut self) {
-        self.noticed = None;
+    pub fn on_new_role(&mut self, now_us: u64) {
+        self.count.take_if(|_| self.logged.is_none());
+        if let Some(count) = &mut self.count {
+            (count.began_us, count.trial) = (now_us, Trial::Wanted);
+        }
     }
 
-    pub fn on_view(&mut self, oldest_work_us: Option<u64>, ledger: &LedgerView, now_us: u64) {
-        self.noticed = oldest_work_us.map(|oldest_us| {
-            let standing = self.noticed.filter(|&(noticed_us, _)| oldest_us <= noticed_us);
-            standing.unwrap_or((now_us, ledger.tip()))
+    pub fn postpone(&mut self, blocks: u64, ledger: &LedgerView, out: &mut Outbox) {
+        self.postponed = match ledger.is_current(out) {
+            true => Postponement::To(ledger.tip().saturating_add(blocks)),
+            false => Postponement::For(blocks),
+        };
+        out.append(Record::Postponed(self.postponed));
+    }
+
+    /// A postponement that was ordered with no view of the ledger runs from the next.
+    pub fn start_postponement(&mut self, ledger: &LedgerView, out: &mut Outbox) {
+        if let Postponement::For(blocks) = self.postponed
+            && ledger.is_current(out)
+        {
+            self.postpone(blocks, ledger, out);
+        }
+    }
+
+    pub fn postponed_blocks(&self, ledger: &LedgerView) -> u64 {
+        match self.postponed {
+            Postponement::To(height) => height.saturating_sub(ledger.tip()),
+            Postponement::For(blocks) => blocks,
+        }
+    }
+
+    /// Since when this voter has had an earlier one's work waiting.
+    pub fn inherited_since_us(&self) -> Option<u64> {
+        self.count.as_ref().filter(|it| it.trial != Trial::None).map(|it| it.began_us)
+    }
+
+    pub fn wants_round(&self, round: u64) -> bool {
+        self.count.as_ref().is_some_and(|it| it.trial == Trial::Round(round))
+    }
+
+    pub fn counted_us(&self) -> u64 {
+        self.count.as_ref().map_or(0, |count| count.stall.time_us)
+    }
+
+    pub fn turns(&self) -> &[u64] {
+        self.count.as_ref().map_or(&[], |count| &count.stall.turns)
+    }
+
+    /// While no work waits, turns cost nothing, and are not counted.
+    pub fn on_turn(&mut self, node: u64, out: &mut Outbox) {
+        if let Some(count) = self.count.as_mut().filter(|it| !it.stall.turns.contains(&node)) {
+            count.stall.turns.push(node);
+            self.log(out);
+        }
+    }
+
+    pub fn advance(&mut self, work: Work, ledger: &LedgerView, out: &mut Outbox) {
+        let now_us = out.now_us();
+        let has_new_block = std::mem::replace(&mut self.last_tip, ledger.tip()) != ledger.tip();
+        if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {
+            self.end(out);
+        }
+        self.count = self.count.take().or_else(|| {
+            Some(Count {
+                stall: Stall {
+                    time_us: now_us.saturating_sub(work.oldest_us?),
+                    ..Stall::default()
+                },
+                began_us: now_us,
+                counted_us: now_us,
+                tip: ledger.tip(),
+                is_counting_blocks: has_new_block,
+                trial: Trial::None,
+            })
         });
+        let Some(count) = &mut self.count else { return };
+        count.advance(ledger, now_us);
+        out.wake_by(now_us + STALL_US);
+        let is_due = match &self.logged {
+            Some(logged) => logged.blocks < count.stall.blocks && !self.is_spent(logged, ledger),
+            None => count.stall.time_us >= STALL_US || work.is_new_leader,
+        };
+        if is_due {
+            self.log(out);
+        }
     }
 
-    /// For a stall that has lasted `stall_us`.
-    pub fn blocks_left(&self, stall_us: u64, ledger: &LedgerView) -> Option<u64> {
-        let (_, since) = self.noticed?;
-        let closes_at = (since + self.limit_blocks).max(self.postponed_to);
+    pub fn end(&mut self, out: &mut Outbox) {
+        self.count = None;
+        self.log(out);
+    }
+
+    fn log(&mut self, out: &mut Outbox) {
+        let stall = self.count.as_ref().map(|count| count.stall.clone());
+        if self.logged != stall {
+            self.logged.clone_from(&stall);
+            out.append(Record::Stall(stall));
+        }
+    }
+
+    /// Until the stall has lasted as long as the manifest allows.
+    pub fn blocks_left(&self, ledger: &LedgerView, now_us: u64) -> Option<u64> {
+        let spared =
+            self.spared_until_us.saturating_sub(now_us).div_ceil(ledger.block_us()?.max(1));
+        Some(self.left_of(&self.count.as_ref()?.stall, ledger)?.max(spared))
+    }
+
+    /// Whether a close may still wait for a mate's turn.
+    pub fn has_time_for_turns(&self) -> bool {
+        self.count.as_ref().is_some_and(|it| it.stall.blocks < self.limit_blocks + TURN_BLOCKS)
+    }
+
+    /// Counting on would change nothing.
+    fn is_spent(&self, stall: &Stall, ledger: &LedgerView) -> bool {
+        stall.blocks >= self.limit_blocks + TURN_BLOCKS && self.left_of(stall, ledger) == Some(0)
+    }
+
+    fn left_of(&self, stall: &Stall, ledger: &LedgerView) -> Option<u64> {
         // A burst of blocks is not a stall, so half as many block times must have passed too.
-        let by_clock = (self.limit_blocks / 2).saturating_sub(stall_us / ledger.block_us()?.max(1));
-        Some(closes_at.saturating_sub(ledger.tip()).max(by_clock))
+        let block_times = stall.time_us / ledger.block_us()?.max(1);
+        let by_clock = (self.limit_blocks / 2).saturating_sub(block_times);
+        Some(self.limit_blocks.saturating_sub(stall.blocks).max(by_clock))
+    }
+}
+
+impl Count {
+    fn is_done(&mut self, work: Work, out: &mut Outbox) -> bool {
+        match (self.trial, work.executed) {
+            (Trial::Wanted, Some(executed)) => {
+                self.trial = Trial::Round(executed + 1);
+                out.poll_again();
+            }
+            (Trial::Round(round), _) if round <= work.saved => self.trial = Trial::None,
+            _ => {}
+        }
+        self.trial == Trial::None && work.oldest_us.is_none_or(|since_us| self.began_us < since_us)
+    }
+
+    fn advance(&mut self, ledger: &LedgerView, now_us: u64) {
+        let gap_us = now_us.saturating_sub(std::mem::replace(&mut self.counted_us, now_us));
+        // A leader logs its count once a block, so the next may find it that old.
+        let block_us = ledger.block_us().unwrap_or(0);
+        match gap_us <= block_us.saturating_mul(2).saturating_add(ABSENT_US) {
+            true => self.stall.time_us += gap_us,
+            false => (self.tip, self.is_counting_blocks) = (ledger.tip(), false),
+        }
+        if let Some(new @ 1..) = ledger.tip().checked_sub(self.tip) {
+            self.stall.blocks += if self.is_counting_blocks { new } else { 0 };
+            (self.tip, self.is_counting_blocks) = (ledger.tip(), true);
+            self.stall.height = self.tip;
+        }
     }
 }

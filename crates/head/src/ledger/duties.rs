@@ -1,6 +1,6 @@
 //! Runs the guard, which needs nothing but the ledger's view and the best certificate.
 //!
-//! Invariant: the guard is told to close only once that decision is on disk.
+//! Invariant: the guard is told to close only once that decision is on disk, or cannot get there.
 
 use std::sync::Arc;
 
@@ -96,10 +96,10 @@ impl Duties {
     /// Offers the ledger whatever is due. `knows.closing` is decided here.
     pub fn run(&mut self, ledger: &LedgerView, knows: Knowledge, out: &mut Outbox) {
         // A close that was sent but not recorded would let this member hold again after a restart.
-        // With a failed log it holds nothing anyway, and the money comes first.
+        // With a failed or hung disk it holds nothing anyway, and the money comes first.
         if let Close::Decided { logged_at, offer_at_us } = self.close
             && out.reached_or_wake(offer_at_us)
-            && (out.is_durable(logged_at) || out.has_log_failed())
+            && (out.is_durable(logged_at) || out.cannot_write())
         {
             self.close = Close::Offered;
         }

@@ -4,6 +4,6 @@ mod countdown;
 mod duties;
 mod view;
 
-pub(crate) use countdown::Countdown;
+pub(crate) use countdown::{Countdown, Work};
 pub(crate) use duties::Duties;
 pub(crate) use view::LedgerView;

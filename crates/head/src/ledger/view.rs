@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{Certificate, HeadEvent, HeadView, Header, ViewQuery};
-use headwater_lookout::{Lapse, Lookout, Sighting, Stamp};
+use headwater_lookout::{LEASE_BLOCKS, Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
 use crate::config::Identity;
@@ -81,6 +81,12 @@ impl LedgerView {
     /// Since the tip was last seen to move.
     pub fn lag_ms(&self, out: &Outbox) -> u64 {
         self.lookout.lag_ms(out.now())
+    }
+
+    /// Whether the tip has moved lately enough to count blocks from.
+    pub fn is_current(&self, out: &Outbox) -> bool {
+        let lease_ms = |view: &HeadView| view.block_ms.saturating_mul(LEASE_BLOCKS);
+        self.view.as_ref().is_some_and(|view| self.lag_ms(out) < lease_ms(view))
     }
 
     pub fn lease(&self, out: &Outbox) -> Result<(), Lapse> {

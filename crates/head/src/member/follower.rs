@@ -193,6 +193,7 @@ impl Keeper {
         }
         self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
+        self.countdown.copy(facts, &self.ledger, self.out.now_us());
         if facts.closing {
             self.close(CloseReason::Group);
             self.duties.on_group_closed(facts);

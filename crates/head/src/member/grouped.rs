@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use headwater_api::{Condition, NodeTrouble, Status};
+use headwater_api::{CloseHold, Condition, NodeTrouble, Status};
 use headwater_format::{Certificate, CheckpointRef, Chunk, Round};
 use headwater_mutants::mutant;
 use headwater_store::Summary;
@@ -64,6 +64,10 @@ pub enum GroupNews {
     Knocked,
     /// While its node is, a leader neither seals nor starts a round.
     HandingOver(bool),
+    /// That node has had its turn at leading, in the present stall.
+    TurnTaken(u64),
+    /// While a mate is about to have its turn, a close waits, for a fixed number of blocks at most.
+    MateHasTurn(bool),
 }
 
 /// How a member stands, as far as its group cares.
@@ -87,6 +91,11 @@ pub struct Outlook<'a> {
     pub silent_peers: u16,
     /// A term of this member's, at or above its own, for which a peer has refused it.
     pub outranked_by: Option<u64>,
+    /// The nodes that have had their turn in the present stall.
+    pub turns: &'a [u64],
+    /// Until the present stall has lasted as long as the manifest allows.
+    pub stall_blocks_left: Option<u64>,
+    pub close_hold: Option<CloseHold>,
 }
 
 impl Member {
@@ -124,7 +133,6 @@ impl Member {
         let keeper = &mut self.keeper;
         keeper.proposes_end = facts.ending;
         keeper.votes.on_leading(facts);
-        keeper.countdown.restart();
         keeper.reads.trust_group();
         self.incarnation_in(number)
     }
@@ -150,6 +158,7 @@ impl Member {
         keeper.out.outdate_jobs();
         keeper.out.rules.on_role(keeper.life.is_closing());
         keeper.out.poll_again();
+        keeper.countdown.on_new_role(keeper.out.now_us());
         keeper.catch_up.set_nearer_target(None);
         if keeper.life.is_caught_up() && !keeper.life.is_settled() {
             keeper.life.begin_catching_up();
@@ -182,7 +191,7 @@ impl Member {
                 keeper.on_fetched(link, asked, found);
             }
             (GroupNews::Postponed { blocks }, _) => {
-                keeper.countdown.postpone(blocks, &keeper.ledger);
+                keeper.countdown.postpone(blocks, &keeper.ledger, &mut keeper.out);
             }
             (GroupNews::Knocked, Role::Voter(voter)) => {
                 for peer in keeper.identity.peers() {
@@ -191,6 +200,12 @@ impl Member {
             }
             (GroupNews::HandingOver(is_ending), Role::Voter(voter)) => {
                 voter.term.iter_mut().for_each(|term| term.is_ending = is_ending);
+            }
+            (GroupNews::TurnTaken(node), Role::Voter(_)) => {
+                keeper.countdown.on_turn(node, &mut keeper.out);
+            }
+            (GroupNews::MateHasTurn(has_turn), Role::Voter(voter)) => {
+                voter.term.iter_mut().for_each(|term| term.mate_has_turn = has_turn);
             }
             _ => {}
         }
@@ -221,6 +236,9 @@ impl Member {
             trouble: troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble)),
             silent_peers: voter.map_or(0, |voter| voter.stalls.silence.silent()),
             outranked_by: voter.and_then(|voter| voter.term.as_ref()?.outranked_by),
+            turns: self.keeper.countdown.turns(),
+            stall_blocks_left: self.keeper.countdown.blocks_left(ledger, out.now_us()),
+            close_hold: self.report().close_hold(),
         }
     }
 

@@ -57,6 +57,11 @@ impl Keeper {
         let life = Lifecycle::new(summary.closing);
         let pending = std::mem::take(&mut summary.pending);
         let pending = if mutant("forget-pending") { Vec::new() } else { pending };
+        let ledger = LedgerView::new(
+            Stamp::known_from(&identity.manifest, summary.best.as_deref()),
+            config.has_tower,
+        );
+        let limit_blocks = identity.manifest.terms.stall_limit_blocks;
         let mut keeper = Self {
             out: Outbox::new(now),
             links: Links::new(identity.clone()),
@@ -70,12 +75,9 @@ impl Keeper {
             filling: Filling::new(identity.clone()),
             skipped: SkippedCopying::default(),
             serving: Serving::default(),
-            ledger: LedgerView::new(
-                Stamp::known_from(&identity.manifest, summary.best.as_deref()),
-                config.has_tower,
-            ),
             duties: Duties::new(guard, life.is_closing(), &summary),
-            countdown: Countdown::new(identity.manifest.terms.stall_limit_blocks),
+            countdown: Countdown::new(limit_blocks, &summary, &ledger, now.mono_us),
+            ledger,
             proposes_end: summary.ending,
             life,
             identity,
@@ -83,10 +85,13 @@ impl Keeper {
         keeper.out.rules.on_role(summary.closing);
         summary.best.iter().for_each(|best| keeper.out.rules.on_found(best.number()));
         if config.has_tower {
-            keeper.reads.trust_tower();
+            keeper.reads.ask_tower_too();
         }
         summary.repairs.into_iter().for_each(|it| keeper.out.notify(Notice::LogRepaired(it)));
         keeper.intake.promised().set_skipped(summary.skipped);
+        if summary.is_damaged || summary.best.is_none() {
+            keeper.votes.doubt_newest(&mut keeper.out);
+        }
         if summary.is_damaged {
             keeper.votes.on_data_lost(&mut keeper.out);
         }

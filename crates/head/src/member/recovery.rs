@@ -36,6 +36,12 @@ impl Member {
 
     fn on_behind(&mut self) {
         if self.keeper.executor.is_loaded() {
+            if self.role.voter().is_some() {
+                self.keeper.votes.on_behind(&mut self.keeper.out);
+                if !self.keeper.life.is_closing() && self.keeper.intake.drop_restored() {
+                    self.start_afresh();
+                }
+            }
             self.on_data_lost();
         }
         if self.keeper.life.is_caught_up() && self.keeper.ledger.final_certificate().is_none() {

@@ -81,13 +81,20 @@ impl Debts<'_> {
     }
 
     /// What `peer` can go on owing while rounds are saved, and since when it has.
-    pub fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+    fn side_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+        let pong = self.reads.owed_since_us(peer).map(|since_us| (Owed::Pong, since_us));
+        self.stalling_debt(peer).into_iter().chain(pong).min_by_key(|(_, since_us)| *since_us)
+    }
+
+    /// The oldest of those that count toward a close.
+    pub fn stalling_debt(&self, peer: usize) -> Option<(Owed, u64)> {
+        let pong = self.reads.owed_since_us(peer).filter(|_| self.reads.do_pongs_stall());
         let modules = (self.lanes, self.duties, self.executor);
         let debts = [
             self.stalls.proposals.owed_by(peer, modules, self.out.now_us()),
             self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us)),
             self.unadmitted_since_us(peer).map(|since_us| (Owed::FinalHeight, since_us)),
-            self.reads.owed_since_us(peer).map(|since_us| (Owed::Pong, since_us)),
+            pong.map(|since_us| (Owed::Pong, since_us)),
         ];
         debts.into_iter().flatten().min_by_key(|(_, since_us)| *since_us)
     }

@@ -32,6 +32,7 @@ impl Votes {
             self.tower.on_lost();
             return false;
         }
+        self.vouching.on_tower(certificate.is_some().then(|| reply.memory.highest()));
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
@@ -58,7 +59,27 @@ impl Votes {
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
         let headers = self.signing.headers().filter(|_| may_mark);
+        // Once it had this member's certificate, it would seem to vouch for that at the next start.
+        self.tower.set_muted(self.vouching.is_wanted() && !life.is_closing());
         self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
+    }
+
+    /// Whether a snapshot may have been saved whose certificate this member lacks.
+    pub fn may_lack_newest(&self) -> bool {
+        self.vouching.is_wanted()
+    }
+
+    pub fn doubt_newest(&mut self, out: &mut Outbox) {
+        self.vouching.doubt(out);
+    }
+
+    /// Its log does not reach the best certificate.
+    pub fn on_behind(&mut self, out: &mut Outbox) {
+        self.vouching.on_behind(self.certificates.best_number(), out);
+    }
+
+    pub fn end_doubt_if_vouched(&mut self, links: &Links, out: &mut Outbox) {
+        self.vouching.end_if_vouched(self.certificates.best_number(), links.have_all_synced(), out);
     }
 
     /// This member has signed, or may have signed, what its log lacks.

@@ -241,7 +241,7 @@ fn a_member_whose_disks_all_filled_up_settles_and_answers_every_transfer() -> Ve
             }
         }
         assert!(world.status_of(nodes[0])?.halted.is_some());
-        assert_eq!(world.reply_to(nodes[0], Request::Close)?, Some(Reply::Accepted));
+        assert_eq!(world.reply_to(nodes[0], Request::Close)?, Some(Reply::AcceptedForNow));
         world.await_payouts(0)?;
         world.finish()?;
         for node in nodes {

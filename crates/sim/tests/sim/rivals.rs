@@ -240,7 +240,6 @@ fn a_watchtower_stops_a_replaced_process_from_reading_though_every_peer_lies() {
         let mut world = World::funded(Setup { liars: 1, ..with_tower() }, 1)?;
         world.run_blocks(1)?;
         world.inject(Fault::Lie { head: 0, lie: Lie::KeepOldLinks, victims: u16::MAX })?;
-        world.inject(Fault::Cut { from: 1, to: 0 })?;
         world.start_twin(0, true)?;
         world.run_blocks(2)?;
         world.inject(HIDE)?;
@@ -253,11 +252,16 @@ fn a_watchtower_stops_a_replaced_process_from_reading_though_every_peer_lies() {
 }
 
 #[test]
-fn a_member_with_a_watchtower_reads_while_a_peer_is_silent() -> Verdict {
-    let mut world = World::funded(with_tower(), 1)?;
+fn a_missing_pong_fails_the_read_of_a_member_with_a_watchtower_and_starts_no_close() -> Verdict {
+    let mut setup = with_tower();
+    setup.terms.stall_limit_blocks = 20;
+    let mut world = World::funded(setup, 1)?;
     world.run_blocks(1)?;
     world.inject(Fault::Pause { node: 1 })?;
-    assert!(matches!(world.reply_to(0, Request::Barrier)?, Some(Reply::Read { .. })));
+    let failure = Reply::Failed(Failure::Stalled { waiting_for: vec![1] });
+    assert_eq!(world.reply_to(0, Request::Barrier)?, Some(failure));
+    world.run_blocks(40)?;
+    assert_eq!(world.phase(0), Some(headwater_format::Phase::Open));
     Ok(())
 }
 

@@ -1,0 +1,74 @@
+//! Tells a data folder that was copied or restored from the one that the last process left.
+//!
+//! A backup looks just like a log whose process was killed. Only the file system knows better.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use headwater_files::{Readers, replace};
+
+/// Which folder this one was, when a process last took it for its own.
+const ORIGIN_FILE: &str = "origin";
+/// A file that was last written this long before it was made has been copied, with its dates.
+const COPIED_AFTER: Duration = Duration::from_secs(2);
+
+/// An inode's number may be used again, but not with the same date.
+fn origin_of(data: &Path) -> io::Result<String> {
+    let identity = fs::metadata(data.join("identity"))?;
+    let created = identity.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let date = created.map_or(identity.ctime() as u128, |it| it.as_nanos());
+    Ok(format!("{} {date}\n", identity.ino()))
+}
+
+/// Also true if that cannot be told, as of an earlier release's folder.
+pub fn may_be_copy(data: &Path) -> bool {
+    let noted = fs::read_to_string(data.join(ORIGIN_FILE)).ok();
+    noted.is_none() || noted != origin_of(data).ok() || is_log_restored(data).unwrap_or(true)
+}
+
+/// A restore over the old folder replaces only the files that have changed since the backup.
+fn is_log_restored(data: &Path) -> io::Result<bool> {
+    let was_copied = |file: &Metadata| {
+        let dates = file.created().ok().zip(file.modified().ok());
+        dates.is_some_and(|(created, modified)| modified + COPIED_AFTER < created)
+    };
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(data)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("log-") {
+            segments.push(entry.metadata()?);
+        }
+    }
+    Ok(segments.iter().max_by_key(|it| it.modified().ok()).is_some_and(was_copied))
+}
+
+/// Call it only once the log has the doubt that a copy is in. If it fails, the next start doubts again.
+pub fn adopt(data: &Path) {
+    if let Ok(origin) = origin_of(data) {
+        let _ = replace(&data.join(ORIGIN_FILE), origin, Readers::OwnerOnly);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_a_copy_once_its_files_have_been_restored() {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (own, other, names) = (own.path(), other.path(), ["identity", "log-1", ORIGIN_FILE]);
+        names[..2].iter().for_each(|name| fs::write(own.join(name), name).unwrap());
+        assert!(may_be_copy(own));
+        adopt(own);
+        assert!(!may_be_copy(own));
+        names.iter().for_each(|name| _ = fs::copy(own.join(name), other.join(name)).unwrap());
+        assert!(may_be_copy(other));
+
+        let segment = fs::File::options().write(true).open(own.join("log-1")).unwrap();
+        segment.set_modified(std::time::SystemTime::now() - 10 * COPIED_AFTER).unwrap();
+        assert_eq!(may_be_copy(own), segment.metadata().unwrap().created().is_ok());
+    }
+}

@@ -1,0 +1,80 @@
+//! Watches what a close that a member starts by itself, and a refusal after `pending`, rest on.
+
+use headwater_format::{Answer, decode};
+use headwater_head::{CloseReason, Reply, Request, Ticket};
+
+use crate::Verdict;
+use crate::world::World;
+
+/// An order is counted from the node's own view of the ledger, which may be a lease old.
+const STALE_VIEW_BLOCKS: u64 = 5;
+
+impl World {
+    /// A lone node is about to log why it closes.
+    pub(crate) fn check_close(&mut self, node: usize, reason: &[u8]) -> Verdict {
+        let (this, why) = (&self.nodes[node], decode::<CloseReason>(reason));
+        let is_own = matches!(why, Ok(CloseReason::Stalled | CloseReason::Rival));
+        let Some(process) = this.process.as_ref().filter(|_| is_own && !this.lies) else {
+            return Ok(());
+        };
+        require!(P5, !process.core.is_fenced(), "node {node} closed after it was replaced");
+        let height = self.ledger.tip().height;
+        let is_postponed = height < this.postponed_to && self.rollbacks == 0;
+        require!(P5, !is_postponed, "node {node} closed at {height}, within its postponement");
+        // Otherwise those who vouched for it may have known no better.
+        let head = &self.heads[this.head];
+        let is_only_loss = head.data_losses == 1 && self.setup.liars == 0 && self.setup.towers == 0;
+        let lacks_saved = process.best_logged.max(this.durable_best) < head.model.saved;
+        let is_too_soon = this.was_wiped && is_only_loss && lacks_saved;
+        require!(P1, !is_too_soon, "node {node} closed from a new disk, without what was saved");
+        Ok(())
+    }
+
+    /// A lone node's operator puts off any close, which binds the node for as long as it has its data.
+    pub(crate) fn postpone_at_random(&mut self, node: usize) -> Verdict {
+        let this = &self.nodes[node];
+        if this.lies || this.listed.is_some() || this.has_lost_data {
+            return Ok(());
+        }
+        let (blocks, height) = (self.dice.within(10..=60), self.ledger.tip().height);
+        self.nodes[node].postponed_to = 0;
+        let is_misled =
+            self.nodes[node].troubled_until_us + 8 * self.setup.block_us() > self.now_us();
+        let reply = self.reply_to(node, Request::Postpone { blocks })?;
+        if reply == Some(Reply::Accepted) && !is_misled && !self.nodes[node].has_lost_data {
+            self.paths.reach("a close was postponed");
+            self.nodes[node].postponed_to = height + blocks - STALE_VIEW_BLOCKS;
+        }
+        self.nodes[node].has_postponed = true;
+        Ok(())
+    }
+
+    /// Its operator takes back any postponement.
+    pub(crate) fn end_postponement(&mut self, node: usize) {
+        if std::mem::take(&mut self.nodes[node].has_postponed) {
+            self.nodes[node].postponed_to = 0;
+            self.ask(node, Request::Postpone { blocks: 0 });
+        }
+    }
+
+    /// Or a restart would offer the transfer again.
+    pub(crate) fn check_refusal_is_durable(
+        &self,
+        node: usize,
+        ticket: Ticket,
+        answer: Answer,
+    ) -> Verdict {
+        let head = &self.heads[self.nodes[node].head];
+        let sent = &head.history.submissions[&ticket];
+        let copies = || head.history.submissions.values().filter(|it| it.id() == sent.id()).count();
+        if !sent.was_pending || !matches!(answer, Answer::Refused(_)) || copies() > 1 {
+            return Ok(());
+        }
+        let has_ended = self.is_kept(node, |it| {
+            it.facts.pending.iter().flat_map(|it| it.transfers()).all(|it| it != sent.bytes)
+        });
+        let is_over = self.phase(self.nodes[node].head) != Some(headwater_format::Phase::Open);
+        require!(P4, has_ended || is_over, "ticket {ticket} was refused, and is still on disk");
+        Ok(())
+    }
+}
