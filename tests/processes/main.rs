@@ -17,6 +17,7 @@ mod links;
 mod payment_files;
 mod reconcile;
 mod restarts;
+mod revoking;
 mod room;
 mod statements;
 mod support;

@@ -7,14 +7,15 @@ use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
     Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt,
-    TransferId, decode,
+    Refusal, TransferId, decode,
 };
+use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 
-use crate::Error;
 use crate::nodes::{Nodes, REPLY_TIMEOUT};
+use crate::{Error, sizes};
 
 /// Cheap to clone; clones share connections, and which node they use.
 #[derive(Clone)]
@@ -39,8 +40,15 @@ impl Client {
         self.nodes.current_url()
     }
 
+    /// Starts the next call at another node, as this one's replies lead nowhere.
+    pub fn move_on(&self) {
+        self.nodes.move_on();
+    }
+
+    /// That of a node which is cut off from its group is given only if no other has a better one.
     pub async fn status(&self) -> Result<NodeStatus, Error> {
-        self.json(self.get("/v1/status")).await
+        let is_stale = |status: &NodeStatus| status.is_out_of_touch().then_some(Cause::Stale);
+        self.nodes.fetch(self.get("/v1/status"), sizes::PLAIN, from_json, is_stale).await
     }
 
     pub async fn manifest(&self) -> Result<Manifest, Error> {
@@ -74,12 +82,12 @@ impl Client {
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
-        let reply: TransferAnswer = self.json(request).await?;
+        let reply = self.answer(request).await?;
         Ok((reply.answer(), advised(reply.retry_after_ms.unwrap_or(0))))
     }
 
     pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {
-        Ok(self.json::<TransferAnswer>(self.get(&format!("/v1/transfers/{id}"))).await?.answer())
+        Ok(self.answer(self.get(&format!("/v1/transfers/{id}"))).await?.answer())
     }
 
     /// Not yet verified: see [`Receipt::verify`].
@@ -118,17 +126,22 @@ impl Client {
     }
 
     pub async fn snapshots(&self, query: SnapshotsQuery) -> Result<Snapshots, Error> {
-        self.json(waiting(self.get("/v1/snapshots"), query.wait_ms).query(&query)).await
+        let request = waiting(self.get("/v1/snapshots"), query.wait_ms).query(&query);
+        let has_moved = |page: &Snapshots| Some(page.next) > query.after;
+        self.page(request, sizes::snapshots(query.limit), from_json, has_moved).await
     }
 
     /// Saved snapshots with the ids that they applied. With `after` set, it needs no peer.
     pub async fn history(&self, query: SnapshotsQuery) -> Result<History, Error> {
-        self.binary(waiting(self.get("/v1/history"), query.wait_ms).query(&query)).await
+        let request = waiting(self.binary("/v1/history"), query.wait_ms).query(&query);
+        let has_moved = |page: &History| !page.rounds.is_empty();
+        self.page(request, sizes::history(query.limit), from_binary, has_moved).await
     }
 
     /// What saved rounds applied, with no gaps, up to one that has a certificate. Not yet verified.
     pub async fn rounds(&self, query: SnapshotsQuery) -> Result<Vec<AppliedRound>, Error> {
-        self.binary(waiting(self.get("/v1/rounds"), query.wait_ms).query(&query)).await
+        let request = waiting(self.binary("/v1/rounds"), query.wait_ms).query(&query);
+        self.page(request, sizes::ROUNDS, from_binary, |page: &Vec<_>| !page.is_empty()).await
     }
 
     /// The payments in and out of exactly this address.
@@ -137,8 +150,7 @@ impl Client {
         address: &Address,
         query: &PaymentsQuery,
     ) -> Result<Payments, Error> {
-        let request = self.get(&format!("/v1/addresses/{address}/payments"));
-        self.json(waiting(request, query.wait_ms).query(query)).await
+        self.feed(&format!("/v1/addresses/{address}/payments"), query).await
     }
 
     /// The payments in and out of all of an owner's addresses.
@@ -147,8 +159,7 @@ impl Client {
         owner: &PublicKey,
         query: &PaymentsQuery,
     ) -> Result<Payments, Error> {
-        let request = self.get(&format!("/v1/owners/{owner}/payments"));
-        self.json(waiting(request, query.wait_ms).query(query)).await
+        self.feed(&format!("/v1/owners/{owner}/payments"), query).await
     }
 
     pub async fn deposit(&self, id: DepositId) -> Result<DepositProgress, Error> {
@@ -194,15 +205,52 @@ impl Client {
         self.request(Method::POST, path).timeout(REPLY_TIMEOUT)
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        let body = self.nodes.fetch(request).await?;
-        serde_json::from_slice(&body).map_err(|error| Error::BadReply(error.to_string()))
+    fn binary(&self, path: &str) -> RequestBuilder {
+        self.get(path).header(header::ACCEPT, BINARY)
     }
 
-    async fn binary<T: BorshDeserialize>(&self, request: RequestBuilder) -> Result<T, Error> {
-        let body = self.nodes.fetch(request.header(header::ACCEPT, BINARY)).await?;
-        decode(&body).map_err(|error| Error::BadReply(error.to_string()))
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        self.nodes.fetch(request, sizes::PLAIN, from_json, |_| None).await
     }
+
+    /// Another node may have the history that this one lacks.
+    async fn answer(&self, request: RequestBuilder) -> Result<TransferAnswer, Error> {
+        let lacks_history = |reply: &TransferAnswer| match reply.answer() {
+            Answer::Forgotten => Some(Cause::Gone),
+            Answer::Refused(Refusal::NotHereYet) => Some(Cause::Coming),
+            _ => None,
+        };
+        self.nodes.fetch(request, sizes::PLAIN, from_json, lacks_history).await
+    }
+
+    async fn feed(&self, path: &str, query: &PaymentsQuery) -> Result<Payments, Error> {
+        let request = waiting(self.get(path), query.wait_ms).query(query);
+        let has_moved = |page: &Payments| page.caught_up || Some(&page.next) != query.from.as_ref();
+        self.page(request, sizes::PAYMENTS, from_json, has_moved).await
+    }
+
+    /// A node that is cut off gives empty pages without end, so the next is asked after one.
+    async fn page<T>(
+        &self,
+        request: RequestBuilder,
+        most_bytes: usize,
+        parse: fn(&[u8]) -> Result<T, String>,
+        has_moved: impl FnOnce(&T) -> bool,
+    ) -> Result<T, Error> {
+        let page = self.nodes.fetch(request, most_bytes, parse, |_| None).await?;
+        if !has_moved(&page) {
+            self.move_on();
+        }
+        Ok(page)
+    }
+}
+
+fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    serde_json::from_slice(body).map_err(|error| error.to_string())
+}
+
+fn from_binary<T: BorshDeserialize>(body: &[u8]) -> Result<T, String> {
+    decode(body).map_err(|error| error.to_string())
 }
 
 fn waiting(request: RequestBuilder, wait_ms: Option<u64>) -> RequestBuilder {

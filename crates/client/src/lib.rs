@@ -4,6 +4,7 @@ mod client;
 mod error;
 mod journal;
 mod nodes;
+mod sizes;
 mod stream;
 pub mod wallet;
 

@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use headwater_api::ErrorBody;
+use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::failover::{Cause, Failover};
+use headwater_http::websocket::{self, Socket};
+use headwater_http::{ReadError, read_reply};
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Url};
 
-use crate::Error;
+use crate::{Error, sizes};
 
 pub struct Nodes {
     all: Vec<Node>,
@@ -19,6 +21,12 @@ struct Node {
     http: reqwest::Client,
     /// With no slash at its end.
     url: String,
+}
+
+/// Why the next node is asked.
+enum Miss<T> {
+    Failed(Error),
+    Short(T, Cause),
 }
 
 impl Nodes {
@@ -54,24 +62,52 @@ impl Nodes {
         self.all[0].http.request(method, format!("{}{path}", self.all[0].url))
     }
 
-    pub async fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
-        self.exchange(request, Response::bytes).await
+    /// Reads a reply of at most `most_bytes`. One that `falls_short` is given only if no other
+    /// node does better.
+    pub async fn fetch<T>(
+        &self,
+        request: RequestBuilder,
+        most_bytes: usize,
+        parse: fn(&[u8]) -> Result<T, String>,
+        falls_short: fn(&T) -> Option<Cause>,
+    ) -> Result<T, Error> {
+        let read = |node, response| async move {
+            let body = Node::read(node, response, most_bytes).await?;
+            let reply = parse(&body).map_err(Error::BadReply)?;
+            match falls_short(&reply) {
+                Some(cause) => Err(Miss::Short(reply, cause)),
+                None => Ok(reply),
+            }
+        };
+        self.exchange(request, read).await
+    }
+
+    pub async fn open_socket(&self, request: RequestBuilder) -> Result<Socket, Error> {
+        let accept = |node, response| async move {
+            let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
+            Ok(accepted.map_err(|error| Node::broken(node, error.into()))?)
+        };
+        self.exchange(websocket::request(request), accept).await
     }
 
     /// `read` takes a successful response.
-    pub async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
+    async fn exchange<'a, T, F: Future<Output = Result<T, Miss<T>>>>(
+        &'a self,
         request: RequestBuilder,
-        read: impl Fn(Response) -> F + Copy,
+        read: impl Fn(&'a Node, Response) -> F,
     ) -> Result<T, Error> {
         let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
-        let attempt = async |place: usize| {
+        let (request, read) = (&request, &read);
+        let attempt = |place: usize| async move {
             let node = &self.all[place];
-            node.exchange(self.readdress(&request, node)?, read).await
+            read(node, node.send(self.readdress(request, node)?).await?).await
         };
-        let answer = self.failover.ask(wait, attempt, cause_of).await;
-        answer.unwrap_or_else(|| Err(self.current().unreachable("it took too long".into())))
+        match self.failover.ask(wait, attempt, Miss::cause).await {
+            Some(Ok(reply) | Err(Miss::Short(reply, _))) => Ok(reply),
+            Some(Err(Miss::Failed(error))) => Err(error),
+            None => Err(self.current().unreachable("it took too long".into())),
+        }
     }
 
     fn readdress(&self, request: &Request, node: &Node) -> Result<Request, Error> {
@@ -83,24 +119,28 @@ impl Nodes {
 }
 
 impl Node {
-    async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        request: Request,
-        read: impl Fn(Response) -> F,
-    ) -> Result<T, Error> {
-        let broken = |error: reqwest::Error| {
-            self.unreachable(anyhow::Error::from(error).root_cause().to_string())
-        };
-        let response = self.http.execute(request).await.map_err(broken)?;
+    async fn send(&self, request: Request) -> Result<Response, Error> {
+        let response = self.http.execute(request).await.map_err(|it| self.broken(it.into()))?;
         let status = response.status();
         if status.as_u16() < 300 {
-            return read(response).await.map_err(broken);
+            return Ok(response);
         }
-        Err(match serde_json::from_slice(&response.bytes().await.map_err(broken)?) {
+        Err(match serde_json::from_slice(&self.read(response, sizes::PLAIN).await?) {
             Ok(ErrorBody { error }) => error.into(),
             Err(_) if is_a_proxys_failure(status) => self.unreachable(format!("HTTP {status}")),
             Err(error) => Error::BadReply(format!("{status}: {error}")),
         })
+    }
+
+    async fn read(&self, response: Response, most_bytes: usize) -> Result<Bytes, Error> {
+        read_reply(response, most_bytes).await.map_err(|error| match error {
+            ReadError::TooLong => Error::BadReply(format!("it is over {most_bytes} bytes")),
+            ReadError::Broken(error) => self.broken(error),
+        })
+    }
+
+    fn broken(&self, error: anyhow::Error) -> Error {
+        self.unreachable(error.root_cause().to_string())
     }
 
     fn unreachable(&self, cause: String) -> Error {
@@ -124,10 +164,23 @@ fn is_a_proxys_failure(status: StatusCode) -> bool {
     matches!(status.as_u16(), 408 | 429 | 500..)
 }
 
-fn cause_of(error: &Error) -> Cause {
-    match error.code().map(|code| code.http_status()) {
-        None => Cause::Connection,
-        Some(500..) => Cause::Server,
-        Some(_) => Cause::Request,
+impl<T> From<Error> for Miss<T> {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl<T> Miss<T> {
+    fn cause(&self) -> Cause {
+        match self {
+            Self::Short(_, cause) => *cause,
+            Self::Failed(error) => match error.code() {
+                None => Cause::Connection,
+                Some(ErrorCode::Pruned) => Cause::Gone,
+                Some(ErrorCode::NotHereYet) => Cause::Coming,
+                Some(code) if code.http_status() >= 500 => Cause::Server,
+                Some(_) => Cause::Request,
+            },
+        }
     }
 }

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use headwater_api::{
-    ErrorBody, Follow, READ_BUFFER_BYTES, RetryAfter, ServerFrame, StreamQuery, submit_frames,
-};
+use headwater_api::{ErrorBody, Follow, RetryAfter, ServerFrame, StreamQuery, submit_frames};
 use headwater_format::decode;
 use headwater_http::retry::advised;
-use headwater_http::websocket::{self, Message, Socket};
+use headwater_http::websocket::{Message, Socket};
 use reqwest::Method;
 
 use crate::{Client, Error};
@@ -29,10 +27,7 @@ impl Client {
     pub async fn stream(&self) -> Result<(StreamSender, StreamReceiver), Error> {
         let request =
             self.request(Method::GET, "/v1/stream").query(&StreamQuery { retry_after: true });
-        let request = websocket::request(request);
-        let accept = |response| websocket::accept(response, READ_BUFFER_BYTES);
-        let socket = self.nodes.exchange(request, accept).await?;
-        let (sink, frames) = socket.split();
+        let (sink, frames) = self.nodes.open_socket(request).await?.split();
         Ok((StreamSender(sink), StreamReceiver { frames, next_advice: None, advice: None }))
     }
 }

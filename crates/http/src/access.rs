@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
+use crate::websocket::Allowance;
 use crate::{Connection, Scope, Share, Token, TokenConfig, TokenId, bearer};
 
 type Grants = HashMap<TokenId, Arc<Grant>>;
@@ -32,6 +33,7 @@ pub struct Grant {
     accounts: Option<BTreeSet<Address>>,
     requests: DefaultDirectRateLimiter,
     transfers: DefaultDirectRateLimiter,
+    idle_frames: Allowance,
 }
 
 #[derive(Clone)]
@@ -47,15 +49,20 @@ impl Access {
     }
 
     pub(crate) fn replace(&self, tokens: &[TokenConfig]) -> anyhow::Result<()> {
-        self.0.send_replace(load_grants(tokens)?);
+        let mut grants = load_grants(tokens)?;
+        // Open WebSockets keep their grant, so a new one would be a second allowance.
+        for (token, grant) in &mut grants {
+            if let Some(same) = self.0.borrow().get(token).filter(|it| it.config == grant.config) {
+                *grant = same.clone();
+            }
+        }
+        self.0.send_replace(grants);
         Ok(())
     }
 
     /// Completes once a reload has removed the grant's token, or changed what it allows.
-    pub async fn revoked(&self, grant: &Grant) {
-        let is_gone =
-            |all: &Grants| all.get(&grant.token).is_none_or(|it| it.config != grant.config);
-        let _ = self.0.subscribe().wait_for(is_gone).await;
+    pub async fn revoked(&self, grant: &Arc<Grant>) {
+        let _ = self.0.subscribe().wait_for(|all| !is_current(grant, all)).await;
     }
 
     /// Puts `routes` behind a token with at least `scope` that is not limited to some accounts.
@@ -79,6 +86,10 @@ impl Access {
     }
 }
 
+fn is_current(grant: &Arc<Grant>, all: &Grants) -> bool {
+    all.get(&grant.token).is_some_and(|current| Arc::ptr_eq(current, grant))
+}
+
 fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
     ensure!(!tokens.is_empty(), "api.tokens is empty: list at least one file and scope");
     let mut grants = HashMap::new();
@@ -95,6 +106,7 @@ fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
             accounts: config.accounts.as_ref().map(|all| all.iter().map(|it| it.plain()).collect()),
             requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
             transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
+            idle_frames: Allowance::per_second(config.requests_per_s),
         };
         ensure!(
             grants.insert(token, Arc::new(grant)).is_none(),
@@ -152,6 +164,11 @@ impl Grant {
             || self.config.id_prefix.as_ref().is_some_and(|it| id.starts_with(it))
     }
 
+    /// For its WebSockets' frames that bring no transfer.
+    pub fn idle_frames(&self) -> Allowance {
+        self.idle_frames.clone()
+    }
+
     /// Takes from the token's allowance, and returns how many of `count` transfers may go on.
     pub fn allow_transfers(&self, count: usize) -> usize {
         let all = u32::try_from(count).ok().and_then(NonZeroU32::new);
@@ -185,8 +202,14 @@ async fn admit(
         return Err(Problem::beyond_accounts());
     }
     grant.requests.check().map_err(|_| Problem::rate_limited("requests_per_s"))?;
-    request.extensions_mut().insert(grant);
-    charge_until_read(next.run(request).await, &connection).await
+    request.extensions_mut().insert(grant.clone());
+    let is_read = request.method().is_safe();
+    let response = next.run(request).await;
+    // A long poll must not show what happened after its token was taken away.
+    if is_read && !is_current(&grant, &access.0.borrow()) {
+        return Err(Problem::new(ErrorCode::Busy, "a reload has changed this token: ask again"));
+    }
+    charge_until_read(response, &connection).await
 }
 
 /// Bounds the memory that clients who never read can hold.
@@ -210,4 +233,25 @@ async fn charge_until_read(response: Response, connection: &Connection) -> Resul
     let bytes = axum::body::to_bytes(body, usize::MAX).await;
     let bytes = bytes.map_err(|why| Problem::new(ErrorCode::Other, why.to_string()))?;
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share }))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reload_gives_an_unchanged_token_no_second_allowance() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("token");
+        let token = Token::create(&file).unwrap().id();
+        let tokens = [TokenConfig::new(file, Scope::Pay)];
+        let access = Access::load(&tokens).unwrap();
+        let grant = || access.0.borrow()[&token].clone();
+        let of_an_open_socket = grant();
+        access.replace(&tokens).unwrap();
+        assert!(std::ptr::eq(&of_an_open_socket.transfers, &grant().transfers));
+
+        access.replace(&[TokenConfig { scope: Scope::Read, ..tokens[0].clone() }]).unwrap();
+        assert!(grant().require(Scope::Pay).is_err());
+    }
 }

@@ -5,15 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use reqwest::tls::TlsInfo;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
-use crate::client_builder;
+use crate::shown_chain::shown_chain;
 
 const DAY_S: i64 = 86_400;
 const WARNING_DAYS: i64 = 21;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the longest that a renewed certificate of another service goes unnoticed.
 const PROBE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -36,9 +35,9 @@ impl Expiry {
         Ok(Self(parsed.validity().not_after.timestamp()))
     }
 
-    /// Of a server's own certificate, which comes first in its file.
+    /// Of the first to end in a server's chain, as a client checks them all.
     pub fn of_certificate_file(path: &Path) -> Result<Self> {
-        Ok(Self::all_in(path)?[0])
+        Ok(Self::all_in(path)?.into_iter().fold(Self(i64::MAX), Self::min))
     }
 
     /// Of the one that lasts longest: the file may hold an old certificate beside its successor.
@@ -76,14 +75,13 @@ impl Expiry {
 }
 
 impl Dependency {
-    /// Of the certificate that it shows now, or of the CA file if that ends first.
+    /// Of the first to end, among the certificates that it shows now and the CA file.
     async fn expiry(&self) -> Result<Expiry> {
-        let client = client_builder(&self.url, self.ca_file.as_deref())?.tls_info(true).build()?;
-        let reply = client.head(&self.url).timeout(PROBE_TIMEOUT).send().await?;
-        let shown = reply.extensions().get().and_then(TlsInfo::peer_certificate);
-        let shown = Expiry::of(shown.context("it showed no certificate")?)?;
-        let trusted = self.ca_file.as_deref().map(Expiry::of_ca_file).transpose()?;
-        Ok(trusted.map_or(shown, |trusted| trusted.min(shown)))
+        let (shown, ca_file) = (shown_chain(&self.url).await?, self.ca_file.clone());
+        // The file's disk may hang, and this thread has other work.
+        let trusted = spawn_blocking(move || ca_file.as_deref().map(Expiry::of_ca_file)).await?;
+        let mut all = shown.iter().map(|one| Expiry::of(one)).chain(trusted);
+        all.try_fold(Expiry(i64::MAX), |first, next| Ok(first.min(next?)))
     }
 
     /// Keeps its entry in `expiries` current. One that cannot be reached keeps its last.

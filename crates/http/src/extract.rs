@@ -4,7 +4,7 @@ use std::{fmt::Display, str::FromStr, time::Duration};
 
 use axum::body::HttpBody;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
-use axum::http::request::Parts;
+use axum::http::{Uri, request::Parts};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
@@ -40,6 +40,14 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let query = extract::Query::try_from_uri(&parts.uri).map_err(Problem::bad_request)?;
         Ok(Self(query.0))
+    }
+}
+
+/// Fails for a request to a route that takes no parameters, if it has any.
+pub fn require_no_query(uri: &Uri) -> Result<()> {
+    match uri.query().filter(|query| !query.is_empty()) {
+        Some(_) => Err(Problem::bad_request("this path takes no query parameters")),
+        None => Ok(()),
     }
 }
 

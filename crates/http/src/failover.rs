@@ -21,8 +21,26 @@ pub enum Cause {
     Connection,
     /// It has said so itself.
     Server,
+    /// It answers, but is out of touch with the others.
+    Stale,
+    /// It no longer has the history that was asked for.
+    Gone,
+    /// It is fetching that history.
+    Coming,
     /// No other server would do better.
     Request,
+}
+
+impl Cause {
+    /// With this in hand, how long the slow servers still get to do better.
+    fn patience(self) -> Duration {
+        match self {
+            Self::Stale => Duration::from_secs(1),
+            // A server waits 5 s for its object store.
+            Self::Gone | Self::Coming => Duration::from_secs(6),
+            Self::Connection | Self::Server | Self::Request => REPLY_TIMEOUT,
+        }
+    }
 }
 
 /// Servers are known by their places. It stays with the one that answered last.
@@ -53,7 +71,7 @@ impl Failover {
         attempt: impl Fn(usize) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
-        let (first, deadline) = (self.current(), Instant::now() + wait + REPLY_TIMEOUT);
+        let (first, began) = (self.current(), Instant::now());
         let at_first = if self.servers > 1 { FIRST_PATIENCE } else { REPLY_TIMEOUT };
         let mut order: Vec<_> = (first..first + self.servers).map(|it| it % self.servers).collect();
         let mut failure = None;
@@ -74,7 +92,8 @@ impl Failover {
                     }
                 }
             }
-            if slow.is_empty() || Instant::now() >= deadline {
+            let in_all = failure.as_ref().map_or(REPLY_TIMEOUT, |it| cause_of(it).patience());
+            if slow.is_empty() || began.elapsed() >= wait + in_all {
                 break;
             }
             order.sort_by_key(|place| slow.contains(place));

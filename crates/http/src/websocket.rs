@@ -1,10 +1,19 @@
-//! Opening a WebSocket with an HTTP client, so that it has the same TLS and proxy rules.
+//! WebSockets. A client opens one with its HTTP client, so that it has the same TLS and proxy rules.
+
+mod meter;
+mod served;
 
 use reqwest::{RequestBuilder, Response, Upgraded, header};
 use tokio_tungstenite::WebSocketStream;
-pub use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+pub use tokio_tungstenite::tungstenite::{Error, Message};
+
+pub use meter::Allowance;
+pub use served::{Served, Upgrade};
+
+/// Bounds the pongs that wait for a server which pings and never reads. Any frame of ours fits.
+const MOST_UNSENT_BYTES: usize = 4 << 20;
 
 pub type Socket = WebSocketStream<Upgraded>;
 
@@ -18,6 +27,8 @@ pub fn request(get: RequestBuilder) -> RequestBuilder {
 
 /// Takes the response to a [`request`].
 pub async fn accept(response: Response, read_buffer_bytes: usize) -> reqwest::Result<Socket> {
-    let config = WebSocketConfig::default().read_buffer_size(read_buffer_bytes);
+    let config = WebSocketConfig::default()
+        .read_buffer_size(read_buffer_bytes)
+        .max_write_buffer_size(MOST_UNSENT_BYTES);
     Ok(Socket::from_raw_socket(response.upgrade().await?, Role::Client, Some(config)).await)
 }

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
 use crate::budget::Budgets;
+use crate::gauge::Gauge;
 use crate::metrics::Metrics;
 use crate::pace::{self, Pace};
 use crate::problem::{Problem, Result};
@@ -36,6 +37,7 @@ pub struct App {
     pub streams: Pool,
     pub budgets: Budgets,
     pub admission: Admission,
+    pub gauge: Gauge,
     pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
@@ -46,6 +48,7 @@ impl App {
         Self {
             head: backend.manifest.head_id(),
             admission: Admission::new(backend.tuning, Instant::now()),
+            gauge: Gauge::new(backend.db.clone(), backend.data_dir.clone()),
             backend,
             limits,
             access: server.access().clone(),

@@ -24,6 +24,9 @@ const TOKEN_QUESTIONS: u32 = 1024;
 const DEAR_QUESTION: u32 = 32;
 /// The member answers these at once, so few need to be under way.
 const TOKEN_STATUSES: usize = 4;
+/// Each call to the ledger takes a connection, and so an open file here and a place there.
+const TOKEN_LEDGER_CALLS: usize = 2;
+const ALL_LEDGER_CALLS: usize = 4;
 
 tokio::task_local! {
     /// Set around each request, so that no route can forget to charge its caller.
@@ -43,10 +46,12 @@ pub struct Budget {
     open: AtomicUsize,
     questions: Arc<Semaphore>,
     statuses: Arc<Semaphore>,
+    own_ledger_calls: Arc<Semaphore>,
 }
 
 struct Common {
     threads: Arc<Semaphore>,
+    ledger_calls: Arc<Semaphore>,
     open: Mutex<OpenTransfers>,
 }
 
@@ -59,8 +64,10 @@ struct OpenTransfers {
 
 impl Budgets {
     pub fn new() -> Self {
-        let threads = Arc::new(Semaphore::new(ALL_THREADS));
-        let strangers = Budget::new(Arc::new(Common { threads, open: Mutex::default() }));
+        let [threads, ledger_calls] =
+            [ALL_THREADS, ALL_LEDGER_CALLS].map(|permits| Arc::new(Semaphore::new(permits)));
+        let strangers =
+            Budget::new(Arc::new(Common { threads, ledger_calls, open: Mutex::default() }));
         Self { by_token: Mutex::default(), strangers }
     }
 
@@ -77,11 +84,11 @@ impl Budgets {
 
 impl Budget {
     fn new(common: Arc<Common>) -> Arc<Self> {
-        let [own_threads, questions, statuses] =
-            [TOKEN_THREADS, TOKEN_QUESTIONS as usize, TOKEN_STATUSES]
+        let [own_threads, questions, statuses, own_ledger_calls] =
+            [TOKEN_THREADS, TOKEN_QUESTIONS as usize, TOKEN_STATUSES, TOKEN_LEDGER_CALLS]
                 .map(|permits| Arc::new(Semaphore::new(permits)));
         let (credit, open) = (Credit::new(), AtomicUsize::new(0));
-        Arc::new(Self { credit, own_threads, common, open, questions, statuses })
+        Arc::new(Self { credit, own_threads, common, open, questions, statuses, own_ledger_calls })
     }
 
     pub fn count_open(&self, added: usize, removed: usize) {
@@ -108,6 +115,11 @@ impl Budget {
     /// A turn on a reader's thread: one of this token's, and one of those that all share.
     pub async fn thread(&self) -> (OwnedSemaphorePermit, OwnedSemaphorePermit) {
         (take(&self.own_threads, 1).await, take(&self.common.threads, 1).await)
+    }
+
+    /// A turn to call the ledger, in the same way.
+    pub async fn ledger_call(&self) -> (OwnedSemaphorePermit, OwnedSemaphorePermit) {
+        (take(&self.own_ledger_calls, 1).await, take(&self.common.ledger_calls, 1).await)
     }
 
     /// A turn to put `question` to the member.

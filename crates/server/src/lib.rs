@@ -6,6 +6,7 @@ mod app;
 mod backend;
 mod budget;
 mod credit;
+mod gauge;
 mod history;
 mod limited;
 mod metrics;

@@ -6,15 +6,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
-use futures_util::SinkExt;
 use futures_util::future::{BoxFuture, Fuse, FusedFuture, FutureExt};
 use headwater_api::{
     ClientFrame, ErrorBody, ErrorCode, Follow, MAX_FRAME_BYTES, MAX_FRAME_TRANSFERS, Outcome,
     RetryAfter, ServerFrame, Snapshots,
 };
 use headwater_format::{Answer, Refusal, encode};
+use headwater_http::websocket::{self, Message, Served};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -35,13 +34,13 @@ const OVER_RATE_RETRY: Duration = Duration::from_millis(200);
 /// The connection is over.
 struct Ended;
 
-type Received = Option<std::result::Result<Message, axum::Error>>;
+type Received = Option<std::result::Result<Message, websocket::Error>>;
 type Step = std::result::Result<(), Ended>;
 
 struct Stream {
     app: Arc<App>,
     grant: Arc<Grant>,
-    socket: WebSocket,
+    socket: Served,
     /// What came after frames that were joined, and could not join them.
     read_ahead: Option<Received>,
     /// Whether the client asked for [`RetryAfter`] frames.
@@ -59,7 +58,7 @@ struct Stream {
 pub async fn converse(
     app: Arc<App>,
     grant: Arc<Grant>,
-    socket: WebSocket,
+    socket: Served,
     takes_advice: bool,
     cut_off: impl Future,
 ) {
@@ -119,21 +118,25 @@ impl Stream {
     }
 
     async fn take(&mut self, message: Received, open: &mut Unanswered) -> Step {
-        let frame = match message.ok_or(Ended)? {
-            Ok(Message::Binary(frame)) => ClientFrame::decode(frame).map_err(Problem),
-            Ok(Message::Text(_)) => Err(Problem::bad_request("send binary frames, not text")),
-            // The library answers pings and closes.
-            Ok(_) => return Ok(()),
+        let (bytes, frame) = match message.ok_or(Ended)? {
+            Ok(Message::Binary(frame)) => {
+                (frame.len(), ClientFrame::decode(frame).map_err(Problem))
+            }
+            Ok(text) => (text.len(), Err(Problem::bad_request("send binary frames, not text"))),
             Err(why) => {
                 let advice = format!("send whole frames of at most {MAX_FRAME_BYTES} bytes: {why}");
                 return self.end(Problem::bad_request(advice)).await;
             }
         };
+        let open_before = open.len();
         let refused = match frame {
             Ok(ClientFrame::Submit(transfers)) => self.submit(transfers, open),
             Ok(ClientFrame::Follow(follow)) => self.follow(follow).map(|()| Vec::new()),
             Err(problem) => Err(problem),
         };
+        if open.len() == open_before {
+            self.socket.charge_idle(bytes);
+        }
         match refused {
             Ok(refused) => self.answer_with(refused, Some(OVER_RATE_RETRY)).await,
             Err(problem) => self.send(error_frame(problem)).await,
@@ -166,6 +169,7 @@ impl Stream {
         {
             if let Some(Ok(Message::Binary(frame))) = &message
                 && let Ok(ClientFrame::Submit(more)) = ClientFrame::decode(frame.clone())
+                && !more.is_empty()
             {
                 bytes += frame.len();
                 transfers.extend(more);
@@ -218,7 +222,7 @@ impl Stream {
 }
 
 /// Cancel-safe.
-async fn receive(socket: &mut WebSocket, read_ahead: &mut Option<Received>) -> Received {
+async fn receive(socket: &mut Served, read_ahead: &mut Option<Received>) -> Received {
     match read_ahead.take() {
         Some(message) => message,
         None => socket.recv().await,

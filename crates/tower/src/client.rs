@@ -2,10 +2,11 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures_util::{SinkExt, StreamExt};
 use headwater_format::{Certificate, decode, encode};
 use headwater_http::websocket::{self, Message, Socket};
+use headwater_http::{ReadError, read_reply};
 use headwater_marks::{Contact, Reply};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -63,17 +64,16 @@ impl TowerClient {
         }
     }
 
-    async fn read(&self, mut response: Response) -> Result<Vec<u8>> {
-        let mut reply = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(|error| self.silent(error))? {
-            reply.extend_from_slice(&chunk);
-            ensure!(reply.len() <= MAX_MEMORY_BYTES, "{} is not a watchtower", self.url);
+    async fn read(&self, response: Response) -> Result<Vec<u8>> {
+        match read_reply(response, MAX_MEMORY_BYTES).await {
+            Ok(reply) => Ok(reply.into()),
+            Err(ReadError::TooLong) => bail!("{} is not a watchtower", self.url),
+            Err(ReadError::Broken(error)) => Err(self.silent(error)),
         }
-        Ok(reply)
     }
 
-    fn silent(&self, error: reqwest::Error) -> anyhow::Error {
-        let cause = anyhow::Error::from(error).root_cause().to_string();
+    fn silent(&self, error: impl Into<anyhow::Error>) -> anyhow::Error {
+        let cause = error.into().root_cause().to_string();
         anyhow::anyhow!("no answer from the watchtower at {} ({cause})", self.url)
     }
 }

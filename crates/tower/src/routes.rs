@@ -1,11 +1,11 @@
 //! The watchtower's HTTP interface. Errors are plain text.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::body::Bytes;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router, routing::get};
 use futures_util::FutureExt;
 use headwater_format::{decode, encode};
+use headwater_http::websocket::{Allowance, Message, Served, Upgrade};
 use headwater_http::{Connection, Pool, Token, bearer};
 use headwater_marks::Contact;
 use tokio::sync::watch;
@@ -26,6 +27,8 @@ use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// A member needs one for each of its nodes, and a few dead ones may linger.
 const MAX_CONTACTS: usize = 32;
+/// A member sends none, but a proxy may ping.
+const IDLE_FRAMES_PER_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
 type Shared = State<Arc<Sentry>>;
 
@@ -64,13 +67,13 @@ async fn contact(
     Extension(connection): Extension<Connection>,
     Extension(contacts): Extension<Pool>,
     Extension(mut token): Extension<watch::Receiver<Token>>,
-    upgrade: WebSocketUpgrade,
+    upgrade: Upgrade,
 ) -> Response {
     let Some(slot) = connection.take_slot(&contacts) else {
         return (StatusCode::TOO_MANY_REQUESTS, "it has too many connections").into_response();
     };
-    let limited = upgrade.max_message_size(MAX_MEMORY_BYTES).max_frame_size(MAX_MEMORY_BYTES);
-    limited.read_buffer_size(MAX_MEMORY_BYTES).on_upgrade(async move |socket| {
+    let allowance = Allowance::per_second(IDLE_FRAMES_PER_S);
+    upgrade.accept(MAX_MEMORY_BYTES, MAX_MEMORY_BYTES, allowance, async move |socket| {
         tokio::select! {
             Err(error) = answer_contacts(socket, &sentry) => {
                 tracing::info!("the member's connection has ended: {error:#}");
@@ -82,7 +85,7 @@ async fn contact(
 }
 
 async fn answer_contacts(
-    mut socket: WebSocket,
+    mut socket: Served,
     sentry: &Arc<Sentry>,
 ) -> Result<std::convert::Infallible> {
     loop {
@@ -91,8 +94,9 @@ async fn answer_contacts(
         // the newest is written.
         let mut newest = None;
         while let Some(message) = next {
-            if let Message::Binary(bytes) = message.context("the member closed it")?? {
-                newest = Some(bytes);
+            match message.context("the member closed it")?? {
+                Message::Binary(bytes) => newest = Some(bytes),
+                text => socket.charge_idle(text.len()),
             }
             next = socket.recv().now_or_never();
         }

@@ -2,6 +2,7 @@
 
 mod failures;
 mod operating;
+mod overview;
 
 use std::cell::Cell;
 use std::time::Duration;

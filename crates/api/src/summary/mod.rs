@@ -9,7 +9,7 @@ pub use alarms::Alarm;
 use words::listed;
 pub use words::{blocks_and_time, duration};
 
-use crate::{CloseReason, Closer, Condition, Debt, NodeStatus};
+use crate::{CloseReason, Closer, Condition, Debt, NodeRole, NodeStatus};
 
 /// A headline that would name more members gives their number.
 const MOST_NAMED: usize = 3;
@@ -89,6 +89,14 @@ impl NodeStatus {
     pub fn is_stopped(&self) -> bool {
         self.lacks_leader()
             && !matches!(self.member.condition, Condition::Closing | Condition::Halted)
+    }
+
+    /// A group's node that has no leader to speak for. Another node may know better.
+    pub fn is_out_of_touch(&self) -> bool {
+        let takes_part = |role| matches!(role, NodeRole::Leader | NodeRole::Follower);
+        let group =
+            self.member.group.as_ref().filter(|_| self.member.condition != Condition::Settled);
+        group.is_some_and(|group| !takes_part(group.role)) || self.lacks_leader()
     }
 
     fn state(&self) -> (Tone, &'static str, String) {

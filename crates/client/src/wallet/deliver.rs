@@ -38,9 +38,8 @@ impl Client {
             if answer.is_final() || is_hopeless || resend_at >= deadline {
                 break;
             }
-            if matches!(answer, Answer::Refused(_)) {
-                self.nodes.move_on();
-            }
+            // Even a node that says `pending` may be cut off from those that could save it.
+            self.move_on();
             sleep_until(resend_at).await;
         }
         Ok(answer)

@@ -1,13 +1,18 @@
 //! Following a deposit or a withdrawal, across the main ledger and the head.
 
+use std::time::Duration;
+
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{DepositProgress, DepositStage, ErrorCode, WithdrawalProgress};
 use headwater_format::{DepositId, EntryId};
 use headwater_ledger_net::{DepositState, LedgerError};
+use tokio::time::timeout;
 
-use crate::app::{Routes, Shared};
+use crate::app::{App, Routes, Shared};
 use crate::extract::Path;
 use crate::problem::{Problem, Result};
+
+const TURN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -16,7 +21,7 @@ pub fn routes() -> Routes {
 }
 
 async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Result<Json<DepositProgress>> {
-    let found = app.backend.ledger.deposit(id).await.map_err(no_ledger)?;
+    let found = in_turn(&app, app.backend.ledger.deposit(id)).await?;
     let Some(found) = found.filter(|found| found.state != DepositState::Dropped) else {
         let stage = DepositStage::NotOnLedger;
         return Ok(Json(DepositProgress { id, stage, is_final: false, deadline: None }));
@@ -52,7 +57,7 @@ async fn withdrawal(
         return progress(true, true);
     }
     // A stalled or closed head takes in no more events, so the ledger has to say.
-    if let Some(is_final) = ledger.withdrawal_is_final(app.head, number).await.map_err(no_ledger)? {
+    if let Some(is_final) = in_turn(&app, ledger.withdrawal_is_final(app.head, number)).await? {
         return progress(true, is_final);
     }
     if number < app.latest_certificate().await?.header.withdrawals.count {
@@ -63,6 +68,13 @@ async fn withdrawal(
     Err(Problem::new(ErrorCode::NotSaved, message))
 }
 
-fn no_ledger(error: LedgerError) -> Problem {
-    Problem::new(ErrorCode::LedgerUnreachable, error.to_string())
+/// Makes a call to the ledger once the caller's turn has come.
+async fn in_turn<T>(
+    app: &App,
+    call: impl Future<Output = std::result::Result<T, LedgerError>>,
+) -> Result<T> {
+    let turn = timeout(TURN_TIMEOUT, app.budgets.of_caller().ledger_call()).await;
+    let waiting = "earlier questions still wait for the main ledger: try again shortly";
+    let _turn = turn.map_err(|_| Problem::new(ErrorCode::Busy, waiting))?;
+    call.await.map_err(|error| Problem::new(ErrorCode::LedgerUnreachable, error.to_string()))
 }

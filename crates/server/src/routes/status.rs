@@ -1,10 +1,10 @@
 //! What a member can say with no help from its peers.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{sync::Arc, time::UNIX_EPOCH};
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{DiskSpace, ErrorCode, NodeStatus, SummarizedStatus};
+use headwater_api::{ErrorCode, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
 use headwater_format::Manifest;
 
@@ -31,13 +31,8 @@ async fn status(
 }
 
 pub async fn node_status(app: &App) -> Result<NodeStatus> {
-    let disk = rustix::fs::statvfs(&app.backend.data_dir).ok().map(|disk| DiskSpace {
-        free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
-        total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
-    });
+    let (disk, history) = app.gauge.read().await;
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
-    let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let history = app.backend.db.history_status(now_ms).unwrap_or_default();
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
     Ok(NodeStatus {

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::{Extension, extract::State, response::Response, routing::get};
 use headwater_api::{MAX_FRAME_BYTES, READ_BUFFER_BYTES, StreamQuery};
-use headwater_http::Connection;
+use headwater_http::{Connection, websocket::Upgrade};
 
 use crate::app::{Routes, Shared};
 use crate::extract::Query;
@@ -21,18 +20,12 @@ async fn upgrade(
     Extension(grant): Extension<Arc<Grant>>,
     Extension(connection): Extension<Connection>,
     Query(query): Query<StreamQuery>,
-    upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    upgrade: Upgrade,
 ) -> Result<Response> {
-    let upgrade =
-        upgrade.map_err(|why| Problem::bad_request(format!("use a WebSocket client: {why}")))?;
     let slot = connection.take_slot(&app.streams);
     let slot = slot.ok_or_else(|| Problem::over_share("api.limits.streams"))?;
-    let upgrade = upgrade
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(MAX_FRAME_BYTES)
-        .max_message_size(MAX_FRAME_BYTES);
-    let budget = app.budgets.of_caller();
-    Ok(upgrade.on_upgrade(async move |socket| {
+    let (budget, allowance) = (app.budgets.of_caller(), grant.idle_frames());
+    Ok(upgrade.accept(MAX_FRAME_BYTES, READ_BUFFER_BYTES, allowance, async move |socket| {
         let cut_off = async {
             tokio::select! { () = connection.displaced() => {}, () = app.access.revoked(&grant) => {} }
         };

@@ -96,3 +96,14 @@ async fn an_unsafe_configuration_is_refused() {
     std::fs::write(&good.tokens[0].file, "short\n").unwrap();
     assert!(complaint(good).await.contains("at least 16"));
 }
+
+#[tokio::test]
+async fn a_path_that_takes_no_parameters_refuses_them() {
+    let rig = Rig::start(|_| {}).await;
+    let http = headwater_http::client_builder(&rig.url, None).unwrap().build().unwrap();
+    for (query, status) in [("", 200), ("?", 200), ("?snapshot=5", 400)] {
+        let request = http.get(format!("{}/v1/manifest{query}", rig.url));
+        let reply = request.bearer_auth(rig.token(Scope::Read).secret()).send().await;
+        assert_eq!(reply.unwrap().status(), status, "{query}");
+    }
+}

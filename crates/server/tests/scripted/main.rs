@@ -3,8 +3,11 @@
 mod access;
 mod failover;
 mod following;
+mod idle_frames;
 mod masking;
+mod outages;
 mod refusing;
 mod rig;
 mod sharing;
 mod submitting;
+mod useless_replies;

@@ -46,6 +46,13 @@ impl Rig {
     }
 
     pub async fn start_tuned(tuning: Tuning, adjust: impl FnOnce(&mut ServerConfig)) -> Self {
+        Self::start_with(adjust, |backend| backend.tuning = tuning).await
+    }
+
+    pub async fn start_with(
+        adjust: impl FnOnce(&mut ServerConfig),
+        adjust_backend: impl FnOnce(&mut Backend),
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut config = config(&folder);
         adjust(&mut config);
@@ -58,12 +65,12 @@ impl Rig {
         let (log, db, _) = headwater_store::open(disk, head.id, StoreConfig::default()).unwrap();
         let server = Server::bind(&config).await.unwrap();
         let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
-        let backend = Backend {
+        let mut backend = Backend {
             calls: send,
             names: Vec::new(),
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
-            tuning,
+            tuning: Tuning::default(),
             db: db.clone(),
             manifest: head.manifest.clone().into(),
             // Never asked here.
@@ -72,6 +79,7 @@ impl Rig {
             cursor_key: [7; 32],
             data_dir: folder.path().into(),
         };
+        adjust_backend(&mut backend);
         let (running, stopped) = oneshot::channel();
         tokio::spawn(headwater_server::serve(server, backend, async { _ = stopped.await }));
         Self { calls, saved, head, log, db, url, folder, running: Some(running), config }

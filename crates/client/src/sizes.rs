@@ -1,0 +1,24 @@
+//! The most that an honest reply can be. Any node may lie, so no more is read.
+
+use headwater_api::MAX_LIMIT;
+use headwater_format::limits::{MAX_MEMBERS, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
+
+/// In JSON, with 16 signatures and full lists of withdrawals and deposits.
+const CERTIFICATE: usize = 64 << 10;
+/// What a round applied. Its debits can be as long as its transfers, and its ids are far shorter.
+const ROUND: usize = 4 * MAX_MEMBERS * MAX_PARCEL_BYTES;
+
+/// An error, a status, an exit kit, a receipt, or a page of entries or accounts.
+pub const PLAIN: usize = 1 << 20;
+/// A page of a feed, which stops at 10,000 addresses, inputs and outputs.
+pub const PAYMENTS: usize = 16 << 20;
+/// It goes on to a certificate, and so may have every round that can be open.
+pub const ROUNDS: usize = (MAX_OPEN_ROUNDS as usize + 1) * ROUND;
+
+pub fn snapshots(limit: Option<usize>) -> usize {
+    PLAIN + limit.unwrap_or(MAX_LIMIT).min(MAX_LIMIT) * CERTIFICATE
+}
+
+pub fn history(limit: Option<usize>) -> usize {
+    snapshots(limit) + MAX_MEMBERS * MAX_PARCEL_BYTES
+}

@@ -1,0 +1,116 @@
+//! A silent ledger or a hung disk costs the server only a few connections or one thread.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use futures_util::future::{join_all, select_all};
+use headwater_client::api::ErrorCode;
+use headwater_format::{HeadId, TransferId};
+use headwater_head::{Config, Incarnation, Member, Now, Reply};
+use headwater_http::Scope;
+use headwater_ledger::testkit::TestHead;
+use headwater_ledger_net::LedgerClient;
+use headwater_server::Call;
+use headwater_store::{Disk, DiskFile, FakeDisk, StoreConfig};
+
+use crate::rig::Rig;
+
+#[tokio::test]
+async fn readers_open_only_a_few_connections_to_a_silent_ledger() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let ledger = LedgerClient::new(&format!("http://{}", silent.local_addr().unwrap()), None);
+    let rig = Rig::start_with(|_| {}, |backend| backend.ledger = ledger.unwrap()).await;
+    let clients = [Scope::Read, Scope::Pay, Scope::Admin].map(|scope| rig.client(scope));
+    let polls = clients.iter().cycle().take(60).map(|it| Box::pin(it.deposit(TransferId([1; 32]))));
+    let (first, _, _others) = select_all(polls).await;
+    silent.set_nonblocking(true).unwrap();
+    let connections = silent.incoming().map_while(Result::ok).count();
+    assert!((1..=4).contains(&connections), "{connections}");
+    assert_eq!(first.unwrap_err().code(), Some(ErrorCode::Busy));
+}
+
+#[tokio::test]
+async fn a_hung_disk_takes_one_thread_however_often_the_status_is_asked() {
+    let (_end_the_hang, hang) = mpsc::channel();
+    let hang = Arc::new(Hang { until: Mutex::new(hang), calls: 0.into() });
+    let disk = Arc::new(Hanging(Arc::new(FakeDisk::new(1)), hang.clone()));
+    let (_log, db, _) =
+        headwater_store::open(disk, HeadId([1; 32]), StoreConfig::default()).unwrap();
+    let mut rig = Rig::start_with(|_| {}, |backend| backend.db = db).await;
+    let client = rig.client(Scope::Read);
+    let status = new_member(&rig.head).status();
+    let member = async {
+        while let Some(Call::Request { reply, .. }) = rig.calls.recv().await {
+            let _ = reply.send(Reply::Status(status.clone().into()));
+        }
+    };
+    let statuses = join_all([(); 5].map(|()| client.status()));
+    let statuses = tokio::select! { all = statuses => all, () = member => panic!() };
+    assert!(hang.calls.load(SeqCst) <= 1);
+    for status in statuses {
+        let status = status.unwrap();
+        assert!(status.disk.is_none() && status.history.troubles[0].contains("does not answer"));
+    }
+}
+
+fn new_member(head: &TestHead) -> Member {
+    let (head_key, fuel_key) = (head.members[0].head.clone(), head.members[0].fuel.clone());
+    let incarnation = Incarnation::new(head.id, 1, 1, &head_key);
+    let (manifest, tuning) = (head.manifest.clone(), Default::default());
+    let config = Config { manifest, head_key, fuel_key, incarnation, has_tower: false, tuning };
+    Member::new(config, Default::default(), Now { mono_us: 1, wall_ms: 1 })
+}
+
+struct Hang {
+    until: Mutex<mpsc::Receiver<()>>,
+    calls: AtomicUsize,
+}
+
+/// Hangs when it is asked for its free space.
+struct Hanging(Arc<dyn Disk>, Arc<Hang>);
+
+impl Disk for Hanging {
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.1.calls.fetch_add(1, SeqCst);
+        let _ = self.1.until.lock().unwrap().recv_timeout(Duration::from_secs(10));
+        self.0.free_bytes()
+    }
+
+    fn folder(&self, name: &str) -> Arc<dyn Disk> {
+        Arc::new(Self(self.0.folder(name), self.1.clone()))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+
+    fn written_ms(&self, name: &str) -> io::Result<u64> {
+        self.0.written_ms(name)
+    }
+
+    fn secret(&self) -> u64 {
+        self.0.secret()
+    }
+}

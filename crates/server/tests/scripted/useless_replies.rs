@@ -1,0 +1,86 @@
+//! A client leaves a node whose replies lead nowhere, and reads none without end.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use headwater_client::api::{ApiError, ErrorBody, ErrorCode, PaymentsQuery, TransferAnswer};
+use headwater_client::{Client, Error};
+use headwater_format::{Address, Answer, SecretKey, TransferId};
+use serde_json::json;
+use tokio::{net::TcpListener, time::Instant};
+
+const SAVED: Answer = Answer::Saved { snapshot: 7 };
+
+/// A node that gives this reply to everything.
+async fn node(status: u16, body: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reply = (StatusCode::from_u16(status).unwrap(), body);
+    let router = axum::Router::new().fallback(async move |_: bytes::Bytes| reply);
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+async fn answering(answer: Answer) -> String {
+    node(200, json!(TransferAnswer::new(None, answer)).to_string()).await
+}
+
+async fn failing(error: ApiError) -> String {
+    node(error.code.http_status(), json!(ErrorBody { error }).to_string()).await
+}
+
+async fn feeding(next: &str, caught_up: bool) -> String {
+    node(200, json!({ "payments": [], "next": next, "caught_up": caught_up }).to_string()).await
+}
+
+fn client(urls: &[&str]) -> Client {
+    Client::new(&urls.join(","), "token", None).unwrap()
+}
+
+async fn deliver(urls: &[&str]) -> Answer {
+    client(urls).deliver(b"payment", Instant::now() + Duration::from_secs(30)).await.unwrap()
+}
+
+async fn next_cursor(client: &Client) -> Result<String, Error> {
+    let address = Address::owner_only(SecretKey::from_seed([9; 32]).public());
+    let query = PaymentsQuery { from: Some("5".into()), ..Default::default() };
+    Ok(client.payments(&address, &query).await?.next)
+}
+
+#[tokio::test]
+async fn a_transfer_goes_on_from_a_node_that_gives_it_no_outcome() {
+    let saving = answering(SAVED).await;
+    for stuck in [Answer::Forgotten, Answer::Unknown, Answer::Pending] {
+        assert_eq!(deliver(&[&answering(stuck).await, &saving]).await, SAVED, "{stuck:?}");
+    }
+}
+
+#[tokio::test]
+async fn history_is_gone_only_once_each_node_has_been_tried() {
+    let (forgetful, saving) = (answering(Answer::Forgotten).await, answering(SAVED).await);
+    let lookup = client(&[&forgetful, &saving]).lookup(TransferId([1; 32])).await;
+    assert_eq!(lookup.unwrap(), SAVED);
+    let broken = node(502, "from a proxy".into()).await;
+    assert_eq!(deliver(&[&broken, &forgetful]).await, Answer::Forgotten);
+
+    let pruned = failing(ApiError::pruned(9, 0)).await;
+    let fetching = failing(ApiError::new(ErrorCode::NotHereYet, "")).await;
+    assert_eq!(next_cursor(&client(&[&pruned, &feeding("6", true).await])).await.unwrap(), "6");
+    for (other, code) in [(broken, ErrorCode::Pruned), (fetching, ErrorCode::NotHereYet)] {
+        assert_eq!(next_cursor(&client(&[&pruned, &other])).await.unwrap_err().code(), Some(code));
+    }
+}
+
+#[tokio::test]
+async fn a_feed_leaves_a_node_that_neither_moves_nor_is_caught_up() {
+    let client = client(&[&feeding("5", false).await, &feeding("6", true).await]);
+    let cursors = [next_cursor(&client).await.unwrap(), next_cursor(&client).await.unwrap()];
+    assert!(cursors.contains(&"6".into()), "{cursors:?}");
+}
+
+#[tokio::test]
+async fn a_reply_past_its_routes_limit_is_not_read() {
+    let huge = node(200, format!(r#"{{"snapshot": 7, "x": [{}0]}}"#, "0,".repeat(1 << 20))).await;
+    let error = client(&[&huge]).exit_kit().await.unwrap_err();
+    assert!(matches!(&error, Error::BadReply(why) if why.contains("is over")), "{error}");
+}

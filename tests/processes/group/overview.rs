@@ -1,0 +1,33 @@
+//! What is shown of a group when one of its nodes knows less than the others.
+
+use axum::{Json, Router};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_overview_passes_over_a_node_that_is_cut_off_from_its_group() {
+    let net = Net::funded(group_spec()).await;
+    let sound = client(&net, leader_among(&net, &MACHINES).await);
+    let mut cut_off = sound.status().await.unwrap();
+    let group = cut_off.member.group.as_mut().unwrap();
+    group.role = NodeRole::Joining;
+    group.nodes.iter_mut().for_each(|node| node.role = NodeRole::Unreachable);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let first = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(Json(json!(cut_off)))).into_future());
+
+    let condition = |urls: &str| {
+        let list = format!("heads = [{{ name = 'Pool', url = '{urls}', token_file = 'token' }}]");
+        std::fs::write(net.folder(GROUP).join("heads.toml"), list).unwrap();
+        text(&run(&net.folder(GROUP), "overview")[0]["condition"]).to_owned()
+    };
+    assert_eq!(condition(&first), "stopped");
+    let all = format!("{first},{}", sound.url());
+    let is_saving = || async {
+        ensure!(condition(&all) == "saving");
+        Ok(())
+    };
+    wait_for(None, is_saving).await.unwrap();
+}
