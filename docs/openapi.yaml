@@ -23,6 +23,10 @@ paths:
           in: query
           description: With no outcome by then, the answer is `pending` or `unknown`.
           schema: { type: integer, minimum: 0, maximum: 60000, default: 10000 }
+        - name: Headwater-Head
+          in: header
+          description: The head that the transfer was made for. A member of any other gives 409 `conflict`.
+          schema: { $ref: "#/components/schemas/Bytes32" }
       requestBody:
         required: true
         content:
@@ -438,8 +442,8 @@ components:
     from:
       name: from
       in: query
-      description: A cursor from any member, a snapshot number, or `now`. Without it, the head's start.
-      schema: { type: string, pattern: "^(now|[0-9]+([.][0-9]+)?)$" }
+      description: A cursor from any member of this head, a snapshot number, or `now`. Without it, the head's start.
+      schema: { type: string, pattern: "^(now|[0-9]+([.]n?[0-9]+)?)$" }
 
   responses:
     Error:
@@ -832,7 +836,7 @@ components:
          unreachable, stall_ms,
          signed, certified, saved, history_from, snapshot_height, ledger, entries,
          open_transfers, exit_amount, fanout_pages, withdrawals_in_transit, proposes_end,
-         closed_by, group, version, recent, disk, history, is_limited, summary]
+         closed_by, group, version, recent, disk, history, is_limited, is_leaderless, summary]
       properties:
         head: { $ref: "#/components/schemas/Bytes32" }
         member: { $ref: "#/components/schemas/Count" }
@@ -897,6 +901,9 @@ components:
         history: { $ref: "#/components/schemas/HistoryStatus" }
         is_limited:
           description: The token has `accounts`, so the firm's and the head's figures are zeroed.
+          type: boolean
+        is_leaderless:
+          description: The member is a group, and this node knows of no leader.
           type: boolean
         summary:
           description: The status in words, as its page shows it. The wording may change.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 import * as runner from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -182,6 +182,22 @@ test("a failing history store and low fuel are in the headline and the row", asy
   await sees(page, "#headline", /: fuel is low/);
   await sees(all, "tr[data-tone=bad]", "fuel is low");
   await looksWhole(page, "fuel");
+});
+
+test("a limited token sees a group with no leader as stopped, and no firm as well", async (context) => {
+  const { me } = await startHead(context, 2, "--groups");
+  writeFileSync(inFolder(me, "customer"), "the-token-of-the-customer", { mode: 0o600 });
+  const table = `\n[[api.tokens]]\nfile = "customer"\nscope = "read"\naccounts = ["${me.address}"]\n`;
+  appendFileSync(me.config_file, table);
+  process.kill(me.nodes[0].pid, "SIGHUP");
+  const headers = { authorization: "Bearer the-token-of-the-customer" };
+  while (!(await fetch(`${me.url}/v1/manifest`, { headers })).ok) await setTimeout(50);
+  const page = await open(context, `${me.url}/#token=the-token-of-the-customer`);
+  await sees(page, "#headline", /^Saving$/);
+  await whilePaused({ nodes: me.nodes.slice(1) }, async () => {
+    await sees(page, "#headline", /^Stopped: the group has no leader$/);
+    assert.equal(await page.locator("#members li[data-tone=good]").count(), 0);
+  });
 });
 
 test("a token's limits are not shown as the head's troubles", async (context) => {

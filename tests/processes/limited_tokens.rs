@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use headwater_client::api::{ErrorCode, PaymentsQuery};
+use headwater_client::api::{ErrorCode, HeadMark, PaymentsQuery};
 use headwater_client::{Client, wallet::Wallet};
 use headwater_format::*;
 use tokio::time::Instant;
@@ -79,10 +79,11 @@ async fn a_limited_tokens_cursors_count_only_its_own_payments() {
         page(client, from, None).await.unwrap().payments.iter().map(|it| it.amount).collect()
     };
 
+    let mark = HeadMark::of(firm.manifest().await.unwrap().head_id());
     let mut from = "1".to_owned();
     for (count, amount) in [(1, 2), (2, 4), (3, 5)] {
         let found = page(&customer, &from, Some(1)).await.unwrap();
-        let cursor = format!("{snapshot}.n{count}");
+        let cursor = format!("{snapshot}.n{}", mark.put_on(count as u64));
         assert_eq!((found.payments[0].amount, &found.payments[0].cursor), (amount, &cursor));
         assert_eq!(amounts(&firm, &cursor).await, [2, 4, 5][count..]);
         from = found.next;
@@ -102,6 +103,8 @@ async fn a_limited_tokens_cursors_count_only_its_own_payments() {
     assert_eq!(refusal(&stored).await, refusal(&wrong).await);
 
     // What it stored under an earlier release still works, but no position beside that.
+    let (_, position) = stored.split_once('.').unwrap();
+    let stored = format!("{snapshot}.{}", HeadMark::take_off(position.parse().unwrap()).1);
     std::fs::remove_file(net.data_folder(member(0)).join("upgraded-at")).unwrap();
     restart().await;
     assert_eq!(amounts(&customer, &stored).await, [4, 5]);

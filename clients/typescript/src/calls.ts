@@ -4,8 +4,8 @@ import type { z } from "zod";
 
 import { ApiError, Invalid, Unreachable } from "./errors.js";
 import { fromJson } from "./json.js";
-import type { Nodes, Sending } from "./nodes.js";
-import { ErrorBody } from "./replies.js";
+import type { Nodes, Reply, Sending } from "./nodes.js";
+import { Answer, ErrorBody } from "./replies.js";
 
 export interface Call extends Sending {
   query?: Record<string, string | number | null>;
@@ -17,24 +17,55 @@ export async function call<S extends z.ZodType>(
   path: (string | number)[],
   options: Call = {},
 ): Promise<z.output<S>> {
+  // No node is asked to wait past the deadline.
+  const leftMs = Math.max(0, Math.floor((options.deadline ?? Infinity) - performance.now()));
+  const waitMs = options.waitMs && Math.min(options.waitMs, leftMs);
   const query = new URLSearchParams();
-  for (const [name, value] of Object.entries({
-    ...options.query,
-    wait_ms: options.waitMs ?? null,
-  })) {
+  for (const [name, value] of Object.entries({ ...options.query, wait_ms: waitMs ?? null })) {
     if (value !== null) query.set(name, String(value));
   }
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
-  const { ok, status, text } = await nodes.request(target, options);
   try {
-    if (ok) return fromJson(reply, text);
-    throw new ApiError(status, fromJson(ErrorBody, text).error);
+    return await nodes.request(target, { ...options, waitMs }, (got) => read(reply, got));
+  } catch (error) {
+    if (error instanceof LacksHistory) return error.answer as z.output<S>;
+    throw error;
+  }
+}
+
+/** An answer that another node may better, so it is passed over as that error would be. */
+class LacksHistory extends ApiError {
+  constructor(
+    code: "pruned" | "not_here_yet",
+    readonly answer: unknown,
+  ) {
+    super(200, { code, message: "" });
+  }
+}
+
+function read<S extends z.ZodType>(shape: S, { ok, status, text }: Reply): z.output<S> {
+  try {
+    if (!ok) throw new ApiError(status, fromJson(ErrorBody, text).error);
+    const reply = fromJson(shape, text);
+    const code = Object.is(shape, Answer) && (reply as { code?: string }).code;
+    if (code === "history_gone") throw new LacksHistory("pruned", reply);
+    if (code === "not_here_yet") throw new LacksHistory(code, reply);
+    return reply;
   } catch (cause) {
     if (!(cause instanceof Invalid)) throw cause;
     throw new Unreachable(`the reply (HTTP ${status}) is not Headwater's: check the URL`, {
       cause,
     });
   }
+}
+
+/** A node that is cut off gives empty pages without end. */
+export function leaveIfStuck(
+  nodes: Nodes,
+  cursor: string | null,
+  page: { next: string; caught_up: boolean },
+): void {
+  if (page.next === cursor && !page.caught_up) nodes.moveOn();
 }
 
 export function pauseMs(failures: number): number {

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { tidyAddress } from "./address.js";
-import { advisedMs, call, pauseMs } from "./calls.js";
+import { advisedMs, call, leaveIfStuck, pauseMs } from "./calls.js";
 import { HeadwaterError } from "./errors.js";
 import { Nodes } from "./nodes.js";
 import { Manifest } from "./proofs.js";
@@ -89,7 +89,12 @@ export class Client {
 
   /** Sends it once. An error from this does not mean that it failed: prefer `deliver`. */
   submit(transfer: Transfer, waitMs = LONG_POLL_MS): Promise<replies.Answer> {
-    return call(this.#nodes, replies.Answer, ["transfers"], { waitMs, body: transfer.toBytes() });
+    return this.#submit(transfer, waitMs, Infinity);
+  }
+
+  #submit(transfer: Transfer, waitMs: number, deadline: number): Promise<replies.Answer> {
+    const sending = { waitMs, deadline, body: transfer.toBytes(), head: transfer.head };
+    return call(this.#nodes, replies.Answer, ["transfers"], sending);
   }
 
   /**
@@ -99,17 +104,18 @@ export class Client {
   async deliver(transfer: Transfer, { timeoutMs = 60_000 } = {}): Promise<Delivery> {
     const deadline = performance.now() + timeoutMs;
     let waitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
-    for (let failures = 0; ; failures++, waitMs *= 2) {
+    for (let failures = 0; ; failures++, waitMs = Math.min(2 * waitMs, LONG_POLL_MS)) {
       const began = performance.now();
-      waitMs = Math.max(0, Math.min(waitMs, LONG_POLL_MS, Math.floor(deadline - began)));
-      const last = await this.submit(transfer, waitMs).catch(ownError);
+      const last = await this.#submit(transfer, waitMs, deadline).catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;
-      else canRetry = last.outcome !== "refused" || last.can_retry;
+      else if (last.outcome === "refused") canRetry = last.can_retry;
+      else canRetry = last.outcome !== "unknown" || last.code !== "history_gone";
       let leastPause = 0;
-      if (!(last instanceof HeadwaterError) && last.outcome === "refused") {
-        leastPause = advisedMs(last.retry_after_ms);
+      if (!(last instanceof HeadwaterError)) {
+        if (last.outcome === "refused") leastPause = advisedMs(last.retry_after_ms);
+        // Even a node that says `pending` may be cut off from those that could save it.
         this.#nodes.moveOn();
       }
       const pause = Math.max(leastPause, began + pauseMs(failures) - performance.now());
@@ -128,10 +134,10 @@ export class Client {
   ): Promise<replies.Payments> {
     const { limit = PAGE_ITEMS, ...sending } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
-    return call(this.#nodes, replies.Payments, path, {
-      ...sending,
-      query: { from: cursor, limit },
-    });
+    const query = { from: cursor, limit };
+    const page = await call(this.#nodes, replies.Payments, path, { ...sending, query });
+    leaveIfStuck(this.#nodes, cursor, page);
+    return page;
   }
 
   /**

@@ -2,19 +2,31 @@
 
 import http from "node:http";
 import https from "node:https";
-import { text } from "node:stream/consumers";
 
-import { Unreachable } from "./errors.js";
+import { ApiError, HeadwaterError, Unreachable } from "./errors.js";
 
 const FIRST_PATIENCE_MS = 250;
+/** Lets an answer arrive that a node gives at the caller's deadline. */
+const GRACE_MS = 1000;
+/** Once one node lacks some history, a slow one gets this long. It may be asking its object store. */
+const HISTORY_PATIENCE_MS = 6000;
+/** The longest honest reply, a page of a feed, is under a third of this. */
+const MOST_REPLY_BYTES = 16 << 20;
+
+/** Of several nodes' errors, the highest is thrown. No node would mend a request's own. */
+const Rank = { connection: 0, server: 1, gone: 2, coming: 3, request: 4 };
 
 export interface Sending {
   waitMs?: number;
   body?: Uint8Array<ArrayBuffer>;
   signal?: AbortSignal;
+  /** The only head that may answer. */
+  head?: string;
+  /** By `performance.now()`. */
+  deadline?: number;
 }
 
-interface Reply {
+export interface Reply {
   ok: boolean;
   status: number;
   text: string;
@@ -47,40 +59,49 @@ export class Nodes {
     this.#startAt(1);
   }
 
-  /** Patience doubles while nodes are slow. A server's error is given only if all fail. */
-  async request(target: string, sending: Sending): Promise<Reply> {
+  /** Patience doubles while nodes are slow. An error is thrown only if none does better. */
+  async request<T>(target: string, sending: Sending, read: (reply: Reply) => T): Promise<T> {
     const { waitMs = 0, signal } = sending;
-    const deadline = performance.now() + waitMs + this.#timeoutMs;
+    const began = performance.now();
+    const deadline = Math.max(sending.deadline ?? Infinity, began) + GRACE_MS;
     let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS : this.#timeoutMs;
-    let [order, failure, cause]: [string[], Reply?, unknown?] = [this.#urls];
-    for (; ; patienceMs *= 2) {
+    let failure: HeadwaterError = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
+    for (let order = this.#urls; ; patienceMs *= 2) {
       const slow: string[] = [];
       for (const url of order) {
+        const leftMs = deadline - performance.now();
+        if (leftMs <= 0) throw failure;
         try {
-          const reply = await this.#send(url + target, sending, waitMs + patienceMs);
-          if (reply.status < 500) {
-            this.#startAt(this.#urls.indexOf(url));
-            return reply;
-          }
-          failure = reply;
+          const timeoutMs = Math.min(waitMs + patienceMs, leftMs);
+          const reply = read(await this.#send(url, target, sending, timeoutMs));
+          this.#startAt(this.#urls.indexOf(url));
+          return reply;
         } catch (error) {
-          cause = error;
-          if (error instanceof Error && error.name === "AbortError") slow.push(url);
+          if (!(error instanceof HeadwaterError)) throw error;
+          if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
+          if (rank(error) >= rank(failure)) failure = error;
+          if (rank(error) < Rank.request) continue;
+          this.#startAt(this.#urls.indexOf(url));
+          throw error;
         }
       }
-      if (slow.length === 0 || !this.areSeveral || signal?.aborted) break;
-      if (performance.now() >= deadline) break;
+      const inAllMs = rank(failure) >= Rank.gone ? HISTORY_PATIENCE_MS : this.#timeoutMs;
+      if (slow.length === 0 || !this.areSeveral || signal?.aborted) throw failure;
+      if (performance.now() >= began + waitMs + inAllMs) throw failure;
       order = [...order.filter((url) => !slow.includes(url)), ...slow];
     }
-    if (failure) return failure;
-    throw new Unreachable(`no reply from ${this.#urls.join(", ")}`, { cause });
   }
 
   #startAt(index: number): void {
     this.#urls = [...this.#urls.slice(index), ...this.#urls.slice(0, index)];
   }
 
-  async #send(url: string, { body, signal }: Sending, timeoutMs: number): Promise<Reply> {
+  async #send(
+    url: string,
+    target: string,
+    { body, head, signal }: Sending,
+    timeoutMs: number,
+  ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
     const request = new AbortController();
     const abort = () => {
@@ -92,24 +113,49 @@ export class Nodes {
       const headers = {
         authorization: `Bearer ${this.#token}`,
         ...(body && { "content-type": "application/octet-stream" }),
+        ...(head && { "headwater-head": head }),
       };
       // fetch takes several times as long for each request.
       const { request: open } = url.startsWith("https:") ? https : http;
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         const options = { method: body ? "POST" : "GET", headers, signal: request.signal };
-        open(url, options, resolve).on("error", reject).end(body);
+        // After a 101 the connection is closed with neither a response nor an error.
+        const closed = () => {
+          reject(new Error("the connection was closed"));
+        };
+        open(url + target, options, resolve)
+          .on("error", reject)
+          .on("close", closed)
+          .end(body);
       });
       const status = response.statusCode ?? 0;
-      return { ok: status >= 200 && status < 300, status, text: await text(response) };
+      return { ok: status >= 200 && status < 300, status, text: await textOf(response) };
     } catch (error) {
       // In mid-reply, an abort shows as a broken connection.
-      request.signal.throwIfAborted();
-      throw error;
+      const cause: unknown = request.signal.aborted ? request.signal.reason : error;
+      throw new Unreachable(`no reply from ${url}`, { cause });
     } finally {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
     }
   }
+}
+
+async function textOf(response: AsyncIterable<Buffer>): Promise<string> {
+  const pieces = [];
+  let bytes = 0;
+  for await (const piece of response) {
+    if ((bytes += piece.length) > MOST_REPLY_BYTES) throw new Error("the reply is too long");
+    pieces.push(piece);
+  }
+  return Buffer.concat(pieces).toString();
+}
+
+function rank(error: HeadwaterError): number {
+  if (!(error instanceof ApiError)) return Rank.connection;
+  if (error.code === "pruned") return Rank.gone;
+  if (error.code === "not_here_yet") return Rank.coming;
+  return error.status >= 500 ? Rank.server : Rank.request;
 }
 
 function checked(text: string): string {

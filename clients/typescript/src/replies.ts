@@ -24,7 +24,7 @@ export const Answer = z.discriminatedUnion("outcome", [
     can_retry: z.boolean(),
     retry_after_ms: Count.optional(),
   }),
-  z.object({ ...open, outcome: z.enum(["pending", "unknown"]) }),
+  z.object({ ...open, outcome: z.enum(["pending", "unknown"]), code: z.string().optional() }),
 ]);
 /** Only `saved` and `rejected` are final. After any other, the transfer may yet be saved. */
 export type Answer = z.output<typeof Answer>;

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
 import { z } from "zod";
 
-import { type Call, call, pauseMs } from "./calls.js";
+import { type Call, call, leaveIfStuck, pauseMs } from "./calls.js";
 import type { ClientOptions } from "./client.js";
 import { ensure, HeadwaterError } from "./errors.js";
 import { Amount, Count, fromJson, Hex32 } from "./json.js";
@@ -110,7 +110,7 @@ export class WalletService {
   /** As `pay`, in batches. The results are in the same order. */
   payAll(orders: readonly Order[], timeoutMs = 600_000): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
-    const sendOpen = async () => {
+    const sendOpen = async (deadline: number) => {
       ensure(
         new Set(orders.map(({ id }) => id)).size === orders.length,
         "RepeatedId",
@@ -119,12 +119,16 @@ export class WalletService {
       const left = orders.filter(({ id }) => !isOver(results.get(id)));
       for (let at = 0; at < left.length; at += BATCH_ORDERS) {
         const body = encoded({ payments: left.slice(at, at + BATCH_ORDERS) });
-        const reply = await call(this.#nodes, BatchReport, ["batches"], { body, waitMs: WAIT_MS });
+        const reply = await call(this.#nodes, BatchReport, ["batches"], {
+          body,
+          waitMs: WAIT_MS,
+          deadline,
+        });
         for (const result of reply.payments) results.set(result.id, result);
       }
       return orders.flatMap(({ id }) => results.get(id) ?? []);
     };
-    return repeat(sendOpen, (all) => all.every(isOver), timeoutMs);
+    return this.#repeat(sendOpen, (all) => all.every(isOver), timeoutMs);
   }
 
   /** The ids that have ended, oldest first. */
@@ -135,27 +139,49 @@ export class WalletService {
       });
       yield* page.payments;
       if (page.caught_up) return;
+      leaveIfStuck(this.#nodes, from, page);
       from = page.next;
     }
   }
 
   /** One page of new money. Store its `next` with what you did about it, also if it is empty. */
-  incoming(
+  async incoming(
     cursor: string | null,
     { account, waitMs }: { account?: string; waitMs?: number } = {},
   ): Promise<IncomingPage> {
     const query = { account: account ?? null, from: cursor, limit: PAGE_ITEMS };
-    return call(this.#nodes, IncomingPage, ["incoming"], { query, waitMs });
+    const page = await call(this.#nodes, IncomingPage, ["incoming"], { query, waitMs });
+    leaveIfStuck(this.#nodes, cursor, page);
+    return page;
   }
 
   #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {
-    const send = async () => {
-      const report = await call(this.#nodes, Report, path, { ...options, waitMs: WAIT_MS });
-      // A wallet that was replaced still reports, and only its partner can pay.
-      if (!report.final) this.#nodes.moveOn();
-      return report;
-    };
-    return repeat(send, isOver, timeoutMs);
+    const send = (deadline: number) =>
+      call(this.#nodes, Report, path, { ...options, waitMs: WAIT_MS, deadline });
+    return this.#repeat(send, isOver, timeoutMs);
+  }
+
+  /** Until it is done or time is up. It throws a passing error only if no try worked. */
+  async #repeat<T>(
+    attempt: (deadline: number) => Promise<T>,
+    isDone: (result: T) => boolean,
+    timeoutMs: number,
+  ): Promise<T> {
+    const deadline = performance.now() + timeoutMs;
+    let last: T | undefined;
+    for (let failures = 0; ; failures++) {
+      try {
+        last = await attempt(deadline);
+        if (isDone(last)) return last;
+        // A wallet that was replaced or cut off still reports, and only its partner can pay.
+        this.#nodes.moveOn();
+      } catch (error) {
+        const mayPass = error instanceof HeadwaterError && error.isTransient;
+        if (!mayPass || (performance.now() >= deadline && last === undefined)) throw error;
+      }
+      if (last !== undefined && performance.now() >= deadline) return last;
+      await sleep(Math.max(0, Math.min(pauseMs(failures), deadline - performance.now())));
+    }
   }
 }
 
@@ -205,23 +231,4 @@ function locate(order: Order | string): { id: string; query: Call["query"] } {
 function isOver(result: Report | Refused | undefined): boolean {
   if (result === undefined) return false;
   return "error" in result ? !PASSING_CODES.includes(result.error.code) : result.final;
-}
-
-/** Until it is done or time is up. It throws a passing error only if that was the last try. */
-async function repeat<T>(
-  attempt: () => Promise<T>,
-  isDone: (result: T) => boolean,
-  timeoutMs: number,
-): Promise<T> {
-  const deadline = performance.now() + timeoutMs;
-  for (let failures = 0; ; failures++) {
-    try {
-      const result = await attempt();
-      if (isDone(result) || performance.now() >= deadline) return result;
-    } catch (error) {
-      const mayPass = error instanceof HeadwaterError && error.isTransient;
-      if (!mayPass || performance.now() >= deadline) throw error;
-    }
-    await sleep(pauseMs(failures));
-  }
 }

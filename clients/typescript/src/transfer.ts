@@ -71,8 +71,10 @@ export class Transfer {
   readonly body: Readonly<Body>;
   readonly witnesses: readonly Witness[];
   readonly #bytes: Uint8Array;
+  readonly #head: string | undefined;
 
-  private constructor(bytes: Uint8Array) {
+  private constructor(bytes: Uint8Array, head?: string) {
+    this.#head = head;
     this.#bytes = Uint8Array.from(bytes);
     const { body, witnesses } = TRANSFER.decode(this.toBytes());
     this.id = bodyId(body);
@@ -97,6 +99,21 @@ export class Transfer {
     } catch (error) {
       throw new Invalid("Undecodable", `the bytes are not a transfer for a head: ${String(error)}`);
     }
+  }
+
+  /** The head that it was made for, if that is known. It is no part of the transfer's bytes. */
+  get head(): string | undefined {
+    return this.#head;
+  }
+
+  /** The same transfer, which a member of any other head will refuse to answer for. */
+  forHead(head: string | undefined): Transfer {
+    ensure(
+      head === undefined || /^[0-9a-f]{64}$/i.test(head),
+      "Head",
+      "a head's id is 64 hex digits",
+    );
+    return new Transfer(this.#bytes, head);
   }
 
   /** What to keep on disk before sending. */

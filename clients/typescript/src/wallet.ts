@@ -28,7 +28,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
-  #heights = { staleAt: -Infinity, valid_from: 0n, valid_until: 0n };
+  #heights = { staleAt: -Infinity, head: "", valid_from: 0n, valid_until: 0n };
 
   constructor(
     client: Client,
@@ -67,8 +67,8 @@ export class Wallet {
   }
 
   /** Returns a prepared payment's inputs to this address. At most one of the two is saved. */
-  cancellation({ body }: Transfer): Promise<Transfer> {
-    return this.#sign(body.inputs, [this.#back(totalOf(body.outputs))]);
+  async cancellation({ body, head }: Transfer): Promise<Transfer> {
+    return (await this.#sign(body.inputs, [this.#back(totalOf(body.outputs))])).forHead(head);
   }
 
   /** Saves all but `change` as one entry. Undefined if another payment took one of the coins. */
@@ -117,12 +117,12 @@ export class Wallet {
     // Two like payments from the same entries would share an id: both would be told `saved`.
     const last = outputs.at(-1);
     if (last?.reference.length === 0) last.reference = randomBytes(NONCE_BYTES);
-    const { valid_from, valid_until } = await this.#validHeights();
+    const { head, valid_from, valid_until } = await this.#validHeights();
     const body = { version: VERSION, inputs, outputs, fee: 0n, valid_from, valid_until };
-    return Transfer.sign(body, this.#key);
+    return Transfer.sign(body, this.#key).forHead(head);
   }
 
-  async #validHeights(): Promise<{ valid_from: bigint; valid_until: bigint }> {
+  async #validHeights(): Promise<{ head: string; valid_from: bigint; valid_until: bigint }> {
     const now = performance.now();
     if (now < this.#heights.staleAt) return this.#heights;
     const status = await this.#client.status();
@@ -131,7 +131,7 @@ export class Wallet {
     const valid_from = BigInt(status.snapshot_height);
     const valid_until = BigInt(height + this.#validBlocks);
     const staleAt = now + Math.min(HEIGHTS_LAST_MS, status.ledger?.block_ms ?? 0);
-    this.#heights = { staleAt, valid_from, valid_until };
+    this.#heights = { staleAt, head: status.head, valid_from, valid_until };
     return this.#heights;
   }
 }

@@ -23,6 +23,12 @@ pub struct GroupStatus {
     pub retired: Vec<String>,
 }
 
+impl GroupStatus {
+    pub fn is_leaderless(&self) -> bool {
+        self.nodes.iter().all(|node| node.role != NodeRole::Leader)
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct GroupNode {
     pub name: String,

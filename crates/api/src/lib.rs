@@ -28,6 +28,8 @@ pub use status::*;
 pub use stream::*;
 pub use summary::*;
 
+/// A submission with this header is for that head only.
+pub const HEAD_HEADER: &str = "headwater-head";
 /// The longest that a request may ask to wait.
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The most items that a request may ask for.

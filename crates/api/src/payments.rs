@@ -1,11 +1,36 @@
 //! The feed of payments in and out.
 
-use headwater_format::{Address, EntryId, Output, TransferId};
+use headwater_format::{Address, EntryId, HeadId, Output, TransferId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, hex::Hex, serde_as, skip_serializing_none};
 
 /// A `from` that skips all that is saved already.
 pub const FROM_NOW: &str = "now";
+
+/// What a cursor's position carries of its head's id. In another head a cursor would skip payments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeadMark(u64);
+
+impl HeadMark {
+    /// More than any round has positions.
+    const UNIT: u64 = 1 << 32;
+    /// A marked position stays exact as a floating-point number.
+    const MARKS: u64 = (1 << 21) - 1;
+
+    pub fn of(head: HeadId) -> Self {
+        let drawn = u64::from_le_bytes(*head.0.first_chunk().expect("an id is longer"));
+        Self(1 + drawn % Self::MARKS)
+    }
+
+    pub fn put_on(self, position: u64) -> u64 {
+        self.0 * Self::UNIT + position
+    }
+
+    /// The mark, and the plain position. Cursors that release 0.6.0 gave have none.
+    pub fn take_off(marked: u64) -> (Option<Self>, u64) {
+        ((marked >= Self::UNIT).then_some(Self(marked / Self::UNIT)), marked % Self::UNIT)
+    }
+}
 
 #[skip_serializing_none]
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

@@ -52,8 +52,7 @@ function member(status, index) {
   ];
   const text = [named(index, status), ...notes.filter(Boolean)].join(" · ");
   // Only a group's leader hears from peers.
-  const isUnknown = status.group?.nodes.every(({ role }) => role !== "leader");
-  if (hasPaid(status) || isUnknown) return { text, tone: "plain" };
+  if (hasPaid(status) || status.is_leaderless) return { text, tone: "plain" };
   const isHalted = index === status.member && status.condition === "halted";
   return { text, tone: isCut || isHalted ? "bad" : isAwaited ? "warn" : "good" };
 }

@@ -197,7 +197,10 @@ async fn every_mistake_gets_a_json_error_with_its_code() {
         checker.assert_error(reply, expected);
     }
     let (max, null) = (u64::MAX, Value::Null);
-    checker.call("/v1/payments", &format!("/v1/payments?from={max}.{max}&wait_ms=1"), &null).await;
+    checker.call("/v1/payments", &format!("/v1/payments?from={max}&wait_ms=1"), &null).await;
+    let foreign = format!("/v1/payments?from={max}.{max}&wait_ms=1");
+    let reply = checker.send(Method::GET, &foreign, &checker.token, String::new()).await;
+    checker.assert_error(reply, (409, "conflict"));
     let entries = format!("/v1/addresses/{own}/entries?after={max}");
     checker.call("/v1/addresses/{address}/entries", &entries, &null).await;
     net.send(0, 1, 1).await;

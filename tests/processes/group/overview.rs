@@ -14,6 +14,7 @@ async fn the_overview_passes_over_a_node_that_is_cut_off_from_its_group() {
     let group = cut_off.member.group.as_mut().unwrap();
     group.role = NodeRole::Joining;
     group.nodes.iter_mut().for_each(|node| node.role = NodeRole::Unreachable);
+    cut_off.is_leaderless = true;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let first = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, Router::new().fallback(Json(json!(cut_off)))).into_future());
@@ -30,4 +31,15 @@ async fn the_overview_passes_over_a_node_that_is_cut_off_from_its_group() {
         Ok(())
     };
     wait_for(None, is_saving).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_countdown_is_never_shown_beside_a_plain_saving() {
+    let net = Net::funded(spec(2)).await;
+    let mut status = net.client(member(0)).unwrap().status().await.unwrap();
+    let report = json!({ "member": 1, "can_vote": true, "owed": [], "closes_in_blocks": 9 });
+    status.member.peer_reports = vec![serde_json::from_value(report).unwrap()];
+    status.member.condition = Condition::Saving;
+    let summary = status.summary();
+    assert!(summary.countdown.is_some() && summary.headline.contains("counts down"), "{summary:?}");
 }

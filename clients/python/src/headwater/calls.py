@@ -1,17 +1,20 @@
 """One request and its reply, to a member or to a wallet service."""
 
+import math
 import os
 import random
+import time
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Self, TypeVar
-from urllib.parse import quote
+from functools import partial
+from typing import Self, TypeVar, cast
+from urllib.parse import quote, urlencode
 
 from pydantic import ValidationError
 
 from .errors import ApiError, Unreachable
 from .model import Model
-from .nodes import Nodes
-from .replies import ErrorBody
+from .nodes import Nodes, Request
+from .replies import Answer, ErrorBody
 
 _Reply = TypeVar("_Reply", bound=Model)
 
@@ -47,18 +50,49 @@ def call(
     *,
     wait_ms: int | None = None,
     body: bytes | None = None,
+    head: str | None = None,
+    deadline: float = math.inf,
 ) -> _Reply:
-    query = {**(query or {}), "wait_ms": wait_ms}
-    given = {name: value for name, value in query.items() if value is not None}
-    response = nodes.request(path, given, body, (wait_ms or 0) / 1000)
+    """No node is asked to wait past `deadline`, which is on the monotonic clock."""
+    if wait_ms is not None:
+        wait_ms = int(max(0, min(wait_ms, (deadline - time.monotonic()) * 1000)))
+    given = {k: v for k, v in {**(query or {}), "wait_ms": wait_ms}.items() if v is not None}
+    headers = {} if body is None else {"Content-Type": "application/octet-stream"}
+    headers |= {"Headwater-Head": head} if head else {}
+    target = path + (f"?{urlencode(given)}" if given else "")
+    request = Request(target, headers, body, (wait_ms or 0) / 1000, deadline)
     try:
-        if response.status < 300:
-            return reply.model_validate_json(response.data)
-        problem = ErrorBody.model_validate_json(response.data).error
+        return nodes.request(request, partial(_read, reply))
+    except _LacksHistory as lack:
+        return cast(_Reply, lack.answer)
+
+
+class _LacksHistory(ApiError):
+    """An answer that another node may better, so it is passed over as that error would be."""
+
+    def __init__(self, answer: Answer) -> None:
+        code = "pruned" if answer.code == "history_gone" else "not_here_yet"
+        super().__init__(200, code, answer.message)
+        self.answer = answer
+
+
+def _read(model: type[_Reply], status: int, data: bytes) -> _Reply:
+    try:
+        if status >= 300:
+            raise ApiError(status, **ErrorBody.model_validate_json(data).error.model_dump())
+        reply = model.model_validate_json(data)
     except ValidationError as error:
-        message = f"the reply (HTTP {response.status}) is not Headwater's: check the URL"
+        message = f"the reply (HTTP {status}) is not Headwater's: check the URL"
         raise Unreachable(message) from error
-    raise ApiError(response.status, **problem.model_dump())
+    if isinstance(reply, Answer) and reply.code in ("history_gone", "not_here_yet"):
+        raise _LacksHistory(reply)
+    return reply
+
+
+def leave_if_stuck(nodes: Nodes, cursor: str | None, next_cursor: str, caught_up: bool) -> None:
+    """A node that is cut off gives empty pages without end."""
+    if next_cursor == cursor and not caught_up:
+        nodes.move_on()
 
 
 def segment(text: str) -> str:

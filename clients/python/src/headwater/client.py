@@ -1,11 +1,12 @@
 """One member's HTTP API."""
 
+import math
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .address import Address
-from .calls import Connected, advised_s, call, pauses_s, segment
+from .calls import Connected, advised_s, call, leave_if_stuck, pauses_s, segment
 from .errors import HeadwaterError
 from .proofs import Manifest
 from .receipt import Receipt
@@ -102,7 +103,18 @@ class Client(Connected):
 
     def submit(self, transfer: Transfer, wait_ms: int = _LONG_POLL_MS) -> Answer:
         """Sends it once. An error from this does not mean that it failed: prefer `deliver`."""
-        return call(self._nodes, Answer, "/v1/transfers", wait_ms=wait_ms, body=transfer.to_bytes())
+        return self._submit(transfer, wait_ms, math.inf)
+
+    def _submit(self, transfer: Transfer, wait_ms: int, deadline: float) -> Answer:
+        return call(
+            self._nodes,
+            Answer,
+            "/v1/transfers",
+            wait_ms=wait_ms,
+            body=transfer.to_bytes(),
+            head=transfer.head,
+            deadline=deadline,
+        )
 
     def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
         """Sends the same bytes until the answer is final, retrying cannot help, or time is up.
@@ -113,11 +125,10 @@ class Client(Connected):
         wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             began = time.monotonic()
-            wait_ms = max(0, min(wait_ms, _LONG_POLL_MS, int((deadline - began) * 1000)))
             last: Answer | HeadwaterError
             least_pause_s = 0.0
             try:
-                last = self.submit(transfer, wait_ms)
+                last = self._submit(transfer, wait_ms, deadline)
             except HeadwaterError as error:
                 last, can_retry = error, error.is_transient
             else:
@@ -126,22 +137,24 @@ class Client(Connected):
                         return Saved(transfer_id, last.snapshot)
                     if last.outcome == "rejected" and last.code is not None:
                         return Rejected(transfer_id, last.code, last.message, last.spent_by)
-                can_retry = last.can_retry is not False
-                if last.outcome == "refused":
-                    least_pause_s = advised_s(last.retry_after_ms)
-                    self._nodes.move_on()
+                can_retry = last.can_retry is not False and last.code != "history_gone"
+                least_pause_s = advised_s(last.retry_after_ms)
+                # Even a node that says `pending` may be cut off from those that could save it.
+                self._nodes.move_on()
             pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
             time.sleep(pause_s)
-            wait_ms *= 2
+            wait_ms = min(2 * wait_ms, _LONG_POLL_MS)
 
     def payments(
         self, address: str, cursor: str | None, *, limit: int = _PAGE_ITEMS, wait_ms: int = 0
     ) -> Payments:
         """One page of the feed. `cursor` may also be "now", or None for the head's start."""
         path = f"/v1/addresses/{Address(address)}/payments"
-        return call(self._nodes, Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
+        page = call(self._nodes, Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
+        leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
+        return page
 
     def follow(self, address: str, cursor: str | None) -> Iterator[Payments]:
         """Pages of the feed, without end and across outages. It raises if history was pruned.

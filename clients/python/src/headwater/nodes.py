@@ -4,19 +4,48 @@ import ipaddress
 import os
 import ssl
 import time
-from collections.abc import Mapping, Sequence
-from urllib.parse import urlencode
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import TypeVar
 
-from urllib3 import BaseHTTPResponse, PoolManager
+from urllib3 import PoolManager, Timeout
 from urllib3.exceptions import HTTPError, NewConnectionError
 from urllib3.exceptions import TimeoutError as TimedOut
 from urllib3.util import parse_url
 
-from .errors import Unreachable
+from .errors import ApiError, HeadwaterError, Unreachable
 
 _FIRST_PATIENCE_S = 0.25
 _KEPT_CONNECTIONS = 64
-_BYTES = {"Content-Type": "application/octet-stream"}
+# Lets an answer arrive that a node gives at the caller's deadline.
+_GRACE_S = 1
+# Once one node lacks some history, a slow one gets this long. It may be asking its object store.
+_HISTORY_PATIENCE_S = 6
+# The longest honest reply, a page of a feed, is under a third of this.
+_MOST_REPLY_BYTES = 16 << 20
+_PIECE_BYTES = 64 << 10
+
+_Reply = TypeVar("_Reply")
+
+
+@dataclass(frozen=True)
+class Request:
+    target: str
+    headers: Mapping[str, str]
+    body: bytes | None
+    wait_s: float
+    deadline: float
+
+
+class _Rank(IntEnum):
+    """Of several nodes' errors, the highest is raised. No node would mend a request's own."""
+
+    CONNECTION = 0
+    SERVER = 1
+    GONE = 2
+    COMING = 3
+    REQUEST = 4
 
 
 class Nodes:
@@ -54,54 +83,78 @@ class Nodes:
         """Starts the next request at another node."""
         self._current = (self._current + 1) % len(self._urls)
 
-    def request(
-        self, path: str, query: Mapping[str, str | int], body: bytes | None, wait_s: float
-    ) -> BaseHTTPResponse:
-        """Patience doubles while nodes are slow. A server's error is given only if all fail."""
-        first, count = self._current, len(self._urls)
+    def request(self, request: Request, read: Callable[[int, bytes], _Reply]) -> _Reply:
+        """Patience doubles while nodes are slow. An error is raised only if none does better.
+
+        `read` takes a reply's status and body.
+        """
+        first, count, began = self._current, len(self._urls), time.monotonic()
         order = [(first + step) % count for step in range(count)]
         patience_s = _FIRST_PATIENCE_S if self.are_several else self._timeout_s
-        deadline = time.monotonic() + wait_s + self._timeout_s
-        failure: BaseHTTPResponse | None = None
-        cause: HTTPError | None = None
+        deadline = max(request.deadline, began) + _GRACE_S
+        failure: HeadwaterError = Unreachable(f"no reply from {', '.join(self._urls)} in time")
         while True:
             slow: set[int] = set()
             for index in order:
+                if (left_s := deadline - time.monotonic()) <= 0:
+                    raise failure
                 try:
-                    response = self._send(index, path, query, body, wait_s + patience_s)
-                except HTTPError as error:
-                    cause = error
-                    # The library counts a refused connection among its time-outs.
-                    if isinstance(error, TimedOut) and not isinstance(error, NewConnectionError):
+                    reply = read(
+                        *self._send(index, request, min(request.wait_s + patience_s, left_s))
+                    )
+                except HeadwaterError as error:
+                    if _is_time_out(error.__cause__):
                         slow.add(index)
-                    continue
-                if response.status < 500:
+                    if _rank(error) >= _rank(failure):
+                        failure = error
+                    if _rank(error) < _Rank.REQUEST:
+                        continue
                     self._current = index
-                    return response
-                failure = response
-            if not (slow and self.are_several) or time.monotonic() >= deadline:
-                if failure is not None:
-                    return failure
-                raise Unreachable(f"no reply from {', '.join(self._urls)}: {cause!r}") from cause
+                    raise
+                self._current = index
+                return reply
+            in_all_s = _HISTORY_PATIENCE_S if _rank(failure) >= _Rank.GONE else self._timeout_s
+            is_over = time.monotonic() >= began + request.wait_s + in_all_s
+            if is_over or not (slow and self.are_several):
+                raise failure
             order.sort(key=slow.__contains__)
             patience_s *= 2
 
-    def _send(
-        self,
-        index: int,
-        path: str,
-        query: Mapping[str, str | int],
-        body: bytes | None,
-        timeout_s: float,
-    ) -> BaseHTTPResponse:
-        return self._http.urlopen(
-            "GET" if body is None else "POST",
-            self._urls[index] + path + (f"?{urlencode(query)}" if query else ""),
-            redirect=False,
-            body=body,
-            headers=self._headers | ({} if body is None else _BYTES),
-            timeout=timeout_s,
-        )
+    def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
+        url, deadline, data = self._urls[index], time.monotonic() + timeout_s, bytearray()
+        try:
+            with self._http.urlopen(
+                "GET" if request.body is None else "POST",
+                url + request.target,
+                redirect=False,
+                body=request.body,
+                headers={**self._headers, **request.headers},
+                timeout=Timeout(total=timeout_s),
+                preload_content=False,
+                decode_content=False,
+            ) as response:
+                while piece := response.read1(_PIECE_BYTES):
+                    data += piece
+                    if len(data) > _MOST_REPLY_BYTES:
+                        raise Unreachable(f"the reply from {url} is too long: check the URL")
+                    if time.monotonic() > deadline:
+                        raise TimedOut("the reply is still arriving")
+                return response.status, bytes(data)
+        # The HTTP library lets a ValueError out for some damaged replies.
+        except (HTTPError, ValueError) as error:
+            raise Unreachable(f"no reply from {url}: {error!r}") from error
+
+
+def _is_time_out(cause: BaseException | None) -> bool:
+    # The library counts a refused connection among its time-outs.
+    return isinstance(cause, TimedOut) and not isinstance(cause, NewConnectionError)
+
+
+def _rank(error: HeadwaterError) -> _Rank:
+    if not isinstance(error, ApiError):
+        return _Rank.CONNECTION
+    of_history = {"pruned": _Rank.GONE, "not_here_yet": _Rank.COMING}
+    return of_history.get(error.code, _Rank.SERVER if error.status >= 500 else _Rank.REQUEST)
 
 
 def _checked(text: str) -> str:

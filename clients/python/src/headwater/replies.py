@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import Field
 
-from .model import AddressField, Amount, Hex32, Model, Reference, Total
+from .model import U32, AddressField, Amount, Hex32, Model, Reference, Total
 from .transfer import Output
 
 
@@ -18,7 +18,7 @@ class Answer(Model):
     snapshot: int | None = None
     code: str | None = None
     can_retry: bool | None = None
-    retry_after_ms: int | None = None
+    retry_after_ms: U32 | None = None
     spent_by: Hex32 | None = None
 
 

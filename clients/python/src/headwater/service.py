@@ -8,7 +8,7 @@ from typing import Literal
 
 from pydantic import AwareDatetime, ConfigDict, Field
 
-from .calls import Connected, call, pauses_s, segment
+from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .errors import HeadwaterError, require
 from .model import AddressField, Amount, Hex32, Model, SparseModel
 from .replies import Problem
@@ -131,17 +131,24 @@ class WalletService(Connected):
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
 
-        def send_open() -> bool:
+        def send_open(deadline: float) -> bool:
             left = [order for order in orders if not _is_over(results.get(order.id))]
             for at in range(0, len(left), _BATCH_ORDERS):
                 body = (
                     _Batch(payments=tuple(left[at : at + _BATCH_ORDERS])).model_dump_json().encode()
                 )
-                reply = call(self._nodes, _BatchReport, "/v1/batches", wait_ms=_WAIT_MS, body=body)
+                reply = call(
+                    self._nodes,
+                    _BatchReport,
+                    "/v1/batches",
+                    wait_ms=_WAIT_MS,
+                    body=body,
+                    deadline=deadline,
+                )
                 results.update((result.id, result) for result in reply.payments)
             return all(map(_is_over, results.values()))
 
-        _repeat(send_open, timeout_s)
+        self._repeat(send_open, timeout_s)
         return [results[order.id] for order in orders]
 
     def payments(self, from_snapshot: int = 0) -> Iterator[Report]:
@@ -154,6 +161,7 @@ class WalletService(Connected):
             yield from page.payments
             if page.caught_up:
                 return
+            leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
             cursor = page.next
 
     def incoming(
@@ -165,24 +173,48 @@ class WalletService(Connected):
             "from": cursor,
             "limit": _PAGE_ITEMS,
         }
-        return call(self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms)
+        page = call(self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms)
+        leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
+        return page
 
     def _settle(
         self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
     ) -> Report:
         reports: list[Report] = []
 
-        def send() -> bool:
+        def send(deadline: float) -> bool:
             reports[:] = [
-                call(self._nodes, Report, path, query, wait_ms=_WAIT_MS, body=body.encode())
+                call(
+                    self._nodes,
+                    Report,
+                    path,
+                    query,
+                    wait_ms=_WAIT_MS,
+                    body=body.encode(),
+                    deadline=deadline,
+                )
             ]
-            if not reports[0].final:
-                # A wallet that was replaced still reports, and only its partner can pay.
-                self._nodes.move_on()
             return reports[0].final
 
-        _repeat(send, timeout_s)
+        self._repeat(send, timeout_s)
         return reports[0]
+
+    def _repeat(self, attempt: Callable[[float], bool], timeout_s: float) -> None:
+        """Until it returns True or time is up. A passing error is raised only if no try worked."""
+        deadline, has_reports = time.monotonic() + timeout_s, False
+        for pause_s in pauses_s():
+            try:
+                if attempt(deadline):
+                    return
+                has_reports = True
+                # A wallet that was replaced or cut off still reports, and only its partner can pay.
+                self._nodes.move_on()
+            except HeadwaterError as error:
+                if not error.is_transient or (time.monotonic() >= deadline and not has_reports):
+                    raise
+            if has_reports and time.monotonic() >= deadline:
+                return
+            time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
 
 
 def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Incoming:
@@ -210,16 +242,3 @@ def _is_over(result: Report | Refused | None) -> bool:
     if isinstance(result, Refused):
         return result.error.code not in _PASSING_CODES
     return result is not None and result.final
-
-
-def _repeat(attempt: Callable[[], bool], timeout_s: float) -> None:
-    """Until it returns True or time is up. A passing error is raised only by the last try."""
-    deadline = time.monotonic() + timeout_s
-    for pause_s in pauses_s():
-        try:
-            if attempt() or time.monotonic() >= deadline:
-                return
-        except HeadwaterError as error:
-            if not error.is_transient or time.monotonic() >= deadline:
-                raise
-        time.sleep(pause_s)

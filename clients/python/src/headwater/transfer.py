@@ -3,7 +3,7 @@
 from functools import lru_cache
 from typing import Self
 
-from pydantic import ConfigDict
+from pydantic import ConfigDict, Field
 
 from . import wire
 from .errors import require
@@ -79,6 +79,21 @@ class Witness(Model):
 class Transfer(Model):
     body: Body
     witnesses: tuple[Witness, ...]
+    head: Hex32 | None = Field(default=None, exclude=True)
+    """The head that it was made for, if that is known. It is no part of the transfer's bytes."""
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Transfer) and (self.body, self.witnesses) == (
+            other.body,
+            other.witnesses,
+        )
+
+    def __hash__(self) -> int:
+        return hash((self.body, self.witnesses))
+
+    def for_head(self, head: str | None) -> Self:
+        """The same transfer, which a member of any other head will refuse to answer for."""
+        return type(self)(body=self.body, witnesses=self.witnesses, head=head)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

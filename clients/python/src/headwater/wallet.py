@@ -36,7 +36,7 @@ class Wallet:
         can_spend = key.public in (self.address.owner, self.address.account)
         require(can_spend, "Key", f"the key is not the owner or account key of {self.address}")
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
-        self._heights, self._stale_at = (0, 0), -math.inf
+        self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
 
     def prepare(self, *outputs: Output) -> Transfer:
         """Signs a payment and does not send it. Keep its bytes on disk, then `deliver` it.
@@ -62,7 +62,8 @@ class Wallet:
     def cancellation(self, transfer: Transfer) -> Transfer:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
         amount = sum(output.amount for output in transfer.body.outputs)
-        return self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+        back = self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+        return back.for_head(transfer.head)
 
     def _in_this_head(self, outputs: Sequence[Output]) -> tuple[Output, ...]:
         if all(output.address.head is None for output in outputs):
@@ -108,12 +109,12 @@ class Wallet:
         body = Body(
             inputs=tuple(inputs), outputs=(*others, last), valid_from=first, valid_until=final
         )
-        return body.sign(self._key)
+        return body.sign(self._key).for_head(self._head)
 
     def _valid_heights(self) -> tuple[int, int]:
         if (now := time.monotonic()) >= self._stale_at:
             status = self._client.status()
-            ledger, first = status.ledger, status.snapshot_height
+            ledger, first, self._head = status.ledger, status.snapshot_height, status.head
             # An idle head's own height may be far behind the ledger's.
             self._heights = (
                 first,

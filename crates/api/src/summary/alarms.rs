@@ -39,6 +39,13 @@ impl NodeStatus {
         if !troubles.is_empty() {
             add(Tone::Bad, "history is failing", &format!("History: {}.", troubles.join("; ")));
         }
+        if status.condition == Condition::Saving && status.soonest_close().is_some() {
+            add(
+                Tone::Bad,
+                "a member counts down to a close",
+                "That member sees a stall which this one does not.",
+            );
+        }
         if group.is_some_and(|group| group.is_tower_out) {
             let advice = "The watchtower is not answering, or is not ready.";
             add(Tone::Warn, "the watchtower is out", advice);
@@ -72,10 +79,7 @@ impl NodeStatus {
     }
 
     pub(super) fn lacks_leader(&self) -> bool {
-        let group = self.member.group.as_ref().filter(|_| !self.has_paid());
-        group.is_some_and(|group| {
-            group.role != NodeRole::Retired
-                && group.nodes.iter().all(|node| node.role != NodeRole::Leader)
-        })
+        let is_retired = self.member.group.as_ref().is_some_and(|it| it.role == NodeRole::Retired);
+        self.is_leaderless && !is_retired && !self.has_paid()
     }
 }

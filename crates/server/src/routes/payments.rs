@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{FROM_NOW, Payment, PaymentKind, Payments, PaymentsQuery};
-use headwater_store::{self as store, Horizon, Movement, MovementKind, Party};
+use headwater_api::{ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery};
+use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::places::Place;
@@ -58,6 +58,19 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         ));
     }
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
+    let own = HeadMark::of(app.head);
+    // An unmarked cursor is known to be another head's only while this one has yet to get there.
+    let is_unmarked = from.mark.is_none() && query.from.is_some_and(|text| text.contains('.'));
+    let is_early = is_unmarked && from.cursor.snapshot > app.saved().max(barrier.unwrap_or(0)) + 1;
+    if from.mark.is_some_and(|mark| mark != own) || (is_early && barrier.is_some()) {
+        let message =
+            "that cursor is of another head: read this one from its start, with no `from`";
+        return Err(Problem::new(ErrorCode::Conflict, message));
+    }
+    if is_early {
+        let page = Payments { payments: Vec::new(), next: from.to_string(), caught_up: false };
+        return Ok(Json(page).into_response());
+    }
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
         let counts = is_limited || from.is_counted;
@@ -69,12 +82,13 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         let mut found = found.await?.ok_or_else(unknown)?;
         // A place that this member has yet to save comes back as it was.
         let is_counted = from.is_counted || (counts && from.cursor.snapshot <= at.saved);
+        let place = move |cursor| Place { cursor, is_counted, mark: Some(own) };
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
             found.caught_up &= barrier.is_some();
-            return app.off_thread(move || Ok(Json(page(found, is_counted)).into_response())).await;
+            return app.off_thread(move || Ok(Json(page(found, place)).into_response())).await;
         }
-        from = Place { cursor: found.next, is_counted };
+        from = place(found.next);
         if found.caught_up {
             sleep(RESCAN_PAUSE).await;
             app.wait_past(from.cursor.snapshot.saturating_sub(1), left).await;
@@ -82,7 +96,7 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
     }
 }
 
-fn page(mut found: store::Payments, is_counted: bool) -> Payments {
+fn page(mut found: store::Payments, place: impl Fn(Cursor) -> Place) -> Payments {
     let mut parts = 0;
     let fitting = found.movements.iter().take_while(|movement| {
         parts += match &movement.kind {
@@ -97,14 +111,14 @@ fn page(mut found: store::Payments, is_counted: bool) -> Payments {
     if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
         (found.next, found.caught_up) = (left_out.cursor, false);
     }
-    let payments = found.movements.into_iter().map(|it| payment(it, is_counted)).collect();
-    let next = Place { cursor: found.next, is_counted }.to_string();
+    let payments = found.movements.into_iter().map(|it| payment(it, &place)).collect();
+    let next = place(found.next).to_string();
     Payments { payments, next, caught_up: found.caught_up }
 }
 
 fn payment(
     Movement { cursor, time_ms, id, address, amount, kind }: Movement,
-    is_counted: bool,
+    place: impl Fn(Cursor) -> Place,
 ) -> Payment {
     let kind = match kind {
         MovementKind::Deposit { number, entry } => PaymentKind::Deposit { number, entry },
@@ -119,7 +133,6 @@ fn payment(
             PaymentKind::Withdrawal { number, reference, from }
         }
     };
-    let (snapshot, cursor) =
-        (cursor.snapshot, Place { cursor: cursor.after(), is_counted }.to_string());
+    let (snapshot, cursor) = (cursor.snapshot, place(cursor.after()).to_string());
     Payment { cursor, snapshot, time_ms, id, address, amount, kind }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{ErrorCode, NodeStatus, SummarizedStatus};
+use headwater_api::{ErrorCode, GroupStatus, NodeStatus, SummarizedStatus};
 use headwater_files::ExitKit;
 use headwater_format::Manifest;
 
@@ -35,6 +35,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
+    let is_leaderless = member.group.as_ref().is_some_and(GroupStatus::is_leaderless);
     Ok(NodeStatus {
         member,
         names: app.backend.names.clone(),
@@ -44,6 +45,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         disk,
         history,
         is_limited: false,
+        is_leaderless,
     })
 }
 

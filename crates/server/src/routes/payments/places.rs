@@ -5,6 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
+use headwater_api::HeadMark;
 use headwater_store::{Cursor, Database, HistoryError, Horizon, Party, Payments};
 
 const COUNTED: &str = ".n";
@@ -14,11 +15,12 @@ pub struct Place {
     pub cursor: Cursor,
     /// Its position is the number of the feed's items before it in that snapshot.
     pub is_counted: bool,
+    pub mark: Option<HeadMark>,
 }
 
 impl Place {
     pub fn start_of(snapshot: u64) -> Self {
-        Self { cursor: Cursor::start_of(snapshot), is_counted: false }
+        Self { cursor: Cursor::start_of(snapshot), ..Self::default() }
     }
 
     /// Whether it names a position within the snapshot `first`, or a later one.
@@ -76,10 +78,9 @@ fn items_in(db: &Database, party: Party, snapshot: u64) -> Result<Vec<Cursor>, H
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.is_counted && self.cursor.position > 0 {
-            true => write!(f, "{}{COUNTED}{}", self.cursor.snapshot, self.cursor.position),
-            false => self.cursor.fmt(f),
-        }
+        let Cursor { snapshot, position } = self.cursor;
+        let dot = if self.is_counted && position > 0 { COUNTED } else { "." };
+        write!(f, "{snapshot}{dot}{}", self.mark.map_or(position, |mark| mark.put_on(position)))
     }
 }
 
@@ -87,6 +88,8 @@ impl FromStr for Place {
     type Err = <Cursor as FromStr>::Err;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(Self { cursor: text.replace(COUNTED, ".").parse()?, is_counted: text.contains(COUNTED) })
+        let Cursor { snapshot, position } = text.replace(COUNTED, ".").parse()?;
+        let (mark, position) = HeadMark::take_off(position);
+        Ok(Self { cursor: Cursor { snapshot, position }, is_counted: text.contains(COUNTED), mark })
     }
 }

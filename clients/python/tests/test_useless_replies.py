@@ -1,0 +1,169 @@
+"""A client leaves a node whose replies lead nowhere, and no reply makes it raise or hang."""
+
+import json
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice, repeat
+from pathlib import Path
+
+import pytest
+from headwater import (
+    Address,
+    ApiError,
+    Body,
+    Client,
+    Order,
+    Output,
+    Saved,
+    SecretKey,
+    Undecided,
+    Unreachable,
+    WalletService,
+    keep,
+)
+
+KEY = SecretKey.generate()
+ADDRESS = Address.of(KEY.public)
+TRANSFER = Body(
+    inputs=("01" * 32,), outputs=(Output(amount=1, address=ADDRESS),), valid_from=0, valid_until=9
+).sign(KEY)
+OK = b"HTTP/1.1 200 OK\r\n"
+
+Serve = Callable[..., str]
+
+
+def reply(status: int, **fields: object) -> bytes:
+    return b"HTTP/1.0 %d X\r\n\r\n" % status + json.dumps(fields).encode()
+
+
+def answer(outcome: str, **fields: object) -> bytes:
+    final = outcome == "saved"
+    return reply(200, id=TRANSFER.id, outcome=outcome, final=final, message="", **fields)
+
+
+def error(status: int, code: str) -> bytes:
+    return reply(status, error={"code": code, "message": ""})
+
+
+def page(next_cursor: str, caught_up: bool) -> bytes:
+    return reply(200, payments=[], next=next_cursor, caught_up=caught_up)
+
+
+SAVED, GONE = answer("saved", snapshot=7), answer("unknown", code="history_gone")
+
+
+@pytest.fixture
+def heads_named() -> list[str | None]:
+    return []
+
+
+@pytest.fixture
+def node(heads_named: list[str | None]) -> Iterator[Serve]:
+    """Starts nodes that give one reply to everything, and then any more bytes without end."""
+
+    def start(first: bytes, without_end: bytes = b"") -> str:
+        class Node(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                heads_named.append(self.headers.get("Headwater-Head"))
+                with suppress(OSError):
+                    self.wfile.write(first)
+                    self.wfile.writelines(repeat(without_end) if without_end else [])
+
+            def do_POST(self) -> None:
+                self.do_GET()
+
+        server = servers.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Node))
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.callback(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    with ExitStack() as servers:
+        yield start
+
+
+@pytest.mark.parametrize("stuck", [GONE, answer("unknown"), answer("pending")])
+def test_a_transfer_goes_on_from_a_node_that_gives_it_no_outcome(node: Serve, stuck: bytes) -> None:
+    assert Client([node(stuck), node(SAVED)], "token").deliver(TRANSFER, 30) == Saved(
+        TRANSFER.id, 7
+    )
+
+
+def test_history_is_gone_only_once_each_node_has_been_tried(
+    node: Serve, heads_named: list[str | None]
+) -> None:
+    assert Client(node(GONE), "token").deliver(TRANSFER, 30).last.code == "history_gone"
+    assert len(heads_named) == 1, "it is not sent again"
+    assert Client([node(GONE), node(SAVED)], "token").lookup(TRANSFER.id).outcome == "saved"
+    pruned = node(error(410, "pruned"))
+    assert Client([pruned, node(page("6", True))], "token").payments(ADDRESS, "5").next == "6"
+    for other, code in [
+        (error(500, "other"), "pruned"),
+        (error(503, "not_here_yet"), "not_here_yet"),
+    ]:
+        with pytest.raises(ApiError, match=code):
+            Client([pruned, node(other)], "token").payments(ADDRESS, "5")
+
+
+def test_a_feed_leaves_a_node_that_neither_moves_nor_is_caught_up(node: Serve) -> None:
+    urls = [node(page("5", False)), node(page("6", True))]
+    assert "6" in [it.next for it in islice(Client(urls, "token").follow(ADDRESS, "5"), 2)]
+    wallet = WalletService(urls, "token")
+    assert "6" in [wallet.incoming("5").next for _ in range(2)]
+
+
+def test_a_batch_turns_to_the_partner_that_can_pay(node: Serve) -> None:
+    def batch(status: str) -> bytes:
+        report = {"id": "a", "status": status, "final": status == "saved", "message": ""}
+        return reply(200, payments=[report])
+
+    wallet = WalletService([node(batch("pending")), node(batch("saved"))], "token")
+    assert wallet.pay_all([Order(id="a", amount=1, to=ADDRESS)], 30)[0].status == "saved"
+
+
+@pytest.mark.parametrize("urls", [1, 3])
+def test_a_calls_own_time_out_ends_its_wait_for_frozen_nodes(urls: int) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        all_frozen, ended = [f"http://127.0.0.1:{frozen.getsockname()[1]}"] * urls, []
+
+        def call() -> None:
+            ended.append(Client(all_frozen, "token", timeout_s=86_400).deliver(TRANSFER, 0.1))
+            with pytest.raises(Unreachable):
+                WalletService(all_frozen, "token", timeout_s=86_400).cancel("a", 0.1)
+            ended.append(None)
+
+        (thread := threading.Thread(target=call, daemon=True)).start()
+        thread.join(60)
+        assert [type(it) for it in ended] == [Undecided, type(None)]
+
+
+@pytest.mark.parametrize(
+    "damaged",
+    [
+        [OK + b"Content-Length: 9999999999999\r\n\r\n{"],
+        [OK + b"Transfer-Encoding: chunked\r\n\r\n-5\r\n"],
+        [b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: x\r\nConnection: upgrade\r\n\r\n"],
+        [answer("refused", code="busy", can_retry=True, retry_after_ms=10**400)],
+        [OK + b"\r\n", b" " * 65_536],
+    ],
+    ids=["length", "chunk", "upgrade", "advice", "endless"],
+)
+def test_a_damaged_reply_is_undecided_and_the_next_node_is_asked(
+    node: Serve, damaged: list[bytes]
+) -> None:
+    assert isinstance(Client(node(*damaged), "token").deliver(TRANSFER, 0.1), Undecided)
+    assert Client([node(*damaged), node(SAVED)], "token").lookup(TRANSFER.id).outcome == "saved"
+
+
+def test_a_kept_transfer_names_its_head_at_every_rerun(
+    node: Serve, heads_named: list[str | None], tmp_path: Path
+) -> None:
+    path, head = tmp_path / "invoice.transfer", "ab" * 32
+    keep(path, lambda: TRANSFER.for_head(head))
+    kept = keep(path, lambda: pytest.fail("prepared twice"))
+    assert (kept, path.read_bytes()) == (TRANSFER, TRANSFER.to_bytes())
+    delivery = Client(node(error(409, "conflict")), "token").deliver(kept)
+    assert (type(delivery), heads_named) == (Undecided, [head])

@@ -1,0 +1,124 @@
+// A client leaves a node whose replies lead nowhere, and no reply makes it throw or hang.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import * as runner from "node:test";
+
+import { addressOf, Client, keep, SecretKey, Transfer, WalletService } from "headwater-client";
+
+const test = (name, run) => runner.test(name, { timeout: 60_000 }, run);
+const key = SecretKey.generate();
+const address = addressOf(key.public);
+const outputs = [{ amount: 1n, address, reference: new Uint8Array(), to_main_ledger: false }];
+const body = { version: 1, inputs: ["01".repeat(32)], outputs, fee: 0n };
+const transfer = Transfer.sign({ ...body, valid_from: 0n, valid_until: 9n }, key);
+
+const reply = (status, json) => (response) => response.writeHead(status).end(JSON.stringify(json));
+const error = (status, code) => reply(status, { error: { code, message: "" } });
+const page = (next, caught_up) => reply(200, { payments: [], next, caught_up });
+const answer = (outcome, fields) =>
+  reply(200, { id: transfer.id, outcome, final: outcome === "saved", message: "", ...fields });
+const [SAVED, GONE] = [
+  answer("saved", { snapshot: 7 }),
+  answer("unknown", { code: "history_gone" }),
+];
+
+/** Starts a node for each reply, which it gives to everything. */
+async function nodes(context, ...replies) {
+  const headsNamed = [];
+  const start = async (give) => {
+    const server = createServer(async (request, response) => {
+      await buffer(request);
+      headsNamed.push(request.headers["headwater-head"]);
+      give(response);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    return `http://127.0.0.1:${server.address().port}`;
+  };
+  const [urls, options] = [await Promise.all(replies.map(start)), { timeoutMs: 86_400_000 }];
+  const client = new Client(urls, "token", options);
+  return { client, wallet: new WalletService(urls, "token", options), headsNamed };
+}
+
+test("a transfer goes on from a node that gives it no outcome", async (context) => {
+  for (const stuck of [GONE, answer("unknown"), answer("pending")]) {
+    const { client } = await nodes(context, stuck, SAVED);
+    assert.equal((await client.deliver(transfer, { timeoutMs: 30_000 })).outcome, "saved");
+  }
+});
+
+test("history is gone only once each node has been tried", async (context) => {
+  const { client, headsNamed } = await nodes(context, GONE);
+  assert.equal((await client.deliver(transfer, { timeoutMs: 30_000 })).last.code, "history_gone");
+  assert.equal(headsNamed.length, 1, "it is not sent again");
+  assert.equal(
+    (await (await nodes(context, GONE, SAVED)).client.lookup(transfer.id)).outcome,
+    "saved",
+  );
+  const beside = async (other) =>
+    (await nodes(context, error(410, "pruned"), other)).client.payments(address, "5");
+  assert.equal((await beside(page("6", true))).next, "6");
+  await assert.rejects(beside(error(500, "other")), { code: "pruned" });
+  await assert.rejects(beside(error(503, "not_here_yet")), { code: "not_here_yet" });
+});
+
+test("a feed leaves a node that neither moves nor is caught up", async (context) => {
+  const { client, wallet } = await nodes(context, page("5", false), page("6", true));
+  const feed = client.follow(address, "5");
+  for (const read of [async () => (await feed.next()).value, () => wallet.incoming("5")]) {
+    assert.ok([(await read()).next, (await read()).next].includes("6"));
+  }
+});
+
+test("a batch turns to the partner that can pay", async (context) => {
+  const batch = (status) =>
+    reply(200, { payments: [{ id: "a", status, final: status === "saved", message: "" }] });
+  const { wallet } = await nodes(context, batch("pending"), batch("saved"));
+  const [report] = await wallet.payAll([{ id: "a", amount: 1n, to: address }], 30_000);
+  assert.equal(report.status, "saved");
+});
+
+test("a call's own time-out ends its wait for frozen nodes", async (context) => {
+  for (const count of [1, 3]) {
+    const { client, wallet } = await nodes(context, ...Array(count).fill(() => undefined));
+    assert.equal((await client.deliver(transfer, { timeoutMs: 100 })).outcome, "undecided");
+    await assert.rejects(wallet.cancel("a", 100), { name: "Unreachable" });
+  }
+});
+
+test("a damaged reply is undecided, and the next node is asked", async (context) => {
+  const raw = (text) => (response) => response.socket.end(text);
+  const endless = (response) => {
+    const more = () => response.write(Buffer.alloc(1 << 20, " "));
+    response.on("drain", more);
+    more();
+  };
+  for (const damaged of [
+    raw("HTTP/1.1 101 Switching Protocols\r\nUpgrade: x\r\nConnection: upgrade\r\n\r\n"),
+    raw("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-5\r\n"),
+    reply(200, "not an answer"),
+    endless,
+  ]) {
+    const alone = await nodes(context, damaged);
+    assert.equal((await alone.client.deliver(transfer, { timeoutMs: 100 })).outcome, "undecided");
+    const { client } = await nodes(context, damaged, SAVED);
+    assert.equal((await client.lookup(transfer.id)).outcome, "saved");
+  }
+});
+
+test("a kept transfer names its head at every rerun", async (context) => {
+  const folder = await mkdtemp(join(tmpdir(), "kept-"));
+  context.after(() => rm(folder, { recursive: true }));
+  const [path, head] = [join(folder, "invoice.transfer"), "ab".repeat(32)];
+  await keep(path, async () => transfer.forHead(head));
+  const kept = await keep(path, () => assert.fail("prepared again"));
+  assert.deepEqual(await readFile(path), Buffer.from(transfer.toBytes()));
+  const { client, headsNamed } = await nodes(context, error(409, "conflict"));
+  assert.deepEqual([(await client.deliver(kept)).outcome, headsNamed], ["undecided", [head]]);
+});

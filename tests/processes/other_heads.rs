@@ -1,0 +1,53 @@
+//! What was made for one head is refused by another, and not answered as if it were its own.
+
+use headwater_client::api::{BINARY as OCTETS, ErrorCode, HEAD_HEADER, PaymentsQuery};
+use headwater_devnet::MemberId;
+use headwater_format::{Output, encode};
+
+use crate::support::*;
+
+const NEXT: MemberId = MemberId { head: 1, member: 0 };
+
+async fn two_heads() -> Net {
+    let mut spec = spec(2);
+    spec.heads.push(2);
+    Net::funded(spec).await
+}
+
+#[tokio::test]
+async fn another_heads_cursor_is_refused_whether_it_is_ahead_or_behind() {
+    let (net, mut own) = (two_heads().await, 0);
+    let page = async |at, from: Option<String>| {
+        let query = PaymentsQuery { from, ..Default::default() };
+        net.client(at).unwrap().payments(&net.address(member(0)), &query).await
+    };
+    let stored = page(member(0), None).await.unwrap().next;
+    let snapshot: u64 = stored.split_once('.').unwrap().0.parse().unwrap();
+    let refusal = async |from| page(NEXT, Some(from)).await.unwrap_err().code();
+    assert_eq!(refusal(stored.clone()).await, Some(ErrorCode::Conflict));
+    while own <= snapshot {
+        own = net.pay(NEXT, Output::new(1, net.address(NEXT))).await.unwrap();
+    }
+    assert_eq!(refusal(stored.clone()).await, Some(ErrorCode::Conflict));
+    assert!(page(member(1), Some(stored)).await.unwrap().caught_up);
+
+    // As release 0.6.0 wrote them.
+    assert_eq!(refusal(format!("{}.0", own + 1000)).await, Some(ErrorCode::Conflict));
+    for from in [format!("{own}.0"), format!("{}", own + 1000)] {
+        assert!(page(NEXT, Some(from)).await.unwrap().caught_up);
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_that_names_its_head_gets_no_answer_from_another() {
+    let net = two_heads().await;
+    let transfer = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();
+    let head = net.client(member(0)).unwrap().manifest().await.unwrap().head_id();
+    for (at, status) in [(NEXT, 409), (member(0), 200)] {
+        let (url, token) = (net.plan().member(at).api_url(), &net.plan().member(at).token);
+        let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+        let request = http.post(format!("{url}/v1/transfers")).bearer_auth(token);
+        let request = request.header("content-type", OCTETS).header(HEAD_HEADER, head.to_string());
+        assert_eq!(request.body(encode(&transfer)).send().await.unwrap().status(), status);
+    }
+}
