@@ -44,7 +44,7 @@ pub struct Saved {
 }
 
 impl Archiver {
-    /// Goes on where the archive ends. A new one starts at the member's oldest snapshot.
+    /// Goes on where the archive ends. A new one starts where the member's history is whole from.
     pub async fn open(client: Client, folder: &Path) -> Result<Self> {
         let (manifest, name) = (client.manifest().await?, folder.display());
         create_folder(folder, Readers::OwnerOnly)?;
@@ -121,9 +121,17 @@ impl Archiver {
         Ok(Saved { first, last, added: self.added })
     }
 
+    fn is_empty(&self) -> bool {
+        self.archive.snapshots().is_none() && self.unwritten.is_empty()
+    }
+
     /// True once the head has settled.
     async fn follow_once(&mut self) -> Result<bool> {
         let status = self.client.status().await?.member;
+        // A member also serves what it has below a gap.
+        if self.is_empty() && status.history_from > self.chain.after() + 1 {
+            self.chain = Chain::new(self.archive.manifest(), status.history_from - 1);
+        }
         while self.chain.after() < status.saved && self.take_more(false).await? {}
         Ok(status.condition == Condition::Settled)
     }
@@ -132,7 +140,7 @@ impl Archiver {
     async fn take_more(&mut self, waits: bool) -> Result<bool> {
         let rounds = match fetch_rounds(&self.client, self.chain.after(), None, waits).await {
             Err(Error::Api(error)) if error.code == ErrorCode::Pruned => {
-                let is_new = self.archive.snapshots().is_none() && self.unwritten.is_empty();
+                let is_new = self.archive.snapshots().is_none();
                 let Some(first) =
                     error.history_from.filter(|first| is_new && *first > self.chain.after() + 1)
                 else {
@@ -142,6 +150,7 @@ impl Archiver {
                     );
                 };
                 self.chain = Chain::new(self.archive.manifest(), first - 1);
+                (self.unwritten, self.unwritten_bytes) = (Vec::new(), 0);
                 return Ok(true);
             }
             fetched => fetched?,

@@ -1,5 +1,7 @@
 //! History on real members: lost disks, object stores, and a limit on its age.
 
+mod ends;
+mod gaps;
 mod stores;
 
 use std::net::TcpListener;
@@ -54,23 +56,27 @@ impl Pair {
     /// Saves `count` transfers of 15 KB, which do not compress. Each spends the last one's outputs,
     /// as a state that grows as fast as the log puts checkpoints off.
     async fn trade(&mut self, count: usize) {
-        let (own, key) =
-            (self.net.address(member(0)), &self.net.plan().member(member(0)).funds_key);
         let client = self.net.client(member(0)).unwrap();
         for _ in 0..count {
-            let payee = |_| {
-                let address = Address { account: Some(PublicKey(rand::random())), ..own };
-                Output { reference: rand::random::<[u8; 32]>().into(), ..Output::new(1, address) }
-            };
-            let change = Output::new(DEPOSIT - 1 - PAYEES, own);
-            let outputs = [change].into_iter().chain((0..PAYEES).map(payee)).collect();
-            let transfer = Body::new(std::mem::take(&mut self.coins), outputs).sign([key]);
+            let transfer = self.next_transfer();
             let deadline = tokio::time::Instant::now() + Duration::from_secs(120);
             let answer = client.deliver(&encode(&transfer), deadline).await.unwrap();
             assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
-            self.coins =
-                (0..=PAYEES).map(|at| EntryId::of_output(transfer.id(), at as _)).collect();
         }
+    }
+
+    fn next_transfer(&mut self) -> Transfer {
+        let (own, key) =
+            (self.net.address(member(0)), &self.net.plan().member(member(0)).funds_key);
+        let payee = |_| {
+            let address = Address { account: Some(PublicKey(rand::random())), ..own };
+            Output { reference: rand::random::<[u8; 32]>().into(), ..Output::new(1, address) }
+        };
+        let change = Output::new(DEPOSIT - 1 - PAYEES, own);
+        let outputs = [change].into_iter().chain((0..PAYEES).map(payee)).collect();
+        let transfer = Body::new(std::mem::take(&mut self.coins), outputs).sign([key]);
+        self.coins = (0..=PAYEES).map(|at| EntryId::of_output(transfer.id(), at as _)).collect();
+        transfer
     }
 
     async fn trade_until(&mut self, is_enough: impl Fn(&Self) -> bool) {
@@ -138,6 +144,9 @@ impl Pair {
             stored.iter().any(|path| name(path) > &*format!("{written:012}"))
         })
         .await;
+        // On a slow machine, uploads can fall behind what the peer has cut from its log.
+        let history = self.net.data_folder(member(0)).join("history");
+        self.until(|| newest_in(&history, ".stored") >= newest_in(&history, ".part")).await;
     }
 
     /// Member 0 loses its disk, and member 1 its history, so only the store has the first transfer.
@@ -161,6 +170,12 @@ fn starts_at_1(path: &Path) -> bool {
 fn files_in(folder: &Path, suffix: &str) -> Vec<PathBuf> {
     let all = folder.read_dir().into_iter().flatten().flatten().map(|file| file.path());
     all.filter(|path| name(path).ends_with(suffix)).collect()
+}
+
+/// The last snapshot that such a file is named after.
+fn newest_in(folder: &Path, suffix: &str) -> u64 {
+    let last = |path: PathBuf| name(&path).split('-').nth(1)?.parse().ok();
+    files_in(folder, suffix).into_iter().filter_map(last).max().unwrap_or(0)
 }
 
 fn store_in(folder: &Path) -> String {

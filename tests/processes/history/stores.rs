@@ -13,18 +13,18 @@ use headwater_devnet::Signal;
 use super::*;
 
 impl Pair {
-    async fn until(&self, is_so: impl Fn() -> bool) {
+    pub(super) async fn until(&self, is_so: impl Fn() -> bool) {
         let check = || async { is_so().then_some(()).context("it is not so yet") };
         wait_for(Some(self.net.member(member(0))), check).await.unwrap();
     }
 
-    fn restart(&self) {
+    pub(super) fn restart(&self) {
         self.net.member(member(0)).kill();
         self.net.member(member(0)).start().unwrap();
     }
 
     /// The names of member 0's parts that have left its disk.
-    fn left(&self) -> Vec<String> {
+    pub(super) fn left(&self) -> Vec<String> {
         let stored = files_in(&self.net.data_folder(member(0)).join("history"), ".stored");
         let parts = stored.iter().map(|path| path.with_extension("part"));
         let mut left: Vec<_> = parts.filter(|it| !it.exists()).map(|it| name(&it).into()).collect();
@@ -32,7 +32,7 @@ impl Pair {
         left
     }
 
-    async fn wait_for_trouble(&self, what: &str) {
+    pub(super) async fn wait_for_trouble(&self, what: &str) {
         wait_for_history(&self.net, 0, |it| it.troubles.iter().any(|it| it.contains(what))).await;
     }
 }
@@ -149,9 +149,15 @@ async fn a_new_disk_finds_a_store_that_is_mounted_late() {
     pair.store_all_that_the_logs_lack().await;
     let mount = unmount(&pair.net);
     pair.lose_all_but_the_store();
-    pair.net.wait_for_status(member(0), |it| it.history_from > pair.first.1).await;
+    pair.wait_for_trouble("not the store").await;
+    pair.net.wait_until_all_saving().await.unwrap();
+    pair.trade(300).await;
+    let status = pair.net.client(member(0)).unwrap().status().await.unwrap();
+    assert_eq!(status.member.history_from, 1, "its store has yet to say that it lacks anything");
+    assert_eq!((pair.left(), stored_folder(&pair.net).exists()), (vec![], false));
     mount();
     pair.assert_remembers(0).await;
+    wait_for_history(&pair.net, 0, |history| history.troubles.is_empty()).await;
 }
 
 #[tokio::test]
@@ -173,6 +179,33 @@ async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
     fs::copy(&first, own.join(name(&first))).unwrap();
     pair.until(|| !files_in(&own, ".part").iter().any(|path| starts_at_1(path))).await;
     assert!(pair.left().iter().all(|name| shared.join(name).exists()));
+}
+
+#[tokio::test]
+async fn a_groups_node_with_a_limit_deletes_the_parts_that_it_stored_itself() {
+    let table = |folder: &Path, machine| match machine {
+        0 => store_in(folder) + "keep_days = 1e-8\n",
+        _ => String::new(),
+    };
+    let mut pair = Pair::start_in(Spec { groups: [member(0)].into(), ..spec(2) }, table).await;
+    let own = stored_folder(&pair.net).with_file_name("member-0-a");
+    let has_first = || files_in(&own, ".part").iter().any(|path| starts_at_1(path));
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.until(has_first).await;
+    pair.trade_until(|_| !has_first()).await;
+}
+
+#[test]
+fn a_store_inside_the_data_folder_is_refused_however_it_is_named() {
+    let net = Net::lay_out(Plan::new(spec(2)).unwrap());
+    let (at, data) = (net.folder(member(0)), net.data_folder(member(0)));
+    let (text, inner) = (fs::read_to_string(at.join("node.toml")).unwrap(), name(&data));
+    std::os::unix::fs::symlink(inner, at.join("link")).unwrap();
+    let absolute = format!("{}/x", data.display());
+    for folder in [format!("./{inner}/x"), format!("a/../{inner}/x"), "link/x".into(), absolute] {
+        fs::write(at.join("new.toml"), format!("{text}\n[history]\nfolder = {folder:?}")).unwrap();
+        assert_fails(&at, "node new.toml --check", "must be outside `data`");
+    }
 }
 
 #[tokio::test]

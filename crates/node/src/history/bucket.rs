@@ -148,6 +148,11 @@ impl Bucket {
         Ok(self.read(self.marker_path(name), None, 0).await?.is_some())
     }
 
+    pub async fn has_any_object(&self) -> Result<bool> {
+        let first = async { Ok(self.store().await?.list(Some(&self.shared)).try_next().await?) };
+        Ok(within(LISTING_PATIENCE, first).await?.is_some())
+    }
+
     /// None if there is no such part.
     pub async fn get(&self, part: PartName, bytes: Range<u64>) -> Result<Option<Vec<u8>>> {
         let length = bytes.end - bytes.start;

@@ -1,10 +1,11 @@
 //! The `[history]` table.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
+const MOST_LINKS: u32 = 8;
 const DAY_MS: f64 = 24.0 * 3_600_000.0;
 
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -50,7 +51,7 @@ impl HistoryConfig {
             "give only one of `history.folder` and `[history.s3]`"
         );
         ensure!(
-            self.folder.as_ref().is_none_or(|folder| !folder.starts_with(data)),
+            self.folder.as_ref().is_none_or(|folder| !resolved(folder).starts_with(resolved(data))),
             "`history.folder` must be outside `data`, or it is lost with it"
         );
         Ok(())
@@ -59,4 +60,21 @@ impl HistoryConfig {
     pub(super) fn keep_ms(&self) -> Option<u64> {
         self.keep_days.map(|days| (days * DAY_MS) as u64)
     }
+}
+
+/// Where a path leads, also if its end does not exist yet.
+fn resolved(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    follow(PathBuf::new(), &path, MOST_LINKS)
+}
+
+fn follow(mut so_far: PathBuf, path: &Path, links_left: u32) -> PathBuf {
+    for step in path.components() {
+        match (step, so_far.join(step).read_link()) {
+            (Component::ParentDir, _) => _ = so_far.pop(),
+            (_, Ok(target)) if links_left > 0 => so_far = follow(so_far, &target, links_left - 1),
+            _ => so_far.push(step),
+        }
+    }
+    so_far
 }

@@ -6,7 +6,7 @@ mod offsite;
 
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fmt, io};
+use std::{fmt, io, mem::take};
 
 use headwater_store::{Backlog, Database};
 use tracing::{info, warn};
@@ -23,6 +23,8 @@ const TIDY_PAUSE: Duration = Duration::from_millis(10);
 /// Also paces the search for damage, and further tries after an error.
 const LOOK_AROUND: Duration = Duration::from_secs(1);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
+/// With the head's clock far behind this machine's, every part looks overdue.
+const BETWEEN_ENDS: Duration = Duration::from_secs(3600);
 
 /// Returns the thread to unpark when the log has grown.
 pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread> {
@@ -32,14 +34,22 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
     };
     // Or what has expired would be taken for a hole, and filled in.
     expire(db);
-    let mut next_scrub = next_look;
+    let (mut next_scrub, mut next_end, mut is_first_scrub) = (next_look, next_look, true);
+    db.start_scrub_anywhere();
     repeat(db, "tidy", TIDY_PAUSE, move |db| {
         let now = Instant::now();
         if next_look <= now {
             next_look = now + LOOK_AROUND;
             expire(db);
-            if next_scrub <= now && !db.scrub_history()? {
-                next_scrub = now + BETWEEN_SCRUBS;
+            for _ in 0..db.scrub_pace() {
+                // The first pass began in the middle.
+                if next_scrub <= now && !db.scrub_history()? && !take(&mut is_first_scrub) {
+                    next_scrub = now + BETWEEN_SCRUBS;
+                }
+            }
+            let may_end = next_end <= now || db.saved().settled;
+            if may_end && db.end_part_if_due(clock::now().wall_ms)? {
+                next_end = now + BETWEEN_ENDS;
             }
         }
         db.tidy_history()

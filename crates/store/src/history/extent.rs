@@ -1,6 +1,6 @@
 //! How far history reaches, how large it is, and an operator's limit on its age.
 
-use std::io;
+use std::{io, ops::Range};
 
 use headwater_api::HistoryStatus;
 use headwater_mutants::mutant;
@@ -87,6 +87,19 @@ impl Database {
         }
     }
 
+    /// Rounds that were given up, where this disk shows that it had them or older ones. History that
+    /// merely starts late is no loss.
+    fn loss(&self) -> Option<String> {
+        let (first, holes) = (self.history_from(), self.holes());
+        let holdings = self.history().holdings.lock();
+        let was_had = |hole: &Range<u64>| {
+            hole.start > holdings.expired_before().max(1)
+                || holdings.damaged().iter().any(|part| part.rounds().start < hole.end)
+        };
+        let Range { start, end } = holes.into_iter().rfind(|it| it.end <= first && was_had(it))?;
+        Some(format!("snapshots {start} to {} are lost, and nobody has sent them again", end - 1))
+    }
+
     pub fn history_status(&self, now_ms: u64) -> io::Result<HistoryStatus> {
         let (history, kept) = (self.history(), self.history_from()..u64::MAX);
         let holes = self.holes().into_iter().map(|hole| intersection(&hole, &kept));
@@ -94,7 +107,9 @@ impl Database {
         let index_bytes: u64 = history.index().runs().iter().map(|run| run.bytes()).sum();
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
-        let troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
+        let mut troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
+        let part_share = if has_store && troubles.is_empty() { 0.0 } else { 1.0 };
+        troubles.extend(self.loss());
         let may_have_lost_records = self.may_have_lost_records();
 
         let holdings = history.holdings.lock();
@@ -109,7 +124,6 @@ impl Database {
             }
         }
         let index_share = index_bytes as f64 / local_bytes.max(stored_bytes).max(1) as f64;
-        let part_share = if has_store && troubles.is_empty() { 0.0 } else { 1.0 };
         let bytes_per_ms =
             recent_bytes as f64 * (part_share + index_share) / (now_ms - from_ms) as f64;
         let full_in_ms = room as f64 / bytes_per_ms;

@@ -1,7 +1,8 @@
 //! Fills holes in history with rounds from others.
 //!
 //! A hole is filled from its newest round down. The header above it names the hash of that round's,
-//! so all that is taken in is tied to this member's own chain.
+//! so all that is taken in is tied to this member's own chain. Only below a gap that nobody can fill
+//! are the parts of its own object store taken on their certificates alone.
 
 use std::{io, ops::Range};
 
@@ -12,7 +13,7 @@ use super::block::{Packed, Packer};
 use super::holdings::{GONE_PREFIX, with};
 use super::keys::{Posting, post};
 use super::offer::newest_header;
-use super::{HistoryError, PartName, check_rounds, decode_part};
+use super::{HistoryError, PartName, check_rounds, decode_part, encode_part};
 use crate::{Database, files};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,7 +41,7 @@ pub struct Filling {
 
 impl Database {
     /// The holes in history, oldest first. Each ends at a round that it has.
-    pub(super) fn holes(&self) -> Vec<Range<u64>> {
+    pub fn holes(&self) -> Vec<Range<u64>> {
         // In this order, a round that moves from the log to a part is seen in one of them.
         let logged = self.certified_rounds();
         let held = with(self.history().holdings.lock().at_hand(), logged);
@@ -52,7 +53,15 @@ impl Database {
         self.holes().pop()
     }
 
-    /// What is still wanted of that hole.
+    /// The newest hole, or one below it in turn once that one is given up.
+    fn hole_in_turn(&self) -> Option<Range<u64>> {
+        let (below, holes) = (*self.history().filling_below.lock(), self.holes());
+        let newest = holes.last()?;
+        let older = holes.iter().rfind(|hole| hole.end < below);
+        Some(older.filter(|_| newest.end <= self.history_from()).unwrap_or(newest).clone())
+    }
+
+    /// What is still wanted of the hole whose turn it is.
     pub fn wanted_history(&self) -> Option<Range<u64>> {
         self.wanted(&self.history().filling.lock())
     }
@@ -65,7 +74,7 @@ impl Database {
     }
 
     fn wanted(&self, filling: &Option<Filling>) -> Option<Range<u64>> {
-        let hole = self.newest_hole()?;
+        let hole = self.hole_in_turn()?;
         let goes_on = |it: &&Filling| it.rounds.end == hole.end && it.rounds.start > hole.start;
         Some(hole.start..filling.as_ref().filter(goes_on).map_or(hole.end, |it| it.rounds.start))
     }
@@ -146,20 +155,57 @@ impl Database {
         part: PartName,
         bytes: &[u8],
     ) -> io::Result<Filled> {
-        let rounds = match decode_part(bytes) {
-            Ok((name, rounds)) if name == part => rounds,
-            Ok(_) => return Ok(Filled::False("it is another part".into())),
-            Err(error) => return Ok(Filled::False(error.to_string())),
+        let rounds = match rounds_of(part, bytes) {
+            Ok(rounds) => rounds,
+            Err(filled) => return Ok(filled),
         };
         let ids = match self.check(manifest, &rounds, None)? {
             Ok((ids, _)) => ids,
             Err(filled) => return Ok(filled),
         };
+        self.keep_whole(part, bytes, &rounds, &ids)
+    }
+
+    /// Likewise, for a part that no later header leads down to. It takes the rounds up to the part's
+    /// last certificate, which every member signed.
+    pub fn adopt_part_below_gap(
+        &self,
+        manifest: &Manifest,
+        part: PartName,
+        bytes: &[u8],
+    ) -> io::Result<Filled> {
+        let mut rounds = match rounds_of(part, bytes) {
+            Ok(rounds) => rounds,
+            Err(filled) => return Ok(filled),
+        };
+        let count = rounds.len();
+        while rounds.pop_if(|round| round.certificate.is_none()).is_some() {}
+        if rounds.is_empty() {
+            return Ok(Filled::False("it has no certificate".into()));
+        }
+        let ids = match check_rounds(manifest, None, &rounds) {
+            Ok(ids) => ids,
+            Err(why) => return Ok(Filled::False(why.to_string())),
+        };
+        match rounds.len() == count {
+            true => self.keep_whole(part, bytes, &rounds, &ids),
+            false => encode_part(&rounds)
+                .and_then(|(part, bytes)| self.keep_whole(part, &bytes, &rounds, &ids)),
+        }
+    }
+
+    fn keep_whole(
+        &self,
+        part: PartName,
+        bytes: &[u8],
+        rounds: &[AppliedRound],
+        ids: &[Vec<TransferId>],
+    ) -> io::Result<Filled> {
         let (history, mut postings, draft) = (self.history(), Vec::new(), "draft-adopted");
         let secret = history.index().secret();
         rounds
             .iter()
-            .zip(&ids)
+            .zip(ids)
             .for_each(|(round, ids)| post(secret, &round.into(), ids, &mut postings));
         self.shared.config.require_room(&*history.disk)?;
         history.write_whole(draft, &part.to_string(), bytes)?;
@@ -220,9 +266,12 @@ impl Database {
     pub fn pause_filling(&self, end: u64, for_good: bool) -> io::Result<()> {
         let (history, mut filling) = (self.history(), self.history().filling.lock());
         filling.take().map_or(Ok(()), |open| self.store(open))?;
+        let has_older = self.holes().first().is_some_and(|oldest| oldest.end < end);
+        *history.filling_below.lock() = if has_older { end } else { u64::MAX };
         if !for_good || self.newest_hole().is_none_or(|hole| hole.end != end) {
             return Ok(());
         }
+        history.remote.lock().others_lack_before = end;
         let may_be_stored = history.remote.lock().may_have(end - 1);
         let holdings = history.holdings.lock();
         let (before, is_held) = (holdings.gone_before(), holdings.held().contains(&(end - 1)));
@@ -256,5 +305,13 @@ impl Database {
             self.history().uncache_old_part();
         }
         indexed
+    }
+}
+
+fn rounds_of(part: PartName, bytes: &[u8]) -> Result<Vec<AppliedRound>, Filled> {
+    match decode_part(bytes) {
+        Ok((name, rounds)) if name == part => Ok(rounds),
+        Ok(_) => Err(Filled::False("it is another part".into())),
+        Err(error) => Err(Filled::False(error.to_string())),
     }
 }

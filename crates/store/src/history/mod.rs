@@ -5,6 +5,7 @@
 
 mod block;
 mod check;
+mod ending;
 mod extent;
 mod fill;
 mod foreign;
@@ -42,7 +43,7 @@ pub use remote::Download;
 pub use share::Share;
 pub use write::Thinning;
 
-use crate::{Disk, files};
+use crate::{Disk, Horizon, files};
 use holdings::Holdings;
 use index::Index;
 
@@ -96,10 +97,15 @@ pub(crate) struct History {
     /// By tier.
     merging: Mutex<BTreeMap<u32, merge::Merge>>,
     filling: Mutex<Option<fill::Filling>>,
+    /// Peers are asked for the newest hole that ends before this round.
+    filling_below: Mutex<u64>,
     /// The next block to check.
     scrubbing: Mutex<Option<(PartName, usize)>>,
     remote: Mutex<remote::Remote>,
     store_marker: Mutex<Option<String>>,
+    /// By the object store.
+    lost: Mutex<BTreeSet<PartName>>,
+    saved: Mutex<Horizon>,
     /// The operator's limit on history's age.
     keep_ms: Mutex<Option<u64>>,
     /// By task.
@@ -125,6 +131,7 @@ impl History {
         // A killed process may have named a file, and the log must not be cut until that lasts.
         // A disk that refuses this also fails the log's first append.
         let is_synced = names.is_empty() || disk.sync_directory().is_ok();
+        let lost = |name: &String| PartName::parse_with(name, stored::LOST_SUFFIX);
         let history = Self {
             trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
             holdings: Mutex::new(Holdings::from_names(&names)),
@@ -135,9 +142,12 @@ impl History {
             shares: share::Shares::default(),
             merging: Mutex::default(),
             filling: Mutex::default(),
+            filling_below: Mutex::new(u64::MAX),
             scrubbing: Mutex::default(),
             remote: Mutex::default(),
             store_marker: Mutex::new(names.iter().find(|it| stored::is_marker(it)).cloned()),
+            lost: Mutex::new(names.iter().filter_map(lost).collect()),
+            saved: Mutex::default(),
             keep_ms: Mutex::default(),
             troubles: Mutex::new(trouble.into_iter().collect()),
             unproven: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),

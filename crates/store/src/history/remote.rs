@@ -34,12 +34,15 @@ pub struct Remote {
     groups: LruCache<(PartName, usize), Arc<Vec<u8>>>,
     /// Rounds that the store could not give for filling in, and whether it said that it lacks them.
     cannot_give: (Range<u64>, bool),
+    /// Every other source has said that it lacks the round before this one.
+    pub others_lack_before: u64,
 }
 
 impl Default for Remote {
     fn default() -> Self {
-        let (wake, wanted, ended, awaited, cannot_give) = Default::default();
-        Self { wake, wanted, ended, awaited, groups: LruCache::new(CACHED_GROUPS), cannot_give }
+        let (wake, wanted, ended, awaited, cannot_give, others_lack_before) = Default::default();
+        let groups = LruCache::new(CACHED_GROUPS);
+        Self { wake, wanted, ended, awaited, groups, cannot_give, others_lack_before }
     }
 }
 
@@ -143,14 +146,15 @@ impl Database {
     }
 
     /// The part to read back from the object store next, after putting it there if need be: a new
-    /// one, or the oldest if it should leave the disk.
+    /// one, or the oldest if it should leave the disk. Never one with a round that is not saved.
     pub fn next_to_store(&self) -> Option<PartName> {
-        let room = self.room_for_parts();
+        let (room, saved) = (self.room_for_parts(), self.saved().saved);
         let holdings = self.history().holdings.lock();
         let is_over = holdings.local().bytes() > room;
-        let mut sound = holdings.local().from(PartName::before(0));
-        sound
-            .find(|it| !holdings.damaged().contains(it) && (is_over || !holdings.stored().has(*it)))
+        let is_fit =
+            |it: &PartName| it.rounds().end - 1 <= saved && !holdings.damaged().contains(it);
+        let mut fit = holdings.local().from(PartName::before(0)).filter(is_fit);
+        fit.find(|it| is_over || !holdings.stored().has(*it))
     }
 
     /// None if it is damaged, or no longer on the disk.
@@ -187,6 +191,11 @@ impl Database {
             history.discard(&part.to_string());
         }
         Ok(true)
+    }
+
+    /// Whether only the object store is left to give the newest rounds of that hole.
+    pub fn do_others_lack(&self, hole: &Range<u64>) -> bool {
+        self.history().remote.lock().others_lack_before == hole.end
     }
 
     /// The object store has failed to give these for filling in. With `lacks_them`, it answered.

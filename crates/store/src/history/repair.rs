@@ -12,6 +12,22 @@ use crate::Database;
 const SCRUBBED_BLOCKS: usize = 16;
 
 impl Database {
+    /// Or a node that is restarted often would never get to the end.
+    pub fn start_scrub_anywhere(&self) {
+        let history = self.history();
+        let parts: Vec<_> = history.holdings.lock().local().from(PartName::before(0)).collect();
+        let chosen = parts.get(history.disk.secret() as usize % parts.len().max(1));
+        *history.scrubbing.lock() = chosen.map(|part| (*part, 0));
+    }
+
+    /// About how many mebibytes a second a check of history should read: all of it in a day, if that
+    /// leaves the disk to the head. The most is three times what a busy head adds.
+    pub fn scrub_pace(&self) -> u64 {
+        let holdings = self.history().holdings.lock();
+        let mebibytes = holdings.local().bytes().max(holdings.stored().bytes()) >> 20;
+        mebibytes.div_ceil(24 * 3600).clamp(1, 16)
+    }
+
     /// Checks the next few blocks against their hashes. False at the end of a pass over history.
     pub fn scrub_history(&self) -> io::Result<bool> {
         let history = self.history();

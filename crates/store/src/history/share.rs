@@ -40,14 +40,15 @@ impl Database {
     /// [`Database::write_history`], which also starts threads if it is far behind. What one of them
     /// fails to write falls back to this one, which then reports the error.
     pub fn write_history_on_threads(&self) -> io::Result<Backlog> {
-        while let Some(share) = self.take_share() {
+        // A share that fails is there to take again at once.
+        for share in std::iter::from_fn(|| self.take_share()).take(DRAFTS.len()) {
             thread::Builder::new().name("history-share".into()).spawn(|| share.write())?;
         }
         self.write_history()
     }
 
     pub fn take_share(&self) -> Option<Share> {
-        let (history, logged) = (self.history(), self.certified_rounds());
+        let (history, logged) = (self.history(), self.rounds_to_copy());
         let writing = history.writing.lock();
         let taken = history.taken(writing.as_ref());
         let next = (!logged.is_empty()).then(|| taken.gaps(&logged).next()).flatten()?.start;
@@ -73,7 +74,7 @@ impl Share {
                 Some(part) => part,
                 none => none.insert(OpenPart::new(db.create_part(part_draft)?, &logged.0.header)),
             };
-            part.push(&logged, history.index().secret(), &recent)?;
+            part.push(&logged, number + 1 == self.rounds.end, history.index().secret(), &recent)?;
         }
         let part = open.expect("a share has a round").finish(&*history.disk)?;
         db.publish_part(part, run_draft, recent.into_inner().postings)

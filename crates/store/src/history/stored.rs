@@ -11,6 +11,10 @@ use crate::Database;
 
 /// An empty file of such a name, here and in the store, says that the two belong together.
 const MARKER_PREFIX: &str = "store-";
+const NEW_AT: &str = "-new-at-";
+
+/// An empty file says that the store lost the part of that name.
+pub const LOST_SUFFIX: &str = ".lost";
 
 pub fn is_marker(name: &str) -> bool {
     name.starts_with(MARKER_PREFIX)
@@ -25,6 +29,20 @@ impl Database {
     /// One that no store has yet.
     pub fn draw_store_marker(&self) -> String {
         format!("{MARKER_PREFIX}{:016x}", self.history().disk.secret())
+    }
+
+    /// Call it at a start. A folder that is still empty may stand in for a lost disk, so its marker
+    /// keeps the time, until it has met a store.
+    pub fn mark_if_new(&self, now_ms: u64) -> io::Result<()> {
+        if self.rounds() != (1..1) || self.certified().is_some() || self.store_marker().is_some() {
+            return Ok(());
+        }
+        self.set_store_marker(&format!("{}{NEW_AT}{now_ms}", self.draw_store_marker()))
+    }
+
+    /// When this folder was empty, unless it has adopted a store since.
+    pub fn new_at_ms(&self) -> Option<u64> {
+        self.store_marker()?.split_once(NEW_AT)?.1.parse().ok()
     }
 
     pub fn set_store_marker(&self, name: &str) -> io::Result<()> {
@@ -58,6 +76,18 @@ impl Database {
         !covers(&self.history().holdings.lock().at_hand(), rounds)
     }
 
+    /// Those that the store has lost, until their rounds are at hand again or have expired.
+    pub fn lost_parts(&self) -> Vec<PartName> {
+        let (history, all) = (self.history(), self.history().lost.lock().clone());
+        let (lost, mended): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|part| self.lacks_any(&part.rounds()));
+        for part in mended {
+            history.lost.lock().remove(&part);
+            history.discard(&part.with(LOST_SUFFIX));
+        }
+        lost
+    }
+
     /// Takes all that the store has under the name of a part, which may be nothing. False if the
     /// store has lost that part. Its sound blocks then come back to the disk, the others are filled
     /// in, and it is stored again.
@@ -77,6 +107,9 @@ impl Database {
             self.shared.config.require_room(&*history.disk)?;
             history.salvage(part, remains)?;
         }
+        history.disk.create(&part.with(LOST_SUFFIX))?;
+        history.disk.sync_directory()?;
+        history.lost.lock().insert(part);
         history.holdings.lock().note_unstored(part);
         history.close_part(part);
         history.discard(&part.with(STORED_SUFFIX));

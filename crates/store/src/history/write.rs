@@ -18,7 +18,9 @@ use crate::{Database, Disk, is_damage};
 /// Of the log.
 const STEP_BYTES: u64 = 4 << 20;
 /// A quiet head's part ends after this long, so that it can be uploaded, and can expire.
-const PART_MS: u64 = 3_600_000;
+pub(super) const PART_MS: u64 = 3_600_000;
+/// The main ledger must have moved too, or lying clocks could make a file of every round.
+const PART_BLOCKS: u64 = 20;
 /// A certificate is as large as five transfers, and vouches for all the headers before it.
 const CERTIFICATE_GAP_MS: u64 = 20;
 const CERTIFICATE_GAP_ROUNDS: u64 = 16;
@@ -56,6 +58,7 @@ impl Thinning {
 pub struct OpenPart {
     rounds: Range<u64>,
     first_ms: u64,
+    first_height: u64,
     /// What its rounds take in the log, which cannot be cut until the part is finished.
     log_bytes: u64,
     thinning: Thinning,
@@ -86,6 +89,12 @@ impl Database {
         done_until.min(end_in(&indexed))
     }
 
+    /// The certified ones, but for those that a settlement has left out.
+    pub(super) fn rounds_to_copy(&self) -> Range<u64> {
+        let (Range { start, end }, last) = (self.certified_rounds(), self.saved());
+        start..if last.settled { end.min(last.saved + 1).max(start) } else { end }
+    }
+
     pub(super) fn create_part(&self, draft: &'static str) -> io::Result<PartFile> {
         self.shared.config.require_room(&*self.history().disk)?;
         PartFile::new(self.create_stepped(&*self.history().disk, draft)?, draft)
@@ -107,8 +116,8 @@ impl Database {
         self.publish_part(part, "draft-index", postings)
     }
 
-    fn write_step(&self, writing: &mut Option<OpenPart>) -> io::Result<Backlog> {
-        let (history, logged, mut open) = (self.history(), self.certified_rounds(), writing.take());
+    pub(super) fn write_step(&self, writing: &mut Option<OpenPart>) -> io::Result<Backlog> {
+        let (history, logged, mut open) = (self.history(), self.rounds_to_copy(), writing.take());
         let begun = open.as_ref().map_or(0..0, |open| open.rounds.clone());
         let held = history.taken(open.as_ref());
         let wanted = (!logged.is_empty()).then(|| held.gaps(&logged).next()).flatten();
@@ -128,12 +137,13 @@ impl Database {
                     OpenPart::new(self.create_part("draft-part")?, &round.header)
                 }
             };
-            part.push(logged, history.index().secret(), &history.recent)?;
-            self.catalog().uncopied = number + 1;
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);
-            if part.log_bytes >= self.shared.config.largest_segment_bytes()
-                || time_ms.saturating_sub(part.first_ms) >= PART_MS
-            {
+            let is_old = time_ms.saturating_sub(part.first_ms) >= PART_MS
+                && round.header.ledger_height >= part.first_height + PART_BLOCKS;
+            let is_last = is_old || part.log_bytes >= self.shared.config.largest_segment_bytes();
+            part.push(logged, is_last, history.index().secret(), &history.recent)?;
+            self.catalog().uncopied = number + 1;
+            if is_last {
                 return self.finish(part).map(|()| Backlog::Large);
             }
             (open, backlog) = (Some(part), Backlog::Some);
@@ -160,18 +170,27 @@ impl OpenPart {
     pub(super) fn new(file: PartFile, first: &Header) -> Self {
         let (rounds, first_ms) = (first.number..first.number, first.highest_time_ms());
         let (thinning, packer) = Default::default();
-        Self { rounds, first_ms, log_bytes: 0, thinning, packer, file }
+        let first_height = first.ledger_height;
+        Self { rounds, first_ms, first_height, log_bytes: 0, thinning, packer, file }
     }
 
-    /// Also adds the round's postings to `recent`.
+    /// Its rounds so far, and the time of the first.
+    pub(super) fn extent(&self) -> (Range<u64>, u64) {
+        (self.rounds.clone(), self.first_ms)
+    }
+
+    /// Also adds the round's postings to `recent`. The last round keeps its certificate, so that the
+    /// part proves itself.
     pub(super) fn push(
         &mut self,
         (round, certificate): &Logged,
+        is_last: bool,
         secret: u64,
         recent: &Mutex<Recent>,
     ) -> io::Result<()> {
         assert_eq!(round.header.number, self.rounds.end, "a part's rounds are consecutive");
-        let certificate = certificate.as_deref().filter(|_| self.thinning.keeps(&round.header));
+        let certificate =
+            certificate.as_deref().filter(|_| is_last || self.thinning.keeps(&round.header));
         let kept = KeptRound::of_logged(round, certificate);
         self.packer.push(&kept)?;
         self.rounds.end += 1;

@@ -4,6 +4,7 @@ mod answers;
 mod checkpoints;
 mod damage;
 mod disks;
+mod ends;
 mod faults;
 mod head;
 mod history;

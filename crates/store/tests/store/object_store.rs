@@ -7,12 +7,13 @@ use headwater_store::{Database, Disk, Filled, Offer, PartName, Record};
 
 use crate::head::Head;
 use crate::history::{NOT_HERE_YET, Past, files, fill, take_offer};
-use crate::model::MANIFEST;
+use crate::model::{MANIFEST, saved};
 
 type Bucket = BTreeMap<PartName, Vec<u8>>;
 
 pub fn upload(db: &Database) -> Bucket {
     db.use_object_store(|| {});
+    db.note_saved(saved(db.certified().unwrap()));
     let mut bucket = Bucket::new();
     while let Some(part) = db.next_to_store() {
         let bytes = db.local_part(part).unwrap().unwrap();
@@ -34,6 +35,7 @@ fn download(db: &Database, bucket: &Bucket) {
 fn a_part_leaves_the_disk_only_for_its_very_bytes() {
     let past = Past::new(Head::busy(), 200);
     let (db, before) = (&past.head.db, files(&past.head, ".part"));
+    db.note_saved(saved(200));
     let part = db.next_to_store().unwrap();
     let bytes = db.local_part(part).unwrap().unwrap();
     let other = PartName::parse(before[1].strip_prefix("history/").unwrap()).unwrap();

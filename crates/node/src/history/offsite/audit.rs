@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use headwater_files::pretty_json;
-use headwater_store::PartName;
-use tokio::time::Instant;
+use headwater_store::{Horizon, PartName};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use super::{LOOK_AROUND, Offsite};
+use super::{BETWEEN_SCRUBS, LOOK_AROUND, Offsite};
 use crate::clock;
 
 const BETWEEN_AUDITS: Duration = Duration::from_secs(24 * 3600);
@@ -25,8 +25,8 @@ pub struct Findings {
     pub suspects: BTreeSet<PartName>,
     /// Objects to delete once others hold their rounds.
     pub damaged: BTreeSet<PartName>,
-    /// Parts that the store has lost, until their rounds are at hand again.
-    lost: Vec<PartName>,
+    /// No object has a round past the one that the head settled on.
+    ends_at_settlement: bool,
     /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
     pub gap: Option<Range<u64>>,
 }
@@ -34,6 +34,10 @@ pub struct Findings {
 impl Offsite {
     pub(super) async fn keep_auditing(&self) {
         self.repeat("keeping history", async || {
+            if self.db.new_at_ms().is_some() && self.db.certified().is_none_or(|it| it == 0) {
+                // Nothing tells yet whether the head is new, or this disk.
+                return self.bucket.has_marker("store").await.map(|_| false);
+            }
             if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
                 self.audit().await?;
             }
@@ -42,10 +46,60 @@ impl Offsite {
                 Some(part) => self.examine(part).await?,
                 None => self.delete_replaced().await?,
             }
-            self.report_lost();
+            self.set_unsaved_aside().await?;
+            self.report_lost().await?;
             Ok(suspect.is_some())
         })
         .await;
+    }
+
+    /// A listing shows only names and sizes, and a read only the blocks that it wants.
+    pub(super) async fn keep_scrubbing(&self) {
+        let mut left = Vec::new();
+        self.repeat("checking history", async || {
+            if left.is_empty() {
+                left = self.db.stored_parts();
+                // Or a node that is restarted often would never get to the end.
+                let start = rand::random_range(0..=left.len());
+                left.rotate_left(start);
+            }
+            let Some(&(part, _)) = left.last() else { return Ok(false) };
+            self.examine(part).await?;
+            left.pop();
+            self.report("checking history", None);
+            let pause = Duration::from_micros(part.bytes() / self.db.scrub_pace());
+            sleep(if left.is_empty() { BETWEEN_SCRUBS } else { pause }).await;
+            Ok(true)
+        })
+        .await;
+    }
+
+    /// Release 0.6.0 stored rounds that were only certified. They are kept under another name.
+    async fn set_unsaved_aside(&self) -> Result<()> {
+        let Horizon { saved, settled } = self.db.saved();
+        let is_replaced = |first: u64| {
+            let has_unsaved = |(part, _): &(PartName, _)| part.rounds().end > saved + 1;
+            !self.db.stored_parts().iter().any(has_unsaved)
+                && self.db.has_stored(&(first..saved + 1))
+        };
+        if !settled || self.findings.borrow().ends_at_settlement || !is_replaced(saved.max(1)) {
+            return Ok(());
+        }
+        for object in self.bucket.list().await? {
+            let part = object.part;
+            if !object.is_own || part.rounds().end <= saved + 1 {
+                continue;
+            }
+            if !is_replaced(part.rounds().start) {
+                return Ok(());
+            }
+            if let Some(bytes) = self.get_from_own_store(part).await? {
+                self.bucket.put(format!("{part}.unsaved"), bytes).await?;
+                self.bucket.delete(part).await?;
+            }
+        }
+        self.findings.borrow_mut().ends_at_settlement = true;
+        Ok(())
     }
 
     async fn audit(&self) -> Result<()> {
@@ -86,7 +140,6 @@ impl Offsite {
             warn!(
                 "{part} is gone or damaged there: the object store gets it again if anyone has it"
             );
-            findings.lost.push(part);
             findings.damaged.extend(exists.then_some(part));
         }
         Ok(())
@@ -104,18 +157,18 @@ impl Offsite {
         Ok(())
     }
 
-    fn report_lost(&self) {
-        let Findings { lost, gap, .. } = &mut *self.findings.borrow_mut();
-        lost.retain(|part| self.db.lacks_any(&part.rounds()));
-        let count = lost.len();
+    async fn report_lost(&self) -> Result<()> {
+        let lost = self.on_disk(|db| Ok(db.lost_parts())).await?;
+        let (count, gap) = (lost.len(), self.findings.borrow().gap.clone());
         let error = lost.first().map(|first| {
             anyhow!("nobody has sent {count} parts that it has lost, among them {first}")
         });
         let is_gone =
             |gap: &Range<u64>| self.db.lacks_any(gap) && gap.end <= self.db.history_from();
-        let error = error.or(gap.clone().filter(is_gone).map(|Range { start, end }| {
+        let error = error.or(gap.filter(is_gone).map(|Range { start, end }| {
             anyhow!("it lacks snapshots {start} to {}, and nobody has sent them", end - 1)
         }));
         self.report("giving history back", error.as_ref());
+        Ok(())
     }
 }

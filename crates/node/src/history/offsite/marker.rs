@@ -46,6 +46,12 @@ impl Offsite {
 
     /// Whether a store with no marker shows that it is this member's, or is the first that it meets.
     async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
+        if let Some(new_at_ms) = self.db.new_at_ms() {
+            // Had the head begun before this folder, an earlier disk would have used the store.
+            let first = self.on_disk(|db| Ok(db.saved_header(1).ok())).await?;
+            return Ok(first.is_some_and(|first| first.time_ms >= new_at_ms)
+                || self.bucket.has_any_object().await?);
+        }
         let stored = self.db.stored_parts().into_iter();
         let gone: Vec<_> = stored.filter(|(_, has_left)| *has_left).collect();
         // Some stores make the bucket at the first write, and cannot list it before.

@@ -15,7 +15,8 @@ use headwater_store::{Database, Download, PartName};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::sleep;
 
-use super::{Bucket, LOOK_AROUND, report};
+use super::{BETWEEN_SCRUBS, Bucket, LOOK_AROUND, report};
+use crate::clock;
 
 const BLOCKING_THREADS: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -45,6 +46,8 @@ pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io:
         .thread_name("offsite")
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
+    // A disk that refuses this makes no part either.
+    let _ = db.mark_if_new(clock::now().wall_ms);
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
     let offsite = Offsite { db: db.clone(), bucket, manifest, marking, findings };
     let notify = wanted.clone();
@@ -54,6 +57,7 @@ pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io:
             offsite.keep_uploading(),
             offsite.keep_restoring(),
             offsite.keep_auditing(),
+            offsite.keep_scrubbing(),
             offsite.serve(&wanted),
         )
     };

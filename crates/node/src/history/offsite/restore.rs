@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use headwater_store::{Filled, PartName};
+use headwater_store::{Database, Filled, PartName};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -33,43 +33,54 @@ impl Offsite {
                 self.db.object_store_cannot_give(0..0, false);
                 return Ok(false);
             };
-            let restored = self.restore_newest(hole, &mut listing).await;
+            let restored = self.restore_next(hole, &mut listing).await;
             restored.inspect_err(|_| self.db.object_store_cannot_give(0..u64::MAX, false))
         })
         .await;
     }
 
-    /// False if the store has nothing for the end of the hole.
-    async fn restore_newest(&self, hole: Range<u64>, kept: &mut Option<Listing>) -> Result<bool> {
+    /// False if the store has nothing more. `hole` is the newest.
+    async fn restore_next(&self, hole: Range<u64>, kept: &mut Option<Listing>) -> Result<bool> {
         let mut listing = match kept.take().filter(|it| it.expires > Instant::now()) {
             Some(listing) => listing,
             None => self.list_whole().await?,
         };
-        let newest = listing.parts.iter().filter(|part| part.rounds().start < hole.end);
-        let newest = newest.copied().max_by_key(|part| part.rounds().end);
-        let stored_until = newest.map_or(0, |part| part.rounds().end);
-        match newest.filter(|_| stored_until >= hole.end) {
-            Some(part) => {
-                if let Some(why) = self.restore(part).await.with_context(|| part.to_string())? {
-                    warn!(%part, why, "the object store's part is of no use, and is passed over");
-                    listing.parts.retain(|other| *other != part);
-                    self.findings.borrow_mut().damaged.insert(part);
-                }
-            }
-            None => {
-                self.require_own_store().await?;
-                self.db.object_store_cannot_give(stored_until..hole.end, true);
-                let findings = &mut *self.findings.borrow_mut();
-                // A store that never had so old a part has lost nothing.
-                let had_them = newest
-                    .iter()
-                    .chain(&findings.damaged)
-                    .any(|part| part.rounds().start < hole.end);
-                findings.gap = had_them.then(|| stored_until.max(hole.start)..hole.end);
+        let newest_before = |end: u64| {
+            let parts = listing.parts.iter().copied().filter(|part| part.rounds().start < end);
+            parts.max_by_key(|part| part.rounds().end)
+        };
+        let fits =
+            |hole: &Range<u64>| newest_before(hole.end).filter(|it| it.rounds().end >= hole.end);
+        let tied = self.db.holes().iter().rev().find_map(fits);
+        let mut below_gap = None;
+        if fits(&hole).is_none() {
+            self.require_own_store().await?;
+            let is_lacking =
+                |first: u64| first < hole.end && self.db.lacks_any(&(first..first + 1));
+            below_gap =
+                listing.parts.iter().copied().filter(|it| is_lacking(it.rounds().start)).max();
+            let newest = newest_before(hole.end);
+            let stored_until = newest.map_or(0, |part| part.rounds().end);
+            // Nothing counts as gone while the store has older rounds to give.
+            let has_given_all = tied.or(below_gap).is_none();
+            self.db.object_store_cannot_give(stored_until..hole.end, has_given_all);
+            let findings = &mut *self.findings.borrow_mut();
+            // A store that never had so old a part has lost nothing.
+            let had_them =
+                newest.iter().chain(&findings.damaged).any(|part| part.rounds().start < hole.end);
+            findings.gap = had_them.then(|| stored_until.max(hole.start)..hole.end);
+        }
+        let next = tied.or(below_gap.filter(|_| self.db.do_others_lack(&hole)));
+        if let Some(part) = next {
+            let restored = self.restore(part, tied.is_some()).await;
+            if let Some(why) = restored.with_context(|| part.to_string())? {
+                warn!(%part, why, "the object store's part is of no use, and is passed over");
+                listing.parts.retain(|other| *other != part);
+                self.findings.borrow_mut().damaged.insert(part);
             }
         }
         *kept = Some(listing);
-        Ok(stored_until >= hole.end)
+        Ok(next.is_some())
     }
 
     async fn list_whole(&self) -> Result<Listing> {
@@ -80,12 +91,16 @@ impl Offsite {
     }
 
     /// Some reason if the object is not that part of this member's history.
-    async fn restore(&self, part: PartName) -> Result<Option<String>> {
+    async fn restore(&self, part: PartName, is_tied: bool) -> Result<Option<String>> {
         let bytes = Arc::new(self.bucket.get_whole(part).await?.context("it is gone")?);
         for _ in 0..HEADER_TRIES {
             let (manifest, bytes) = (self.manifest.clone(), bytes.clone());
             let began = Instant::now();
-            match self.on_disk(move |db| db.adopt_part(&manifest, part, &bytes)).await? {
+            let adopt = move |db: &Database| match is_tied {
+                true => db.adopt_part(&manifest, part, &bytes),
+                false => db.adopt_part_below_gap(&manifest, part, &bytes),
+            };
+            match self.on_disk(adopt).await? {
                 Filled::False(why) => return Ok(Some(why)),
                 Filled::Later => sleep(HEADER_WAIT).await,
                 Filled::Some | Filled::Nothing => {

@@ -1,0 +1,84 @@
+//! Where history ends for others: at the saved snapshot, or at the one that the head settled on.
+//!
+//! Parts are made from certified rounds, which may never be saved. So a part is stored only once
+//! its last round is saved, and one that would keep saved rounds waiting is made to end earlier.
+
+use std::io;
+
+use super::block::Packer;
+use super::keys::post;
+use super::write::{PART_MS, Thinning};
+use super::{Backlog, HistoryError, PartName};
+use crate::{Database, Horizon};
+
+/// Under any traffic the head's own clock ends the part first, and alike at every node of a group.
+const OVERDUE_MS: u64 = PART_MS + 60_000;
+const UNSAVED_SUFFIX: &str = ".unsaved";
+
+impl Database {
+    pub fn note_saved(&self, saved: Horizon) {
+        let mut known = self.history().saved.lock();
+        if !known.settled {
+            *known = saved;
+        }
+    }
+
+    /// As last noted.
+    pub fn saved(&self) -> Horizon {
+        *self.history().saved.lock()
+    }
+
+    /// Makes a part end at the saved snapshot, if the head has settled or that part is overdue.
+    /// False if it made none.
+    pub fn end_part_if_due(&self, now_ms: u64) -> io::Result<bool> {
+        let (history, Horizon { saved, settled }) = (self.history(), self.saved());
+        let mut writing = history.writing.lock();
+        if settled {
+            history.shares.wait_for_all();
+            while self.write_step(&mut writing)? != Backlog::None {}
+        }
+        let written = history.holdings.lock().part_of(saved);
+        let open = writing.as_ref().map(|open| open.extent()).filter(|it| it.0.contains(&saved));
+        let unended = match written {
+            Some(part) => (part.rounds().end > saved + 1).then(|| (part.rounds(), part.first_ms())),
+            None => open,
+        };
+        let is_due = |(_, first_ms): &(_, u64)| settled || first_ms + OVERDUE_MS <= now_ms;
+        let Some((rounds, first_ms)) = unended.filter(is_due) else {
+            if settled {
+                self.set_unsaved_aside(saved);
+            }
+            return Ok(false);
+        };
+        let (mut thinning, mut packer, mut postings) = <(Thinning, Packer, Vec<_>)>::default();
+        let mut file = self.create_part("draft-ended")?;
+        for number in rounds.start..=saved {
+            let Some(mut round) = HistoryError::if_here(self.applied_round(number))? else {
+                return Ok(false);
+            };
+            // An archive ends at its last certificate.
+            if number < saved {
+                thinning.apply(&mut round);
+            }
+            let ids: Vec<_> = round.transfers.iter().map(|it| it.transfer.id()).collect();
+            post(history.index().secret(), &(&round).into(), &ids, &mut postings);
+            packer.push(&(&round).into())?;
+            file.append(&packer.take())?;
+        }
+        file.append(&packer.finish()?)?;
+        let part = file.finish(&*history.disk, rounds.start..saved + 1, first_ms)?;
+        writing.take_if(|_| written.is_none());
+        self.publish_part(part, "draft-ended-index", postings).map(|()| true)
+    }
+
+    /// Once other parts have all that was saved. They are kept, as they show what all members signed.
+    fn set_unsaved_aside(&self, saved: u64) {
+        let history = self.history();
+        let is_unsaved = |part: &PartName| part.rounds().end > saved + 1;
+        let unsaved: Vec<_> = history.holdings.lock().parts_from(0).filter(is_unsaved).collect();
+        for part in unsaved {
+            let _ = history.disk.rename(&part.to_string(), &part.with(UNSAVED_SUFFIX));
+            history.remove_part(part);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a store's folder shows of the newest rounds: all that was saved, and no more.
+
+use headwater_files::ExitKit;
+use headwater_reconcile::Archive;
+
+use super::*;
+
+async fn wait_until_stored(pair: &Pair, last: u64) {
+    let stored = stored_folder(&pair.net);
+    let reach = || Some(*Archive::open(&stored).ok()?.snapshots()?.end());
+    pair.until(|| reach() == Some(last) && newest_in(&stored, ".part") == last).await;
+}
+
+#[tokio::test]
+async fn the_store_gets_the_last_snapshots_of_a_settled_head() {
+    let pair = Pair::start(store_in).await;
+    let client = pair.net.client(member(0)).unwrap();
+    client.close(pair.net.plan().manifests[0].head_id()).await.unwrap();
+    let settled =
+        pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    wait_until_stored(&pair, settled.saved).await;
+}
+
+#[tokio::test]
+async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
+    let mut pair = Pair::start(store_in).await;
+    pair.trade(20).await;
+    let transfers: Vec<_> = (0..200).map(|_| encode(&pair.next_transfer())).collect();
+    let (net, client) = (&pair.net, pair.net.client(member(0)).unwrap());
+    let (history, stored) = (net.data_folder(member(0)).join("history"), stored_folder(net));
+
+    // With no lease, the members sign and hold nothing.
+    net.ledger().unwrap().pause();
+    for index in [0, 1] {
+        net.wait_for_status(member(index), |it| it.ledger.as_ref().is_some_and(|it| it.is_lost))
+            .await;
+    }
+    let saved = client.status().await.unwrap().member.saved;
+    let certificate = client.snapshot(saved).await.unwrap();
+    net.member(member(1)).pause();
+    for transfer in &transfers {
+        client.submit(transfer, Duration::from_millis(1)).await.unwrap();
+    }
+    net.member(member(1)).resume();
+    pair.until(|| newest_in(&history, ".part") > saved).await;
+    let unsaved = files_in(&history, ".part").into_iter().max().unwrap();
+
+    net.members().for_each(|(_, process)| process.kill());
+    net.ledger().unwrap().resume();
+    let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
+    ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
+    let keys = "--key head.key --fuel-key fuel.key --yes";
+    run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
+    assert!(newest_in(&stored, ".part") <= saved);
+
+    // An earlier release would have stored it.
+    std::fs::copy(&unsaved, stored.join(name(&unsaved))).unwrap();
+    net.member(member(0)).start().unwrap();
+    wait_until_stored(&pair, saved).await;
+    assert_eq!(files_in(&stored, ".unsaved").len(), 1);
+}
