@@ -3,12 +3,11 @@
 //! They always bid the dispute fee. That outbids any cheaper flood, a dearer one stops the window's
 //! clock, and honest duplicates lose in the queue without paying.
 
-use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase};
+use headwater_format::{Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase, Terms};
 use headwater_mutants::mutant;
 
 use crate::Context;
-use crate::fuel::{cover, cover_with, spend};
+use crate::fuel::{ExitFuel, cover, dispute_fee, spend, total};
 use crate::offering::{Job, Offering};
 
 /// The number of the first contest of some kind that this guard offered.
@@ -35,7 +34,7 @@ impl Disputes {
         let Some(operation) = self.due(context, offering) else {
             return offering.forget(|job| job == Job::Dispute);
         };
-        if let Some(inputs) = inputs_for(&operation, context, offering) {
+        if let Some(inputs) = inputs_for(context, offering) {
             let fee = context.fees.dispute_fee;
             offering.send(Job::Dispute, spend(&inputs, fee, Some(operation), &[], 1));
         }
@@ -79,8 +78,14 @@ impl Disputes {
     }
 }
 
+/// If it is enough, each dispute that remains can be built: one may spend every entry of the view.
+pub(crate) fn exit_fuel(view: &HeadView, terms: &Terms, best: Option<&Certificate>) -> ExitFuel {
+    let needs = dispute_fee(view, terms).saturating_mul(count_to_exit(view, best));
+    ExitFuel { has: total(&view.fuel), needs }
+}
+
 /// The disputes that it takes to get paid from this tip, if no higher certificate turns up.
-pub(crate) fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 {
+fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 {
     let Some(on_ledger) = &view.head else { return 2 };
     let higher = best.filter(|best| on_ledger.accepts(best));
     match on_ledger.phase {
@@ -93,11 +98,7 @@ pub(crate) fn count_to_exit(view: &HeadView, best: Option<&Certificate>) -> u64 
 
 /// The reserve if it can pay, and otherwise whatever there is: a dispute outbids any routine offer
 /// that was using it.
-fn inputs_for(
-    dispute: &Operation,
-    context: &Context,
-    offering: &Offering,
-) -> Option<Vec<FuelEntry>> {
+fn inputs_for(context: &Context, offering: &Offering) -> Option<Vec<FuelEntry>> {
     let (fuel, fee) = (&context.fuel, context.fees.dispute_fee);
     offering
         .former_fuel(Job::Dispute, fuel.all(), fee)
@@ -107,9 +108,5 @@ fn inputs_for(
             let mut entries = fuel.reserve[start..].iter().chain(&fuel.reserve[..start]);
             entries.find(|it| it.entry.amount >= fee).map(|it| vec![*it])
         })
-        .or_else(|| match dispute {
-            // What was kept for it may be dust, and with no certificate it has room for all that.
-            Operation::Settle { last: None, .. } => cover_with(MAX_INPUTS, fuel.all(), fee),
-            _ => cover(fuel.all(), fee),
-        })
+        .or_else(|| cover(fuel.all(), fee))
 }

@@ -12,8 +12,9 @@ const RESERVE_ENTRIES: u64 = 3;
 /// A ledger input must be on the chain, so each transaction in flight needs an entry of its own.
 pub(crate) const WORKING_ENTRIES: u64 = 4;
 const WORKING_DISPUTES_PER_ENTRY: u64 = 25;
-/// Leaves room for the largest operation in one transaction.
-pub(crate) const MAX_FUEL_INPUTS: usize = 16;
+/// All that a view lists, so whatever fuel is counted can be spent at once. The largest operation
+/// still fits beside them.
+pub(crate) const MAX_FUEL_INPUTS: usize = 64;
 
 /// The final fuel that a member must have set aside before it signs.
 pub fn reserve_amount(terms: &Terms) -> u64 {
@@ -39,8 +40,16 @@ impl ExitFuel {
     }
 }
 
-pub(crate) fn reserve_entry_amount(terms: &Terms) -> u64 {
+fn reserve_entry_amount(terms: &Terms) -> u64 {
     reserve_amount(terms) / RESERVE_ENTRIES
+}
+
+/// The entries that make up a reserve's `shortfall`. The last is no larger than it must be, as the
+/// key may have no more.
+pub(crate) fn refill_amounts(shortfall: u64, terms: &Terms) -> Vec<u64> {
+    let each = reserve_entry_amount(terms);
+    let amount = |place: u64| (shortfall - place * each).clamp(terms.dispute_fee, each);
+    (0..shortfall.div_ceil(each)).map(amount).collect()
 }
 
 /// The entries to give a new fuel key, at its owner-only address. A guard that is given one large
@@ -61,17 +70,9 @@ pub(crate) fn cover(
     entries: impl IntoIterator<Item = FuelEntry>,
     amount: u64,
 ) -> Option<Vec<FuelEntry>> {
-    cover_with(MAX_FUEL_INPUTS, entries, amount)
-}
-
-pub(crate) fn cover_with(
-    most_entries: usize,
-    entries: impl IntoIterator<Item = FuelEntry>,
-    amount: u64,
-) -> Option<Vec<FuelEntry>> {
     let mut entries: Vec<_> = entries.into_iter().collect();
     entries.sort_by_key(|fuel| (Reverse(fuel.entry.amount), fuel.id));
-    let most = entries.len().min(most_entries);
+    let most = entries.len().min(MAX_FUEL_INPUTS);
     entries.truncate((1..=most).find(|&count| total(&entries[..count]) >= amount)?);
     Some(entries)
 }
@@ -158,7 +159,7 @@ impl FuelSplit {
     pub fn needs_more(&self, terms: &Terms, on_top: u64) -> bool {
         let refill = match self.shortfall {
             short @ 1.. if !self.has_reserve => {
-                short.next_multiple_of(reserve_entry_amount(terms)) + terms.dispute_fee
+                refill_amounts(short, terms).iter().sum::<u64>() + terms.dispute_fee
             }
             _ => 0,
         };

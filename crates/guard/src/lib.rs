@@ -21,7 +21,7 @@ use headwater_format::{
 };
 
 use crate::bidding::{DutyOrder, Fees, Waits};
-use crate::dispute::Disputes;
+use crate::dispute::{Disputes, exit_fuel};
 use crate::fanout::Fanout;
 use crate::fuel::FuelSplit;
 use crate::funding::Funding;
@@ -175,7 +175,10 @@ impl Guard {
         if let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) {
             funding::offer_header(&context, head, offering, waits);
         }
-        if !knows.closing && !view.shows_close() {
+        if knows.closing || view.shows_close() {
+            let needs = exit_fuel(view, &self.manifest.terms, knows.best).needs;
+            reshape::offer_for_exit(&context, offering, needs);
+        } else {
             reshape::offer(&context, offering, waits);
         }
         if let Some(duty) = self.duty {
@@ -222,9 +225,7 @@ impl Guard {
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
-        let fee = fuel::dispute_fee(view, &self.manifest.terms);
-        let needs = fee.saturating_mul(dispute::count_to_exit(view, best));
-        ExitFuel { has: fuel::total(&view.fuel), needs }
+        exit_fuel(view, &self.manifest.terms, best)
     }
 
     /// The deposits to propose, given the entries now in the head. Members that see the same tip

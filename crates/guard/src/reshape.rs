@@ -5,12 +5,34 @@ use headwater_format::Body;
 use crate::Context;
 use crate::bidding::{Waits, Work};
 use crate::fanout::MAX_PAGES_IN_FLIGHT;
-use crate::fuel::{MAX_FUEL_INPUTS, WORKING_ENTRIES, reserve_entry_amount, spend, total};
+use crate::fuel::{MAX_FUEL_INPUTS, WORKING_ENTRIES, refill_amounts, spend, total};
 use crate::offering::{Job, Offering};
 
 /// A view lists only the largest entries, and must not lose sight of the reserve. The limit leaves
 /// alone what another head on the same fuel key has split for its pages.
 const MAX_WORKING_ENTRIES: usize = MAX_PAGES_IN_FLIGHT + WORKING_ENTRIES as usize;
+/// A reserve that is short may be there in pieces too small to count.
+const MAX_ENTRIES_WITHOUT_RESERVE: usize = 16;
+
+/// In place of [`offer`], once a close is wanted or seen, and `needs` that much to see it through.
+pub(crate) fn offer_for_exit(context: &Context, offering: &mut Offering, needs: u64) {
+    let (inputs, fee) = (&context.view.fuel, context.fees.min_fee);
+    if total(inputs) < needs
+        && total(inputs) / 2 > fee
+        && may_uncover_more(context, fee)
+        && offering.in_flight(Job::Dispute).is_none()
+    {
+        offering.send(Job::Reshape, spend(inputs, fee, None, &[], 1));
+    }
+}
+
+/// A key may have more entries than a view lists, and a merge brings the next into sight. That is
+/// worth `fee`, unless it would leave too little for the one dispute that can be paid now.
+fn may_uncover_more(context: &Context, fee: u64) -> bool {
+    let fuel = &context.view.fuel;
+    let beyond_a_dispute = total(fuel).checked_sub(context.fees.dispute_fee);
+    fuel.len() == MAX_FUEL_INPUTS && beyond_a_dispute.is_none_or(|left| left >= fee)
+}
 
 pub(crate) fn offer(context: &Context, offering: &mut Offering, waits: &mut Waits) {
     if reshape(context, offering, context.fees.min_fee).is_none() {
@@ -32,8 +54,7 @@ fn reshape(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
 }
 
 fn refill_reserve(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
-    let each = reserve_entry_amount(&context.manifest.terms);
-    let amounts = vec![each; context.fuel.shortfall.div_ceil(each) as usize];
+    let amounts = refill_amounts(context.fuel.shortfall, &context.manifest.terms);
     if amounts.is_empty() {
         return None;
     }
@@ -56,15 +77,15 @@ fn split(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
 /// Only at a profit, so that gifts of dust cost nothing.
 fn merge(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
     let mut inputs = offering.free_fuel(Job::Reshape, &context.fuel);
-    // A reserve that is short may be there in pieces too small to count.
-    let most = if context.fuel.shortfall > 0 { MAX_FUEL_INPUTS } else { MAX_WORKING_ENTRIES };
+    let most =
+        if context.fuel.shortfall > 0 { MAX_ENTRIES_WITHOUT_RESERVE } else { MAX_WORKING_ENTRIES };
     if inputs.len() <= most {
         return None;
     }
     inputs.sort_by_key(|it| (it.entry.amount, it.id));
     inputs.truncate(inputs.len() - WORKING_ENTRIES as usize);
     inputs.truncate(headwater_format::limits::MAX_INPUTS);
-    let is_worth_it =
-        total(&inputs) / 2 > fee && offering.can_spare(Job::Reshape, &context.fuel, fee);
-    is_worth_it.then(|| spend(&inputs, fee, None, &[], 1))
+    let can_pay =
+        offering.can_spare(Job::Reshape, &context.fuel, fee) || may_uncover_more(context, fee);
+    (total(&inputs) / 2 > fee && can_pay).then(|| spend(&inputs, fee, None, &[], 1))
 }

@@ -199,3 +199,30 @@ fn the_reserve_pays_for_pages_once_the_settle_is_final() {
     assert_eq!(left(&world), 20 * 256);
     world.run_until(10, |world| left(world) == 0);
 }
+
+#[test]
+fn fuel_in_small_entries_pays_for_a_contest_and_a_settle() {
+    let fee = testkit::terms().dispute_fee;
+    // A view lists all of the first, and a fifth of the second.
+    for fuel in [vec![fee / 20; 60], vec![fee / 100; 300]] {
+        let mut world = alone_with(&fuel);
+        close_on_best(&mut world);
+        world.heads[0].script.pay(0, 1, 500);
+        world.heads[0].certify();
+        world.run_until(WINDOW + 1, World::are_all_settled);
+        world.assert_all_paid_by_best();
+    }
+}
+
+#[test]
+fn fourteen_fees_become_a_reserve_in_entries_of_any_one_size() {
+    let fee = testkit::terms().dispute_fee;
+    for count in (1..=30).chain([47, 64, 65, 140, 2000]) {
+        let mut world = World::unopened(&[2], &vec![(14 * fee).div_ceil(count); count as usize]);
+        let is_reached = (0..80).any(|_| {
+            world.step();
+            has_reserve(&world)
+        });
+        assert!(is_reached, "{count} entries: {:?}", world.heads[0].view(&world.ledger, 0).fuel);
+    }
+}
