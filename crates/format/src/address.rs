@@ -92,5 +92,17 @@ pub(crate) fn from_bech32m(text: &str) -> Result<Vec<u8>, BadAddress> {
 pub struct Entry {
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    #[serde(deserialize_with = "of_any_key")]
     pub address: Address,
+}
+
+/// A head of liars can have the main ledger pay a key that anyone could sign for. Its blocks must
+/// stay readable. Whatever makes an entry for an honest party refuses such a key itself.
+fn of_any_key<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Address, D::Error> {
+    let text: String = Deserialize::deserialize(deserializer)?;
+    let address = text.parse().or_else(|bad| match bad {
+        BadAddress::SmallOrder => crate::decode(&from_bech32m(&text)?).or(Err(bad)),
+        bad => Err(bad),
+    });
+    address.map_err(serde::de::Error::custom)
 }

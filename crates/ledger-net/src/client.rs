@@ -156,6 +156,7 @@ impl LedgerClient {
         if bytes.len() > MAX_TRANSFER_BYTES {
             return Err(OfferError::from(Invalid::TooLarge).into());
         }
+        self.endpoints.survey().await;
         let (bytes, began, call) = (Bytes::from(bytes), Instant::now(), self.endpoints.first());
         // A dispute may wait for its turn until the next block.
         let timeout = REPLY_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
@@ -193,16 +194,9 @@ impl LedgerClient {
 
     /// None if no block has paid it.
     pub async fn withdrawal_is_final(&self, id: HeadId, number: u64) -> Answer<Option<bool>> {
-        // Asked first: what is final by then cannot change under the next two questions.
-        let final_height = self.info().await?.final_height;
         let head = self.head(id).await?;
-        let Some(head) = head.filter(|head| number < head.certificate.header.withdrawals.count)
-        else {
-            return Ok(None);
-        };
-        let entry = self.entry(EntryId::of_withdrawal(id, number)).await?;
-        let paid_by = entry.map(|entry| entry.height).or(head.settled_height);
-        Ok(Some(paid_by.is_some_and(|height| height <= final_height)))
+        let paid = head.filter(|head| number < head.certificate.header.withdrawals.count);
+        Ok(paid.map(|head| number < head.final_withdrawals))
     }
 
     /// The heads that have not settled, and have `key` as a member's head key or fuel key.

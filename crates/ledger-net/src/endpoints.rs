@@ -3,21 +3,28 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use headwater_format::{LedgerId, Transfer};
 use headwater_http::client_builder;
-use headwater_http::failover::{Cause, Failover};
+use headwater_http::failover::{Cause, Failover, REPLY_TIMEOUT};
 use headwater_lookout::Stamp;
 use parking_lot::{Mutex, RwLock};
 use reqwest::{Method, RequestBuilder};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-use crate::LedgerError;
 use crate::wire::ErrorBody;
+use crate::{LedgerError, ledger_thread};
 
 const MAX_ENDPOINTS: usize = 8;
+/// How long a first question waits for the other endpoints, once one has answered.
+const SURVEY_GRACE: Duration = Duration::from_secs(3);
+/// For a client that runs on, and does not follow every endpoint anyway.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Clones share their connections, and what they have learned.
 #[derive(Debug, Clone)]
@@ -61,6 +68,9 @@ struct Expected {
     ledger: LedgerId,
     /// The highest that any reply has shown.
     final_height: AtomicU64,
+    /// When the last survey began.
+    surveyed: Mutex<Option<Instant>>,
+    has_survey: watch::Sender<bool>,
 }
 
 /// One request to one endpoint.
@@ -103,14 +113,16 @@ impl Endpoints {
 
     pub fn expecting(&self, least: Stamp) -> Self {
         let known = self.expected.clone().filter(|known| known.ledger == least.ledger);
-        let expected = known
-            .unwrap_or_else(|| Arc::new(Expected { ledger: least.ledger, final_height: 0.into() }));
+        let expected = known.unwrap_or_else(|| {
+            let (final_height, surveyed, has_survey) = Default::default();
+            Arc::new(Expected { ledger: least.ledger, final_height, surveyed, has_survey })
+        });
         expected.final_height.fetch_max(least.final_height, Relaxed);
         Self { expected: Some(expected), ..self.clone() }
     }
 
     fn least(&self) -> Option<Stamp> {
-        let Expected { ledger, final_height } = self.expected.as_deref()?;
+        let Expected { ledger, final_height, .. } = self.expected.as_deref()?;
         Some(Stamp { ledger: *ledger, final_height: final_height.load(Relaxed) })
     }
 
@@ -120,6 +132,33 @@ impl Endpoints {
 
     pub fn first(&self) -> Call<'_> {
         self.call(self.only.unwrap_or_else(|| self.failover.current()))
+    }
+
+    /// Finds the endpoint that is furthest, as one that is stuck would answer just as readily. Only
+    /// the first survey is waited for.
+    pub async fn survey(&self) {
+        let has_choice = self.only.is_none() && self.all.len() > 1;
+        let Some(expected) = self.expected.clone().filter(|_| has_choice) else { return };
+        let mut has_survey = expected.has_survey.subscribe();
+        if expected.begins_survey() {
+            let all = self.by(Way::Fresh);
+            ledger_thread().spawn(async move {
+                all.ask_each_for_its_stamp().await;
+                expected.has_survey.send_replace(true);
+            });
+        }
+        let _ = has_survey.wait_for(|has| *has).await;
+    }
+
+    async fn ask_each_for_its_stamp(&self) {
+        let ask = async |endpoint: Self| {
+            let call = endpoint.first();
+            call.send(call.request(Method::GET, "info").timeout(REPLY_TIMEOUT)).await.is_ok()
+        };
+        let mut answers: JoinSet<_> = self.each().map(ask).collect();
+        while answers.join_next().await.is_some_and(|answer| !answer.unwrap_or(false)) {}
+        let _ = timeout(SURVEY_GRACE, async { while answers.join_next().await.is_some() {} }).await;
+        answers.detach_all();
     }
 
     /// Asks until one answers. Each may hold the request for `wait`.
@@ -134,6 +173,7 @@ impl Endpoints {
         if let Some(only) = self.only {
             return ask(self.call(only)).await;
         }
+        self.survey().await;
         // Even a refusal may come from an endpoint that lags, or is another ledger's.
         let cause_of = |error: &LedgerError| match error {
             LedgerError::Unreachable { .. } => Cause::Connection,
@@ -145,6 +185,16 @@ impl Endpoints {
 
     fn call(&self, place: usize) -> Call<'_> {
         Call { endpoints: self, place, least: self.least() }
+    }
+}
+
+impl Expected {
+    fn begins_survey(&self) -> bool {
+        let mut surveyed = self.surveyed.lock();
+        surveyed.take_if(|began| began.elapsed() >= SURVEY_INTERVAL);
+        let is_due = surveyed.is_none();
+        surveyed.get_or_insert_with(Instant::now);
+        is_due
     }
 }
 

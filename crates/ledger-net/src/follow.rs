@@ -188,6 +188,13 @@ impl Views {
         self.client.view(&self.query, None).await
     }
 
+    /// Whether `block` is on the chain for good. A rollback may have put another at its height.
+    pub async fn is_final(&self, block: BlockRef) -> Result<bool, crate::LedgerError> {
+        let query = ViewQuery { known_final: Some(block), ..self.query.clone() };
+        let view = self.client.view(&query, None).await?;
+        Ok(block.height <= view.last_final.height && !view.final_erased)
+    }
+
     /// Waits for a usable view: of a new tip, or of the same after about a block time. Cancel-safe.
     pub async fn next(&mut self) -> HeadView {
         let polls = self.polls.get_or_insert_with(|| {

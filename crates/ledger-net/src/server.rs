@@ -34,7 +34,7 @@ pub struct ServerOptions {
     pub id: Option<LedgerId>,
     /// The money that a new ledger starts with, at `EntryId::of_genesis` 0 and up.
     pub genesis: Vec<Entry>,
-    /// Replaces the settings in force, unless it is the same as at the last start.
+    /// Replaces those of the settings in force in which it differs from that of the last start.
     pub config: Config,
     pub random_rollbacks: Option<RandomRollbacks>,
     /// Offers beyond this rate are refused at once, unless they are disputes.

@@ -91,10 +91,13 @@ impl Service {
         if service.read(Ledger::rules)? < Rules::V3 {
             service.commit(|ledger| Ok((ledger.upgrade(Rules::V3), vec![Record::UpgradedToV3])))?;
         }
-        // A plain restart keeps what was changed while running.
+        // What was changed while running stays, but for the settings that this start changes.
         if config != launched_with {
             service.commit(|ledger| {
-                Ok((ledger.configure(config)?, vec![Record::Relaunched(config)]))
+                let merged =
+                    ConfigChange::between(launched_with, config).applied_to(ledger.config());
+                let records = vec![Record::Relaunched(config), Record::Configured(merged)];
+                Ok((ledger.configure(merged)?, records))
             })?;
         }
         Ok(service)

@@ -49,6 +49,20 @@ pub struct ConfigChange {
 }
 
 impl ConfigChange {
+    pub(crate) fn between(old: Config, new: Config) -> Self {
+        fn changed<T: PartialEq>(old: T, new: T) -> Option<T> {
+            (old != new).then_some(new)
+        }
+        Self {
+            block_ms: changed(old.block_ms, new.block_ms),
+            tx_per_block: changed(old.tx_per_block, new.tx_per_block),
+            background_tx: changed(old.background_tx, new.background_tx),
+            max_tx_bytes: changed(old.max_tx_bytes, new.max_tx_bytes),
+            min_fee: changed(old.min_fee, new.min_fee),
+            queue_tx: changed(old.queue_tx, new.queue_tx),
+        }
+    }
+
     pub fn applied_to(self, old: Config) -> Config {
         Config {
             block_ms: self.block_ms.unwrap_or(old.block_ms),

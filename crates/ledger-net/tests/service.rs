@@ -275,8 +275,11 @@ async fn a_restart_keeps_the_chain_the_queue_the_settings_and_the_congestion() {
     let other = ServerOptions { id: Some(LedgerId([9; 32])), ..options.clone() };
     assert!(refusal_to_start(other).await.contains("holds another ledger"));
     let config = Config { tx_per_block: 7, ..options.config };
-    let ledger = start(ServerOptions { config, ..options }).await;
-    assert_eq!(ledger.client.info().await.unwrap().config, config);
+    for _ in 0..2 {
+        let ledger = start(ServerOptions { config, ..options.clone() }).await;
+        assert_eq!(ledger.client.info().await.unwrap().config, Config { queue_tx: 1, ..config });
+        ledger.stop().await;
+    }
 }
 
 fn journal(folder: &TempDir) -> impl AsRef<Path> + use<> {

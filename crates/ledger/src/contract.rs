@@ -91,7 +91,7 @@ impl Plan {
             state.set_entry(id, Some(LedgerEntry { id, entry, height }));
         }
         if let Some(record) = self.head {
-            state.note_number(head, height, record.certificate.number());
+            state.note_header(head, height, &record.certificate.header);
             state.set_head(head, record);
         }
         if let Some(index) = self.page {

@@ -17,8 +17,12 @@ use crate::{Block, DepositState, Ledger, LedgerEntry};
 
 const VIEW_FUEL_ENTRIES: usize = 64;
 const VIEW_DEPOSITS: usize = 256;
+/// Of those, the room that is kept for refunds.
+const VIEW_REFUNDS: usize = 16;
 /// A view ends with the first block that takes it to this many events.
 const VIEW_EVENTS: usize = 256;
+
+type OpenDeposit<'a> = (DepositId, &'a Arc<Deposit>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "state")]
@@ -56,6 +60,9 @@ pub struct HeadStatus {
     pub blocks_left: Option<u64>,
     pub settled_height: Option<u64>,
     pub paid_pages: u64,
+    /// The withdrawals that final blocks have paid.
+    #[serde(default)]
+    pub final_withdrawals: u64,
 }
 
 /// The last entry of a page. It need not be unspent when the next page is asked for.
@@ -118,7 +125,7 @@ impl Ledger {
             events,
             events_through,
             events_after: query.events_after,
-            final_number: self.state.number_at(query.head, last_final.height),
+            final_number: self.state.raised_at(query.head, last_final.height).number,
         }
     }
 
@@ -161,6 +168,7 @@ impl Ledger {
             blocks_left,
             settled_height,
             paid_pages: self.paid_pages(id).count() as u64,
+            final_withdrawals: self.state.raised_at(id, self.last_final().height).withdrawals,
         })
     }
 
@@ -272,14 +280,27 @@ impl Ledger {
             .map(|(_, _, id)| (*id, &self.state.deposits[id].terms))
             .collect();
         if open.len() > VIEW_DEPOSITS {
-            // Dust and expired deposits must not hide those that the head could take.
-            let least = self.state.heads.get(&head).map_or(0, |h| h.manifest.terms.min_deposit);
-            let height = self.tip().height;
-            open.sort_by_cached_key(|(_, terms)| {
-                terms.deadline <= height || terms.value() < least.into()
-            });
-            open.truncate(VIEW_DEPOSITS);
+            open = self.most_pressing(head, open);
         }
         open.into_iter().map(|(id, terms)| (id, Deposit::clone(terms))).collect()
+    }
+
+    /// Dust must hide neither the deposits that the head could take, oldest first, nor the refunds
+    /// that its members would pay for: their own first, and then the largest.
+    fn most_pressing<'a>(&self, id: HeadId, open: Vec<OpenDeposit<'a>>) -> Vec<OpenDeposit<'a>> {
+        let head = self.state.heads.get(&id);
+        let least = head.map_or(0, |head| head.manifest.terms.min_deposit);
+        let members = head.map_or(&[][..], |head| &head.manifest.members);
+        let has_ended = head.is_some_and(|head| head.stage != Stage::Open);
+        let is_lapsed = |terms: &Deposit| has_ended || terms.deadline <= self.tip().height;
+        let (mut wanted, mut rest): (Vec<_>, Vec<_>) =
+            open.into_iter().partition(|(_, it)| !is_lapsed(it) && it.value() >= least.into());
+        rest.sort_by_cached_key(|(_, terms)| {
+            let is_due = is_lapsed(terms) && terms.value() > self.config.min_fee.into();
+            let is_members = members.iter().any(|card| card.keys.funds == terms.refund.owner);
+            Reverse((is_due, is_members, terms.value()))
+        });
+        wanted.truncate(VIEW_DEPOSITS - rest.len().min(VIEW_REFUNDS));
+        wanted.into_iter().chain(rest).take(VIEW_DEPOSITS).collect()
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Address, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, LedgerId, Manifest,
-    TransferId,
+    Address, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header, LedgerId,
+    Manifest, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,13 @@ pub(crate) struct Absorption {
     pub running_total: u128,
 }
 
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Raised {
+    pub number: u64,
+    /// How many the header has, all of which are then paid.
+    pub withdrawals: u64,
+}
+
 /// A head, a height, and the event's place among that head's events in that block.
 type EventKey = (HeadId, u64, usize);
 
@@ -85,8 +92,8 @@ pub(crate) struct State {
     /// Each address's entries, largest first.
     pub by_address: BTreeSet<(Address, Reverse<u64>, EntryId)>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
-    /// By head and height, the number of the header that each block raised it to.
-    numbers: BTreeMap<(HeadId, u64), u64>,
+    /// By head and height, the header that each block raised it to.
+    numbers: BTreeMap<(HeadId, u64), Raised>,
     /// The closed heads that have blocks left.
     pub running_windows: BTreeSet<HeadId>,
     pub deposits: BTreeMap<DepositId, DepositRecord>,
@@ -111,14 +118,16 @@ impl State {
         self.absorptions.get(&(head, last)).map(|absorption| absorption.running_total)
     }
 
-    /// The number of the head's header after the block at `height`.
-    pub fn number_at(&self, head: HeadId, height: u64) -> u64 {
-        self.numbers.range((head, 0)..=(head, height)).next_back().map_or(0, |(_, &number)| number)
+    /// The head's header after the block at `height`.
+    pub fn raised_at(&self, head: HeadId, height: u64) -> Raised {
+        let newest = self.numbers.range((head, 0)..=(head, height)).next_back();
+        newest.map(|(_, &raised)| raised).unwrap_or_default()
     }
 
-    pub fn note_number(&mut self, head: HeadId, height: u64, number: u64) {
-        if number > self.number_at(head, height) {
-            self.numbers.insert((head, height), number);
+    pub fn note_header(&mut self, head: HeadId, height: u64, header: &Header) {
+        let (number, withdrawals) = (header.number, header.withdrawals.count);
+        if number > self.raised_at(head, height).number {
+            self.numbers.insert((head, height), Raised { number, withdrawals });
             self.changes.push(Change::Number(head, height));
         }
     }

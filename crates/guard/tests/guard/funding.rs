@@ -181,3 +181,20 @@ fn only_deposits_that_the_head_can_take_are_approvable() {
     assert_eq!(approvable(testkit::terms().max_entries - 1), [good]);
     assert_eq!(approvable(testkit::terms().max_entries), []);
 }
+
+#[test]
+fn expired_dust_hides_no_refund() {
+    let mut world = World::funded(&[2]);
+    for _ in 0..280 {
+        let deadline = world.height();
+        let mut dust = world.heads[0].script.deposit(0, 1, deadline);
+        if let Operation::Deposit(terms) = &mut dust {
+            terms.refund = testkit::address(&testkit::key("stranger", 0));
+        }
+        world.post(&testkit::key("stranger", 0), 1, dust);
+    }
+    world.run(2);
+    let (funds, late) = (world.heads[0].funds(0), world.deposit(0, 5000, 0));
+    world.run(4);
+    assert_eq!(world.ledger.balance(&funds), 5000, "{:?}", world.ledger.deposit(&late));
+}

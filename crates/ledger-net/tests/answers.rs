@@ -1,0 +1,86 @@
+//! What a client concludes from the ledger's answers.
+
+use headwater_format::{Address, Body, Entry, EntryId, Operation, PublicKey};
+use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+use headwater_ledger_net::*;
+use tempfile::TempDir;
+
+struct Running {
+    client: LedgerClient,
+    admin: LedgerAdmin,
+    _folder: TempDir,
+}
+
+impl Running {
+    async fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut options = ServerOptions::new(folder.path());
+        (options.id, options.config.block_ms) = (Some(LEDGER_ID), BY_HAND_BLOCK_MS);
+        let server = LedgerServer::bind(options).await.unwrap();
+        let client = LedgerClient::new(&server.url(), None).unwrap();
+        let admin = client.admin(server.admin_token().clone());
+        tokio::spawn(server.run(std::future::pending()));
+        Self { client, admin, _folder: folder }
+    }
+
+    async fn include(&self, operation: Operation) -> headwater_format::TransferId {
+        let payer = testkit::key("payer", 0);
+        let grant = Entry {
+            amount: 1 + operation.locked_value() as u64,
+            address: testkit::address(&payer),
+        };
+        let body = Body::new(self.admin.faucet(&[grant]).await.unwrap(), Vec::new());
+        let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
+        self.client.offer(&transfer).await.unwrap();
+        self.admin.mine(1).await.unwrap();
+        transfer.id()
+    }
+
+    /// A head that has just paid its first withdrawal.
+    async fn withdraw_to(&self, address: Address) -> TestHead {
+        let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+        self.include(head.open()).await;
+        let deposit = self.include(head.deposit(0, 1000, 100)).await;
+        self.include(head.absorb(&[deposit])).await;
+        head.credit(0, 1000);
+        head.withdraw(0, Entry { amount: 5, address });
+        let (certificate, approved, absorb) = (head.certify(), Vec::new(), Vec::new());
+        self.include(Operation::Sync { certificate, approved, absorb }).await;
+        head
+    }
+}
+
+#[tokio::test]
+async fn a_first_url_that_is_stuck_is_not_believed_over_one_that_is_ahead() {
+    let (stuck, current) = (Running::new().await, Running::new().await);
+    stuck.admin.mine(20).await.unwrap();
+    current.admin.mine(50).await.unwrap();
+    let urls = format!("{},{}", stuck.client.url(), current.client.url());
+    let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+    let client = LedgerClient::new(&urls, None).unwrap();
+    let views = Views::new(&client, &head.manifest, testkit::key("fuel", 0).public());
+    assert_eq!(views.look().await.unwrap().tip.height, 50);
+}
+
+#[tokio::test]
+async fn a_withdrawal_is_final_with_its_block_whether_or_not_it_is_spent() {
+    let (ledger, payee) = (Running::new().await, testkit::key("payee", 0));
+    let head = ledger.withdraw_to(testkit::address(&payee)).await;
+    let spend = Body { fee: 5, ..Body::new(vec![EntryId::of_withdrawal(head.id, 0)], Vec::new()) };
+    ledger.client.offer(&spend.sign([&payee])).await.unwrap();
+    for (blocks, is_final) in [(9, false), (1, true)] {
+        ledger.admin.mine(blocks).await.unwrap();
+        assert_eq!(ledger.client.withdrawal_is_final(head.id, 0).await.unwrap(), Some(is_final));
+    }
+    assert_eq!(ledger.client.withdrawal_is_final(head.id, 1).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn blocks_stay_readable_though_a_head_pays_a_key_that_anyone_could_sign_for() {
+    let (ledger, address) = (Running::new().await, Address::owner_only(PublicKey([0; 32])));
+    assert!(address.has_small_order_key());
+    let head = ledger.withdraw_to(address).await;
+    let block = ledger.client.blocks(0).await.unwrap().pop().unwrap();
+    assert_eq!(block.transactions[0].payouts[0].entry.address, address);
+    assert!(ledger.client.head(head.id).await.unwrap().is_some());
+}
