@@ -45,6 +45,7 @@ fn main() -> ExitCode {
     let out = Output { json: cli.json };
     report_panics(out);
     let result = forbid_core_dumps().and_then(|()| cli.command.run(out));
+    let result = result.and_then(|()| out.check_results());
     let code = match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -3,9 +3,12 @@
 //! Results go to standard output. Progress, errors and logs go to standard error.
 
 use std::fmt::Display;
-use std::io::{IsTerminal, Write, stdin, stdout};
+use std::io::{self, IsTerminal, Write, stdin, stdout};
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use anyhow::Context;
+use headwater_client::Journal;
 use serde::Serialize;
 use tracing::level_filters::LevelFilter;
 
@@ -19,23 +22,54 @@ pub struct Output {
     pub json: bool,
 }
 
-// Write errors are ignored throughout: a closed pipe, as in `| head`, must not abort the program.
+/// Why a result could not be written.
+static LOST_RESULT: OnceLock<io::Error> = OnceLock::new();
+
 impl Output {
-    /// Prints `value` as one line of JSON, or else `text`.
+    /// Prints `value` as one line of JSON, or else `text`. If that fails, the command goes on, and
+    /// then [fails](Self::check_results).
     pub fn result(self, value: &impl Serialize, text: impl Display) {
-        stderr::flush(PROGRESS_PATIENCE);
-        let _ = if self.json {
-            let line = serde_json::to_string(value).expect("results have string keys");
-            writeln!(stdout(), "{line}")
-        } else {
-            writeln!(stdout(), "{text}")
-        };
+        // A reader that has had enough, as in `| head`, has lost nothing.
+        if let Err(error) = self.print(value, text)
+            && error.kind() != io::ErrorKind::BrokenPipe
+        {
+            let _ = LOST_RESULT.set(error);
+        }
+    }
+
+    pub fn check_results(self) -> anyhow::Result<()> {
+        let Some(error) = LOST_RESULT.get() else { return Ok(()) };
+        anyhow::bail!("the command ran, but its result cannot be written: {error}")
+    }
+
+    /// Prints the result of a payment that was made. If that fails, the journal keeps the payment,
+    /// so that a rerun makes no second one.
+    pub fn payment(
+        self,
+        value: &impl Serialize,
+        text: impl Display,
+        journal: Option<Journal>,
+    ) -> anyhow::Result<()> {
+        self.result(value, text);
+        self.check_results()
+            .context("the payment was made: run the same command again to see it")?;
+        journal.map_or(Ok(()), Journal::finish)
     }
 
     /// The result of a service that has started. It may share a full pipe with the log, so this
     /// does not wait.
     pub fn announce(self, value: serde_json::Value, text: String) {
-        std::thread::spawn(move || self.result(&value, text));
+        std::thread::spawn(move || self.print(&value, text));
+    }
+
+    fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
+        stderr::flush(PROGRESS_PATIENCE);
+        if self.json {
+            let line = serde_json::to_string(value).expect("results have string keys");
+            writeln!(stdout(), "{line}")
+        } else {
+            writeln!(stdout(), "{text}")
+        }
     }
 
     pub fn progress(self, text: impl Display) {

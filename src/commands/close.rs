@@ -49,9 +49,9 @@ async fn close(args: Args, out: Output) -> Result<()> {
     };
     let is_closing = args.postpone.is_none() && !args.cooperative;
     ensure!(
-        !is_closing || args.wait || status.ledger.is_some(),
-        "this member has stopped signing, but has never reached the main ledger, so nothing is \
-         sent yet. It keeps trying: watch `headwater status`, or use `headwater exit`"
+        !is_closing || args.wait || status.ledger.is_some_and(|it| !it.is_lost && !it.offers_fail),
+        "this member has stopped signing, but does not get through to the main ledger, so nothing \
+         may be sent yet. It keeps trying: watch `headwater status`, or use `headwater exit`"
     );
     if !args.wait {
         out.result(&accepted, &accepted.message);

@@ -2,7 +2,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use headwater_files::{read_key, read_manifest};
+use headwater_files::{Readers, read_key, read_manifest, write_new};
+use headwater_format::{HeadId, SecretKey, hash_of};
 use headwater_http::{TlsFiles, Token, on_hangup};
 use headwater_tower::{Tower, TowerConfig};
 use serde_json::json;
@@ -28,7 +29,8 @@ pub struct Args {
     /// Any address but loopback needs TLS.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7402")]
     listen: SocketAddr,
-    /// The token that the member must send. [default: `token` in the data folder, made if missing]
+    /// The token that the member must send. [default: `token` in the data folder, made from the fuel
+    /// key if missing]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// In PEM.
@@ -44,8 +46,12 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     out.start_logging();
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
-    let token_file = args.token_file.map_or_else(|| default_token_file(&args.data), Ok)?;
-    let (replace_token, token) = watch::channel(Token::read(&token_file)?);
+    let is_default = args.token_file.is_none();
+    let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
+    let (replace_token, token) = watch::channel(match is_default && !token_file.exists() {
+        true => make_token(&token_file, &fuel_key, manifest.head_id())?,
+        false => Token::read(&token_file)?,
+    });
     let tls = args
         .tls_certificate
         .zip(args.tls_key)
@@ -80,10 +86,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     })
 }
 
-fn default_token_file(data: &Path) -> Result<PathBuf> {
-    let path = data.join("token");
-    if !path.exists() {
-        Token::create(&path)?;
+/// The fuel key outlives the data folder. So a watchtower that returns on an empty disk has the
+/// token that its member knows.
+fn make_token(path: &Path, fuel_key: &SecretKey, head: HeadId) -> Result<Token> {
+    let secret = hash_of("watchtower token", &(fuel_key.seed(), head)).to_string();
+    match write_new(path, format!("{secret}\n"), Readers::OwnerOnly) {
+        Ok(()) => tracing::warn!(
+            "made {} from the fuel key: copy it to the member, unless that has this token from \
+             before a lost disk. To revoke it, write another there",
+            path.display()
+        ),
+        Err(error) => tracing::error!("using the token that the fuel key gives: {error:#}"),
     }
-    Ok(path)
+    secret.parse()
 }

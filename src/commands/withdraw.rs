@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use headwater_client::api::{
     ApiError, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
 };
-use headwater_client::{Client, Error, Journal};
+use headwater_client::{Client, Error};
 use headwater_format::{self as format, Address, HeadAddress};
 use headwater_wallet::engine::Action;
 use serde::Serialize;
@@ -105,8 +105,7 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         describe(&withdrawal),
         payment.id()
     );
-    out.result(&Report { payment, withdrawal }, text);
-    journal.map_or(Ok(()), Journal::finish)
+    out.payment(&Report { payment, withdrawal }, text, journal)
 }
 
 fn describe(&WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress) -> String {

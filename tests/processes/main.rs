@@ -14,6 +14,7 @@ mod ledger_path;
 mod limited_answers;
 mod limited_tokens;
 mod links;
+mod main_ledger;
 mod other_heads;
 mod payment_files;
 mod reconcile;

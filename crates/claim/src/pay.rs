@@ -1,7 +1,7 @@
 //! Offering pages to the ledger until they are paid, by anyone, and that is final.
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{HeadView, Manifest, Operation, Page, Phase, SecretKey, Transfer};
+use headwater_format::{BlockRef, HeadView, Manifest, Operation, Page, Phase, SecretKey, Transfer};
 use headwater_guard::{Guard, pay_for};
 use headwater_ledger_net::{Offers, Views};
 
@@ -69,13 +69,19 @@ async fn offer_until_final(
     is_paid: impl Fn(&HeadView) -> bool,
     mut offers: impl FnMut(&HeadView) -> Result<Vec<Transfer>>,
 ) -> Result<()> {
-    let (ledger, mut seen_paid_at) = (Offers::start(views.client()), None);
+    let (ledger, mut seen_paid_at) = (Offers::start(views.client()), Vec::new());
     loop {
-        if !is_paid(&view) {
-            seen_paid_at = None;
+        if is_paid(&view) {
+            seen_paid_at.push(view.tip);
+        } else {
             offers(&view)?.into_iter().for_each(|offer| ledger.send(offer));
-        } else if *seen_paid_at.get_or_insert(view.tip.height) <= view.last_final.height {
-            return Ok(());
+        }
+        // A rollback may move the payment to a later block, between two views that both show it.
+        let is_deep = |tip: &mut BlockRef| tip.height <= view.last_final.height;
+        for tip in seen_paid_at.extract_if(.., is_deep).collect::<Vec<_>>() {
+            if views.is_final(tip).await.unwrap_or(false) {
+                return Ok(());
+            }
         }
         view = views.past(view.tip).await;
     }

@@ -10,7 +10,7 @@ use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
-use headwater_store::{ReadOnlyDisk, read_log_alone};
+use headwater_store::{ReadOnlyDisk, Summary, read_log_alone};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tracing::warn;
@@ -18,11 +18,10 @@ use tracing::warn;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The best certificate in a node's log, which its kit lags. Changes nothing, and takes no lock.
-/// None for a folder that is no node's.
-pub fn logged_certificate(data: &Path, manifest: &Manifest) -> Result<Option<Certificate>> {
-    let facts = read_log_alone(&ReadOnlyDisk::new(data), manifest.head_id())?;
-    Ok(facts.best.map(Arc::unwrap_or_clone))
+/// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes
+/// no lock. A folder that is no node's has nothing.
+pub fn read_log(data: &Path, manifest: &Manifest) -> Result<Summary> {
+    Ok(read_log_alone(&ReadOnlyDisk::new(data), manifest.head_id())?)
 }
 
 pub struct KitFile {
@@ -49,28 +48,35 @@ impl KitFile {
         Ok((Self { path, manifest, number }, certificate))
     }
 
-    /// Refreshes the file until `stop`, and once more then.
-    pub async fn keep_fresh(mut self, calls: mpsc::Sender<Call>, mut stop: oneshot::Receiver<()>) {
+    /// Refreshes the file until `last` brings the certificate on which the node has stopped.
+    pub async fn keep_fresh(
+        mut self,
+        calls: mpsc::Sender<Call>,
+        mut last: oneshot::Receiver<Reply>,
+    ) {
         let mut retry = Retry::new("the exit kit's file", FIRST_KIT_INTERVAL);
         loop {
             let interval = self.number.map_or(FIRST_KIT_INTERVAL, |_| REFRESH_INTERVAL);
-            let is_last =
-                tokio::select! { _ = &mut stop => true, () = sleep(jittered(interval)) => false };
-            retry.check(self.refresh(&calls).await).await;
+            let ask = async {
+                sleep(jittered(interval)).await;
+                let (reply, replied) = oneshot::channel();
+                let _ = calls.send(Call::Request { request: Request::Certificate, reply }).await;
+                replied.await
+            };
+            let (reply, is_last) = tokio::select! { biased; reply = &mut last => (reply, true), reply = ask => (reply, false) };
+            if let Ok(Reply::Certificate(Some(certificate))) = reply {
+                retry.check(self.write(*certificate).await).await;
+            }
             if is_last {
                 return;
             }
         }
     }
 
-    async fn refresh(&mut self, calls: &mpsc::Sender<Call>) -> Result<()> {
-        let (reply, replied) = oneshot::channel();
-        let _ = calls.send(Call::Request { request: Request::Certificate, reply }).await;
-        if let Ok(Reply::Certificate(Some(certificate))) = replied.await
-            && let number = Some(certificate.number())
-            && number > self.number
-        {
-            let kit = ExitKit { manifest: (*self.manifest).clone(), certificate: *certificate };
+    async fn write(&mut self, certificate: Certificate) -> Result<()> {
+        let number = Some(certificate.number());
+        if number > self.number {
+            let kit = ExitKit { manifest: (*self.manifest).clone(), certificate };
             let path = self.path.clone();
             tokio::task::spawn_blocking(move || kit.write(&path)).await??;
             self.number = number;

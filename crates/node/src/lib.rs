@@ -19,7 +19,7 @@ mod tickets;
 mod tower;
 
 pub use config::*;
-pub use exit_kit::logged_certificate;
+pub use exit_kit::read_log;
 pub use group::{GroupConfig, check_node_name};
 pub use headwater_group::GROUP_SIZE;
 pub use key_reuse::check_keys_unused;

@@ -166,7 +166,7 @@ async fn start(
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }
-    let (stop_kit, kit_stopped) = oneshot::channel();
+    let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
     let backend = Backend {
@@ -197,11 +197,10 @@ async fn start(
         let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
         drop(stop_api);
         let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
-        drop(stop_kit);
-        let parts = timeout(STOP_STEP_PATIENCE, async { tokio::join!(api, kit) });
-        driver.run_while(parts).await?;
-        let _ =
-            timeout(STOP_STEP_PATIENCE, async { tokio::join!(driver.finish(), following) }).await;
+        driver.run_while(timeout(STOP_STEP_PATIENCE, api)).await?;
+        // The member holds nothing after this, so the kit has all that it has helped to save.
+        let last_parts = async { tokio::join!(driver.finish(last_kit), kit, following) };
+        let _ = timeout(STOP_STEP_PATIENCE, last_parts).await;
         info!("stopped");
         Ok(())
     })

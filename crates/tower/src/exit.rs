@@ -83,6 +83,8 @@ impl Exit {
     }
 
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
+        // No later answer may be older than the certificate.
+        self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
         self.forecast_at(&self.views().look().await?, best).context(NOT_OPENED)
     }
 

@@ -1,6 +1,6 @@
 //! What a running watchtower knows: its memory, and whether it could act on it.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest};
@@ -10,13 +10,13 @@ use headwater_marks::{Contact, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::vault::Vault;
+use crate::vault::{Folder, Vault};
 use crate::{Best, describe};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TowerStatus {
     pub head: HeadId,
-    /// The number of the stored certificate.
+    /// The number of its best certificate.
     pub snapshot: Option<u64>,
     /// None until the ledger has answered, as is `phase`.
     pub ledger_height: Option<u64>,
@@ -39,14 +39,16 @@ struct LedgerSeen {
     phase: String,
     /// Of the head's header there, while the head is open.
     number: Option<u64>,
-    lacks_fuel: bool,
+    fuel_warning: Option<String>,
     lookout: Lookout,
 }
 
 pub(crate) struct Sentry {
     manifest: Manifest,
-    vault: Mutex<Vault>,
-    /// The vault's certificate, for those who must not wait for a write.
+    folder: Mutex<Folder>,
+    /// Until it has been written anew, the watchtower guards, but tells its member nothing.
+    vault: OnceLock<Mutex<Vault>>,
+    /// The highest verified certificate, for those who must not wait for a write.
     best: watch::Sender<Best>,
     /// Why the vault lacks what the member last sent, if it does.
     write_failure: watch::Sender<Option<String>>,
@@ -54,23 +56,38 @@ pub(crate) struct Sentry {
 }
 
 impl Sentry {
-    pub fn new(manifest: Manifest, vault: Vault) -> Self {
-        Self {
+    /// Only reads.
+    pub fn new(manifest: Manifest, folder: Folder) -> anyhow::Result<Self> {
+        Ok(Self {
+            best: watch::Sender::new(folder.best(&manifest)?),
             manifest,
-            best: watch::Sender::new(vault.memory().certificate().cloned()),
-            vault: Mutex::new(vault),
+            folder: Mutex::new(folder),
+            vault: OnceLock::new(),
             write_failure: watch::Sender::new(None),
             ledger: watch::Sender::new(None),
+        })
+    }
+
+    /// Blocks until the vault is open, and tries again at each call if it is not.
+    pub fn open_vault(&self) -> anyhow::Result<&Mutex<Vault>> {
+        let folder = lock(&self.folder);
+        if let Some(vault) = self.vault.get() {
+            return Ok(vault);
         }
+        let opened = Vault::open(&folder, &self.manifest);
+        self.note_write(opened.as_ref().err().map(|why| format!("its disk fails: {why:#}")));
+        let vault = opened?;
+        self.raise(vault.memory().certificate());
+        Ok(self.vault.get_or_init(|| Mutex::new(vault)))
     }
 
     /// Blocks until all that `contact` adds is on disk. A watchtower that is not ready stores too.
-    pub fn compare(&self, contact: &Contact) -> (Reply, Result<(), NotStored>) {
-        let mut vault = self.vault.lock().unwrap_or_else(PoisonError::into_inner);
+    pub fn compare(&self, contact: &Contact) -> anyhow::Result<(Reply, Result<(), NotStored>)> {
+        let mut vault = lock(self.open_vault()?);
         let stored = self.store(&mut vault, contact);
         let obstacle = stored.as_ref().err().map(ToString::to_string);
         let obstacle = obstacle.or_else(|| self.ledger_obstacle());
-        (Reply { memory: vault.memory().clone(), obstacle, asked_us: contact.asked_us }, stored)
+        Ok((Reply { memory: vault.memory().clone(), obstacle, asked_us: contact.asked_us }, stored))
     }
 
     fn store(&self, vault: &mut Vault, contact: &Contact) -> Result<(), NotStored> {
@@ -78,16 +95,27 @@ impl Sentry {
         if next == *vault.memory() {
             return Ok(());
         }
-        let is_higher = next.number() > vault.memory().number();
+        // A contest waits for no disk.
+        self.raise(next.certificate());
         let stored = vault.store(next).map_err(NotStored::from);
-        let failure = stored.as_ref().err().map(ToString::to_string);
+        self.note_write(stored.as_ref().err().map(ToString::to_string));
+        stored
+    }
+
+    fn raise(&self, found: Option<&Arc<Certificate>>) {
+        self.best.send_if_modified(|best| {
+            let is_higher = found.map(|it| it.number()) > best.as_ref().map(|it| it.number());
+            if is_higher {
+                *best = found.cloned();
+            }
+            is_higher
+        });
+    }
+
+    fn note_write(&self, failure: Option<String>) {
         if self.write_failure.send_replace(failure.clone()).is_none() {
             failure.inspect(|why| tracing::error!("the watchtower is not ready, as {why}"));
         }
-        if is_higher && stored.is_ok() {
-            self.best.send_replace(vault.memory().certificate().cloned());
-        }
-        stored
     }
 
     pub fn best(&self) -> watch::Receiver<Best> {
@@ -101,7 +129,9 @@ impl Sentry {
 
     pub fn status(&self) -> TowerStatus {
         let snapshot = self.best.borrow().as_deref().map(Certificate::number);
-        let obstacle = self.write_failure.borrow().clone().or_else(|| self.ledger_obstacle());
+        let unopened = || self.vault.get().is_none().then(|| "its disk has yet to answer".into());
+        let obstacle = self.write_failure.borrow().clone().or_else(unopened);
+        let obstacle = obstacle.or_else(|| self.ledger_obstacle());
         let ledger = self.ledger.borrow();
         let missed = ledger.as_ref().and_then(|it| it.number);
         let behind = missed.filter(|&number| number > snapshot.unwrap_or(0)).map(|number| {
@@ -118,17 +148,25 @@ impl Sentry {
 
     fn ledger_obstacle(&self) -> Option<String> {
         match &*self.ledger.borrow() {
-            Some(seen) if seen.lacks_fuel => Some(self.fuel_warning()),
+            Some(LedgerSeen { fuel_warning: Some(why), .. }) => Some(why.clone()),
             Some(seen) => seen.lookout.lease(now()).err().map(|lapse| lapse.text().into()),
             None => Some("it has had no word from the main ledger".into()),
         }
     }
 
-    fn fuel_warning(&self) -> String {
+    fn fuel_warning(&self, view: &HeadView, guard: &Guard) -> Option<String> {
+        // A dispute is what the reserve is for.
+        if view.shows_close() {
+            let fuel = guard.exit_fuel(view, self.best.borrow().as_deref());
+            let why = || format!("its fuel key needs {} to see this close through", fuel.needs);
+            return (!fuel.is_enough()).then(why);
+        }
         let reserve = reserve_amount(&self.manifest.terms);
-        format!(
-            "its fuel key has no dispute reserve: it needs over {reserve} in final entries on the main ledger"
-        )
+        (!guard.has_reserve(view)).then(|| {
+            format!(
+                "its fuel key has no dispute reserve: it needs over {reserve} in final entries on the main ledger"
+            )
+        })
     }
 
     pub fn on_view(&self, view: &HeadView, guard: &Guard, lookout: &Lookout) {
@@ -137,17 +175,22 @@ impl Sentry {
             height: view.tip.height,
             phase: describe(view),
             number: open.map(|head| head.certificate.number()),
-            // A dispute is what the reserve is for.
-            lacks_fuel: !view.shows_close() && !guard.has_reserve(view),
+            fuel_warning: self.fuel_warning(view, guard),
             lookout: lookout.clone(),
         };
-        let (phase, lacks_fuel) = (now.phase.clone(), now.lacks_fuel);
+        let (phase, fuel_warning) = (now.phase.clone(), now.fuel_warning.clone());
         let before = self.ledger.send_replace(Some(now));
         if before.as_ref().is_none_or(|before| before.phase != phase) {
             tracing::info!("the head is {phase}");
         }
-        if lacks_fuel && before.is_none_or(|before| !before.lacks_fuel) {
-            tracing::warn!("the watchtower may lose a dispute, as {}", self.fuel_warning());
+        if let Some(why) = &fuel_warning
+            && before.is_none_or(|before| before.fuel_warning != fuel_warning)
+        {
+            tracing::warn!("the watchtower may lose a dispute, as {why}");
         }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -10,14 +10,16 @@ use anyhow::Result;
 use headwater_files::KIT_FILE;
 use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
+use headwater_http::retry::Retry;
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 use crate::follow::keep_guard;
 use crate::routes;
 use crate::sentry::Sentry;
-use crate::vault::Vault;
+use crate::vault::Folder;
 
 const MAX_CONNECTIONS: u16 = 256;
 /// The kit is a convenience for people, and stays off the path of a hold.
@@ -44,18 +46,22 @@ pub struct Tower {
 }
 
 impl Tower {
-    /// Opens the data folder and the port. Needs no answer from the ledger.
+    /// Opens the data folder and the port. Needs no answer from the ledger, and if the folder has a
+    /// certificate to guard, no write to it.
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, listen, tls, token } = config;
-        let vault = Vault::open(&data, &manifest)?;
+        let sentry = Arc::new(Sentry::new(manifest.clone(), Folder::lock(&data)?)?);
+        if sentry.kit().is_none() {
+            sentry.open_vault()?;
+        }
         let lease_file = LeaseFile::open(&data, Stamp::known_from(&manifest, None));
         Ok(Self {
             listener: Listener::bind(listen, tls.as_ref()).await?.without_grace(),
             token,
             views: Views::new(&ledger, &manifest, fuel_key.public()).with_lease_file(lease_file),
-            guard: Guard::new(manifest.clone(), fuel_key, None),
+            guard: Guard::new(manifest, fuel_key, None),
             kit_path: data.join(KIT_FILE),
-            sentry: Arc::new(Sentry::new(manifest, vault)),
+            sentry,
         })
     }
 
@@ -72,26 +78,32 @@ impl Tower {
         let router = routes::router(sentry.clone(), token);
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
-            () = keep_kit_current(&sentry, &kit_path) => {}
+            () = keep_folder_current(&sentry, &kit_path) => {}
             () = keep_guard(&mut views, guard, sentry.best(), false, at_view) => {}
         }
         write_kit(&sentry, &kit_path).await
     }
 }
 
-async fn keep_kit_current(sentry: &Sentry, path: &Path) {
+async fn keep_folder_current(sentry: &Arc<Sentry>, kit_path: &Path) {
+    let mut retry = Retry::new("the data folder", KIT_INTERVAL);
+    while retry.check(open_vault(sentry).await).await.is_none() {}
     let mut best = sentry.best();
     best.mark_changed();
     while best.changed().await.is_ok() {
-        if let Err(error) = write_kit(sentry, path).await {
-            tracing::error!("{error:#}");
+        if retry.check(write_kit(sentry, kit_path).await).await.is_none() {
             best.mark_changed();
         }
         tokio::time::sleep(KIT_INTERVAL).await;
     }
 }
 
+pub(crate) async fn open_vault(sentry: &Arc<Sentry>) -> Result<()> {
+    let sentry = sentry.clone();
+    spawn_blocking(move || sentry.open_vault().map(drop)).await?
+}
+
 async fn write_kit(sentry: &Sentry, path: &Path) -> Result<()> {
     let (Some(kit), path) = (sentry.kit(), path.to_owned()) else { return Ok(()) };
-    tokio::task::spawn_blocking(move || kit.write(&path)).await?
+    spawn_blocking(move || kit.write(&path)).await?
 }

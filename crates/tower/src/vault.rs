@@ -6,12 +6,12 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_files::{Readers, create_folder, remove, replace};
+use headwater_files::{ExitKit, KIT_FILE, Readers, create_folder, remove, replace};
 use headwater_format::{Certificate, Hash, HeadId, Manifest, encode, hash_bytes};
 use headwater_marks::Memory;
 
@@ -49,32 +49,67 @@ fn checksum(bytes: &[u8]) -> Hash {
     hash_bytes("vault", &[bytes])
 }
 
+/// A data folder that no other watchtower is using.
+pub(crate) struct Folder {
+    path: PathBuf,
+    _locks: [Option<File>; 2],
+}
+
+impl Folder {
+    /// Writes nothing, if the folder is there.
+    pub fn lock(path: &Path) -> Result<Self> {
+        if !path.is_dir() {
+            create_folder(path, Readers::OwnerOnly)?;
+        }
+        let folder = lock(path)?.context("the data folder has vanished")?;
+        let _locks = [Some(folder), lock(&path.join(CERTIFICATES_FILE))?];
+        Ok(Self { path: path.to_owned(), _locks })
+    }
+
+    /// The best certificate of all that can be read. The kit lags the vault, but outlives damage to it.
+    pub fn best(&self, manifest: &Manifest) -> Result<Option<Arc<Certificate>>> {
+        let kit = self.kit_certificate(manifest)?;
+        match recall(&self.path, manifest) {
+            Ok(mut memory) => {
+                kit.inspect(|certificate| _ = memory.raise(certificate));
+                Ok(memory.certificate().cloned())
+            }
+            Err(error) if error.is::<io::Error>() && kit.is_some() => Ok(kit),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn kit_certificate(&self, manifest: &Manifest) -> Result<Option<Arc<Certificate>>> {
+        let path = self.path.join(KIT_FILE);
+        let Ok(kit) = ExitKit::read(&path) else { return Ok(None) };
+        ensure!(kit.manifest == *manifest, of_another_head(&path));
+        Ok(Some(kit.certificate.into()))
+    }
+}
+
 pub(crate) struct Vault {
     file: File,
     stored: Stored,
-    _locked_folder: File,
 }
 
 impl Vault {
-    pub fn open(folder: &Path, manifest: &Manifest) -> Result<Self> {
-        create_folder(folder, Readers::OwnerOnly)?;
-        let _locked_folder = lock(folder)?.context("the data folder has vanished")?;
-        let (path, old_path) = (folder.join(FILE), folder.join(CERTIFICATES_FILE));
-        let old_file = lock(&old_path)?;
-        let memory = recall(folder, manifest)?;
-
-        // After a failed sync the page cache may show what the disk lacks, and syncing again does
-        // nothing. This run will vouch for what it has read, so it writes that to a new file.
+    /// After a failed sync the page cache may show what the disk lacks, and syncing again does
+    /// nothing. This run will vouch for what it has read, so it writes that to a new file.
+    pub fn open(folder: &Folder, manifest: &Manifest) -> Result<Self> {
+        let mut memory = recall(&folder.path, manifest)?;
+        folder.kit_certificate(manifest)?.inspect(|certificate| _ = memory.raise(certificate));
+        let (path, old_path) = (folder.path.join(FILE), folder.path.join(CERTIFICATES_FILE));
         let stored = Stored { head: manifest.head_id(), sequence: 0, memory };
         let mut bytes = stored.to_slot();
         bytes.resize(SLOTS * SLOT_BYTES, 0);
+        create_folder(&folder.path, Readers::OwnerOnly)?;
         replace(&path, bytes, Readers::OwnerOnly)?;
-        if old_file.is_some() {
+        if old_path.exists() {
             remove(&old_path)?;
         }
         let file = File::options().write(true).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { file, stored, _locked_folder })
+        Ok(Self { file, stored })
     }
 
     /// Only ever what is on disk.
@@ -176,6 +211,10 @@ mod tests {
         TestHead::new(LEDGER_ID, seed, MAX_MEMBERS, testkit::terms())
     }
 
+    fn open(folder: &Path, head: &TestHead) -> Result<Vault> {
+        Vault::open(&Folder::lock(folder)?, &head.manifest)
+    }
+
     fn with_marks(certificate: Certificate, marks: u64) -> Memory {
         let (number, mut memory) = (certificate.number(), Memory::of(certificate.into()));
         (1..=marks).for_each(|past| assert!(memory.mark(number + past, Hash([7; 32]))));
@@ -186,7 +225,7 @@ mod tests {
     fn a_write_torn_at_any_byte_leaves_what_was_acknowledged() {
         let (folder, mut head) = (tempfile::tempdir().unwrap(), head(0));
         let path = folder.path().join(FILE);
-        let mut vault = Vault::open(folder.path(), &head.manifest).unwrap();
+        let mut vault = open(folder.path(), &head).unwrap();
         let [acknowledged, torn] = [(); 2].map(|()| with_marks(head.certify(), 3));
         vault.store(acknowledged.clone()).unwrap();
         let before = std::fs::read(&path).unwrap();
@@ -211,7 +250,7 @@ mod tests {
             head.withdraw(0, Entry { amount: 1, address });
         }
         let largest = with_marks(head.certify(), MAX_MARKS);
-        let open = || Vault::open(folder.path(), &head.manifest).unwrap();
+        let open = || open(folder.path(), &head).unwrap();
         open().store(largest.clone()).unwrap();
         let unproven = File::open(folder.path().join(FILE)).unwrap();
         assert_eq!(open().memory(), &largest);
@@ -222,12 +261,12 @@ mod tests {
     #[test]
     fn a_folder_serves_one_watchtower_of_one_head() {
         let (folder, ours) = (tempfile::tempdir().unwrap(), head(0));
-        let complaint =
-            |head: &TestHead| Vault::open(folder.path(), &head.manifest).err().unwrap().to_string();
-        let mut vault = Vault::open(folder.path(), &ours.manifest).unwrap();
+        let complaint = |head: &TestHead| open(folder.path(), head).err().unwrap().to_string();
+        let locked = Folder::lock(folder.path()).unwrap();
+        let mut vault = Vault::open(&locked, &ours.manifest).unwrap();
         vault.store(Memory::of(ours.clone().certify().into())).unwrap();
         assert!(complaint(&ours).contains("another watchtower"));
-        drop(vault);
+        drop(locked);
         assert!(complaint(&head(1)).contains("another head"));
     }
 
@@ -239,9 +278,9 @@ mod tests {
         bytes.resize(CERTIFICATE_SLOT_BYTES, 0);
         bytes.extend(encode(&older));
         std::fs::write(folder.path().join(CERTIFICATES_FILE), bytes).unwrap();
-        assert!(Vault::open(folder.path(), &head(1).manifest).is_err());
+        assert!(open(folder.path(), &head(1)).is_err());
         for _ in 0..2 {
-            let vault = Vault::open(folder.path(), &ours.manifest).unwrap();
+            let vault = open(folder.path(), &ours).unwrap();
             assert_eq!(vault.memory(), &Memory::of(newer.clone().into()));
         }
     }

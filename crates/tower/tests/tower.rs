@@ -13,7 +13,8 @@ use headwater_guard::fuel_plan;
 use headwater_http::TlsFiles;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger_net::{
-    Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions, Views,
+    Erased, Flood, LedgerAdmin, LedgerClient, LedgerServer, Rollback, ServerOptions,
+    TransferStatus, Views,
 };
 use headwater_marks::{Contact, Memory, Reply};
 use headwater_tower::{Exit, Step, Tower, TowerClient, TowerConfig, TowerStatus};
@@ -311,4 +312,38 @@ async fn an_owner_claims_its_page_through_a_flood() {
     };
     tokio::select! { claimed = pay_page(&mut views, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => panic!("the ledger stopped") }
     assert_eq!(stage.balance(&owner).await, 77);
+}
+
+#[tokio::test]
+async fn a_claim_whose_payment_a_rollback_moves_is_final_only_with_its_new_block() {
+    let mut stage = Stage::new().await;
+    let (owner, payer) = (testkit::key("owner", 0), stage.fuel("payer").await);
+    let owners = [OwnerTotal { owner: owner.public(), total: 77 }];
+    let page = stage.head.set_owners(0, &owners).remove(0);
+    stage.head.header.last = true;
+    let settle = Operation::Settle { head: stage.head.id, last: Some(stage.head.certify()) };
+    stage.post(settle).await;
+    stage.admin.mine(10).await.unwrap();
+
+    let mut views = Views::new(&stage.ledger, &stage.head.manifest, payer.public());
+    let paid = std::sync::OnceLock::new();
+    // The claim has time to see each tip, or it would wait longer than it must in any case.
+    let linger = || tokio::time::sleep(Duration::from_millis(50));
+    let ledger_does = async {
+        stage.mine_offer(1).await;
+        let block = stage.ledger.blocks(stage.ledger.info().await.unwrap().height).await.unwrap();
+        let payment = paid.get_or_init(|| (*block[0].transactions[0].transfer).clone());
+        linger().await;
+        stage.admin.mine(8).await.unwrap();
+        let mut rollback = Rollback::new(9, Erased::Drop);
+        rollback.fork[8].push(payment.clone());
+        stage.admin.roll_back(rollback).await.unwrap();
+        loop {
+            linger().await;
+            stage.admin.mine(1).await.unwrap();
+        }
+    };
+    tokio::select! { claimed = pay_page(&mut views, &page, &payer, 100) => claimed.unwrap(), () = ledger_does => {} }
+    let status = stage.ledger.transfer(paid.get().unwrap().id()).await.unwrap();
+    assert!(matches!(status, TransferStatus::Included { is_final: true, .. }), "{status:?}");
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::client::{NodeArgs, PayerArgs, amount};
 use super::prepared::Prepared;
 use crate::output::Output;
-use purse::{Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
+use purse::{Own, Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
 
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
 ///
@@ -26,7 +26,8 @@ pub struct Args {
     /// The address in the head to credit [default: the one that pays].
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
-    /// The main ledger's fee [default: what the last block needed].
+    /// The main ledger's fee [default: what the last block needed, if that is below the amount and
+    /// the head's dispute fee, or else the least].
     #[arg(long)]
     fee: Option<u64>,
     /// The head must take it within this many blocks. After that it is refunded.
@@ -92,8 +93,10 @@ impl Order {
     ) -> Result<()> {
         let (id, Entry { amount, address }) = (transfer.id(), self.entry);
         out.progress(format_args!("deposit {id}"));
+        out.progress(format_args!("its fee is {}", transfer.body.fee));
         let following = async {
-            let stage = self.purse.follow(id, Some((transfer, &self.client)), out).await;
+            let own = Own { transfer, client: &self.client, manifest: &self.manifest };
+            let stage = self.purse.follow(id, Some(own), out).await;
             (stage == DepositStage::NotOnLedger || self.purse.is_own_copy(transfer).await)
                 .then_some(stage)
         };
@@ -108,8 +111,11 @@ impl Order {
             json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": address });
         if stage == DepositStage::Credited {
             let address = address.named(self.manifest.head_id());
-            out.result(&report, format_args!("{amount} is spendable at {address}"));
-            return journal.map_or(Ok(()), Journal::finish);
+            return out.payment(
+                &report,
+                format_args!("{amount} is spendable at {address}"),
+                journal,
+            );
         }
         out.result(&report, describe(stage));
         journal.map_or(Ok(()), Journal::discard)?;
@@ -194,7 +200,9 @@ async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
     let views = Views::of_head(&ledger, least, found.deposit.head, key.public());
     let mut purse = Purse::new(views, Some(key), address, args.fee);
     match found.state {
-        DepositState::Open => purse.offer_recovery(id, &purse.look().await?).await?,
+        DepositState::Open => {
+            _ = purse.offer_recovery(id, &found.deposit, args.fee, &purse.look().await?).await?
+        }
         DepositState::Recovered | DepositState::Refunded { .. } => {}
         DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),
         DepositState::Dropped => bail!("a rollback erased that deposit: it locks nothing"),

@@ -1,12 +1,12 @@
 //! Making a deposit on the main ledger, and following it to its end.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use headwater_client::api::{DepositStage, Unspent};
+use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
-use headwater_client::{Client, Journal};
+use headwater_client::{Client, Error, Journal};
 use headwater_format::{
-    Address, Body, Deposit, DepositId, Entry, HeadView, Manifest, Operation, SecretKey, Transfer,
-    Venue, Witness, check_shape,
+    Address, Body, Certificate, Deposit, DepositId, Entry, HeadView, Manifest, Operation,
+    SecretKey, Transfer, Venue, Witness, check_shape,
 };
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, Offered, Views,
@@ -18,7 +18,17 @@ use crate::output::Output;
 
 /// Long enough to outlast the deepest rollback, and short enough to prove a lost transfer dead.
 pub const VALID_BLOCKS: u64 = 30;
+/// Unasked, a refund bids less than its value over this.
+const REFUND_FEE_SHARE: u64 = 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// A deposit that this command makes, and the member that is asked when it is spendable.
+#[derive(Clone, Copy)]
+pub struct Own<'a> {
+    pub transfer: &'a Transfer,
+    pub client: &'a Client,
+    pub manifest: &'a Manifest,
+}
 
 /// One address's money on a head's main ledger.
 pub struct Purse {
@@ -55,8 +65,9 @@ impl Purse {
         ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
         ensure!(!view.shows_close(), "the head has closed");
         let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
+        let fee = self.fee.unwrap_or(bid(view, entry.amount.min(manifest.terms.dispute_fee)));
         let mut transfer =
-            self.body(Operation::Deposit(deposit), valid_until, view).await?.sign([]);
+            self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
         if may_share_id(&transfer) {
             transfer.witnesses.push(Witness::new(&SecretKey::generate(), transfer.id()));
@@ -125,8 +136,13 @@ impl Purse {
         true
     }
 
-    async fn body(&self, operation: Operation, valid_until: u64, view: &HeadView) -> Result<Body> {
-        let fee = self.fee.unwrap_or(view.min_fee.max(view.crowded_out_fee.saturating_add(1)));
+    async fn body(
+        &self,
+        operation: Operation,
+        fee: u64,
+        valid_until: u64,
+        view: &HeadView,
+    ) -> Result<Body> {
         let needs = operation.locked_value() + u128::from(fee);
         let entries = self.ledger().all_entries(&self.address).await?.into_iter();
         let coins: Vec<_> =
@@ -148,19 +164,34 @@ impl Purse {
         Ok(sample.body)
     }
 
-    pub async fn offer_recovery(&self, deposit: DepositId, view: &HeadView) -> Result<()> {
+    /// Returns the fee that it bid. Unless the user names one, that is small beside the deposit: a
+    /// refund has no deadline.
+    pub async fn offer_recovery(
+        &self,
+        deposit: DepositId,
+        terms: &Deposit,
+        fee: Option<u64>,
+        view: &HeadView,
+    ) -> Result<u64> {
         let key = self.key.as_ref().with_context(|| {
             format!(
                 "it is too late for the head: `headwater deposit --recover {deposit}` refunds it"
             )
         })?;
+        let (value, least) = (u64::try_from(terms.value())?, view.min_fee);
+        ensure!(
+            fee.is_some() || least < value,
+            "its refund would cost {least}: `headwater deposit --recover {deposit} --fee {least}` pays that"
+        );
+        let head = self.ledger().head(terms.head).await?;
+        let dispute_fee = head.map_or(u64::MAX, |head| head.manifest.terms.dispute_fee);
+        let fee = fee.unwrap_or(bid(view, (value / REFUND_FEE_SHARE).min(dispute_fee)));
         let valid_until = view.tip.height + VALID_BLOCKS;
-        let transfer =
-            self.body(Operation::Recover { deposit }, valid_until, view).await?.sign([key]);
-        match self.ledger().offer(&transfer).await {
+        let body = self.body(Operation::Recover { deposit }, fee, valid_until, view).await?;
+        match self.ledger().offer(&body.sign([key])).await {
             // A member, or this command a block ago, was first.
-            Err(LedgerError::Refused(why)) if why.is_competition() => Ok(()),
-            offered => Ok(offered.map(drop)?),
+            Err(LedgerError::Refused(why)) if why.is_competition() => Ok(fee),
+            offered => Ok(offered.map(|_| fee)?),
         }
     }
 
@@ -168,15 +199,16 @@ impl Purse {
     pub async fn follow(
         &mut self,
         id: DepositId,
-        own: Option<(&Transfer, &Client)>,
+        own: Option<Own<'_>>,
         out: Output,
     ) -> DepositStage {
         let mut last_note = String::new();
         loop {
             let view = self.views.next().await;
             let note = match self.step(id, own, &view).await {
-                Ok((stage, true)) => return stage,
-                Ok((stage, false)) => describe(stage).to_owned(),
+                Ok(Step::Ends(stage)) => return stage,
+                Ok(Step::Waits(stage)) => describe(stage).to_owned(),
+                Ok(Step::Recovers { fee }) => format!("taking it back, for a fee of {fee}"),
                 Err(error) => format!("still trying: {error:#}"),
             };
             if note != last_note {
@@ -186,37 +218,69 @@ impl Purse {
         }
     }
 
-    /// Does what the deposit needs next. Returns its stage, and whether that is final.
-    async fn step(
-        &self,
-        id: DepositId,
-        own: Option<(&Transfer, &Client)>,
-        view: &HeadView,
-    ) -> Result<(DepositStage, bool)> {
+    /// Does what the deposit needs next.
+    async fn step(&self, id: DepositId, own: Option<Own<'_>>, view: &HeadView) -> Result<Step> {
         let Some(found) = self.find(id).await? else {
-            let Some((transfer, _)) = own else { return Ok((DepositStage::NotOnLedger, false)) };
-            let is_dead = has_expired(transfer, view);
-            if !is_dead {
-                self.ledger().offer(transfer).await?;
+            match own {
+                Some(own) if has_expired(own.transfer, view) => {
+                    return Ok(Step::Ends(DepositStage::NotOnLedger));
+                }
+                Some(own) => _ = self.ledger().offer(own.transfer).await?,
+                None => {}
             }
-            return Ok((DepositStage::NotOnLedger, is_dead));
+            return Ok(Step::Waits(DepositStage::NotOnLedger));
         };
         Ok(match (found.state, own) {
-            (DepositState::Absorbed { .. }, Some((_, client))) if found.is_final => {
-                client.deposit(id).await.map(|progress| (progress.stage, progress.is_final))?
+            (DepositState::Absorbed { number }, Some(own))
+                if found.is_final && is_credited(id, number, own, view).await? =>
+            {
+                Step::Ends(DepositStage::Credited)
             }
-            (DepositState::Absorbed { .. }, _) => (DepositStage::Absorbed, false),
+            (DepositState::Absorbed { .. }, _) => Step::Waits(DepositStage::Absorbed),
+            (DepositState::Open | DepositState::Dropped, Some(_))
+                if view.tip.height <= found.deposit.deadline =>
+            {
+                Step::Waits(DepositStage::Locked)
+            }
             (DepositState::Open | DepositState::Dropped, _) => {
-                if own.is_none() || view.tip.height > found.deposit.deadline {
-                    self.offer_recovery(id, view).await?;
-                }
-                (DepositStage::Locked, false)
+                // A fee that was named for a deposit was not named for its refund.
+                let fee = self.fee.filter(|_| own.is_none());
+                Step::Recovers { fee: self.offer_recovery(id, &found.deposit, fee, view).await? }
             }
-            (DepositState::Recovered | DepositState::Refunded { .. }, _) => {
-                (DepositStage::Refunded, found.is_final)
-            }
+            _ if found.is_final => Step::Ends(DepositStage::Refunded),
+            _ => Step::Waits(DepositStage::Refunded),
         })
     }
+}
+
+enum Step {
+    Ends(DepositStage),
+    Waits(DepositStage),
+    Recovers { fee: u64 },
+}
+
+/// The member may lie. So its word counts only for this, and only with a certificate to match.
+async fn is_credited(id: DepositId, number: u64, own: Own<'_>, view: &HeadView) -> Result<bool> {
+    let credits = |certificate: &Certificate| number < certificate.header.deposits.count;
+    if view.final_certificate().is_some_and(credits) {
+        return Ok(true);
+    }
+    if own.client.deposit(id).await?.stage != DepositStage::Credited {
+        return Ok(false);
+    }
+    let certificate = match own.client.latest_snapshot().await {
+        // A token for some accounts sees no certificate. The money is then credited or refunded.
+        Err(Error::Api(ApiError { code: ErrorCode::Forbidden, .. })) => return Ok(true),
+        certificate => certificate?,
+    };
+    certificate.verify(own.manifest)?;
+    Ok(credits(&certificate))
+}
+
+/// What the last block needed, if that is below `limit`. A bid that would lose anyway is the least.
+fn bid(view: &HeadView, limit: u64) -> u64 {
+    let outbid = view.crowded_out_fee.saturating_add(1);
+    if outbid < limit { outbid.max(view.min_fee) } else { view.min_fee }
 }
 
 fn has_expired(transfer: &Transfer, view: &HeadView) -> bool {

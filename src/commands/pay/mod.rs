@@ -6,7 +6,6 @@ mod spreadsheet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use headwater_client::Journal;
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
 use headwater_wallet::engine::Action;
@@ -76,8 +75,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }))?;
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));
-    out.result(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"));
-    journal.map_or(Ok(()), Journal::finish)
+    out.payment(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"), journal)
 }
 
 fn reference(text: &str) -> Result<String, String> {

@@ -20,7 +20,7 @@ use tracing::warn;
 
 use super::ends;
 use super::parties::{Contact, Parties, Proven, Turn};
-use super::secure::{Mute, connect};
+use super::secure::{Mute, try_each};
 use super::wire::describe;
 use crate::driver::{Input, Inputs};
 
@@ -266,8 +266,12 @@ impl<P: Parties> Links<P> {
         contact: &Contact<P::Name>,
         links: &mut JoinSet<()>,
     ) -> Result<()> {
-        let (socket, link) = (connect(&contact.address).await?, self.new_link_id());
-        let (at, proven) = (socket.peer_addr()?, self.parties.dial(socket, &contact.name).await?);
+        let shake_hands = |socket: TcpStream| async move {
+            let (link, at) = (self.new_link_id(), socket.peer_addr()?);
+            Ok((link, at, self.parties.dial(socket, &contact.name).await?))
+        };
+        let targets = look_up(&contact.address).await?;
+        let (link, at, proven) = try_each(targets, shake_hands).await?;
         links.spawn(self.run_link(link, at, proven));
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! How every link starts: both sides send `headwater-link` and their version in the clear, and then
 //! set up TLS. Who is at the other end is yet to be proven.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_http::look_up;
 use rustls::ConnectionCommon;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -79,16 +80,28 @@ impl Secured {
 }
 
 pub async fn connect(address: &str) -> Result<TcpStream> {
-    // Resolving has its own time limits, and would go on in the background past ours.
+    try_each(look_up(address).await?, async |socket| Ok(socket)).await
+}
+
+/// Connects to one address of a name after another, until `talk` succeeds. One that takes the
+/// connection may yet be a node that does not lead, or is frozen.
+pub async fn try_each<T, F: Future<Output = Result<T>>>(
+    targets: Vec<SocketAddr>,
+    talk: impl Fn(TcpStream) -> F,
+) -> Result<T> {
     let mut last_error = None;
-    for target in headwater_http::look_up(address).await? {
-        match timeout(CONNECT_LIMIT, TcpStream::connect(target)).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => last_error = Some(error),
-            Err(elapsed) => last_error = Some(elapsed.into()),
+    for target in targets {
+        let socket = timeout(CONNECT_LIMIT, TcpStream::connect(target)).await;
+        match socket.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(socket) => match talk(socket).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => last_error = Some(error),
+            },
+            // Why one that was reached failed says more.
+            Err(error) => _ = last_error.get_or_insert(error.into()),
         }
     }
-    Err(last_error.context("the name has no address")?.into())
+    Err(last_error.context("the name has no address")?)
 }
 
 pub async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
@@ -113,4 +126,23 @@ async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>
 
 fn binding<Side>(connection: &ConnectionCommon<Side>) -> Result<Binding> {
     Ok(connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_hangs_up_does_not_hide_the_next() {
+        let mut targets = Vec::new();
+        for greeting in [&b""[..], b"!"] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            targets.push(listener.local_addr().unwrap());
+            tokio::spawn(async move { listener.accept().await?.0.write_all(greeting).await });
+        }
+        let heard = try_each(targets, async |mut socket| Ok(socket.read_u8().await?)).await;
+        assert_eq!(heard.unwrap(), b'!');
+    }
 }

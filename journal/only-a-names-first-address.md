@@ -1,0 +1,11 @@
+# Only the first address of a peer's name was dialled
+
+**Found by** a model tester, reading the code.
+
+**How it showed.** If a name's first address took the connection and hung up, as a group's follower does, the others were never tried. The link then rested on the peer's own dial.
+
+**Cause.** Dialling stopped at the first address that connected, before the handshake.
+
+**Fix.** It goes on to the next address until a handshake succeeds.
+
+**Test.** `an_address_that_hangs_up_does_not_hide_the_next`.

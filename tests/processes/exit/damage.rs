@@ -1,0 +1,159 @@
+//! Leaving, and guarding, with disks that fail and sources that lie.
+
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use super::*;
+use crate::support::BINARY;
+
+/// Flips one bit wherever the file has `bytes`.
+fn spoil(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut all = std::fs::read(path)?;
+    let places: Vec<_> = (0..all.len()).filter(|&at| all[at..].starts_with(bytes)).collect();
+    places.into_iter().for_each(|at| all[at] ^= 1);
+    Ok(std::fs::write(path, all)?)
+}
+
+async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
+    let has_it = || async {
+        let kit = ExitKit::read(&folder.join("exit-kit.json"))?;
+        ensure!(kit.certificate.number() >= saved, "its kit is behind");
+        Ok(kit)
+    };
+    wait_for(None, has_it).await
+}
+
+#[tokio::test]
+async fn a_watchtower_that_cannot_write_still_contests_and_is_not_ready() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    tower.process.kill();
+    // With no room for any file, as on a full disk.
+    let data = tower.folder.path().join("data");
+    let limit = format!(
+        "ulimit -f 0; trap '' XFSZ; exec {BINARY} watch --json --manifest manifest.json --fuel-key fuel.key --data data --listen 127.0.0.1:0 --ledger {}",
+        stage.devnet.plan().ledger_url()
+    );
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &limit]).current_dir(tower.folder.path()).kill_on_drop(true);
+    let mut limited = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let mut lines = BufReader::new(limited.stdout.take().context("it is piped")?).lines();
+    let started: Value = serde_json::from_str(&lines.next_line().await?.context("it ended")?)?;
+
+    let client = TowerClient::new(text(&started["url"]), &read_secret(&data.join("token"))?, None)?;
+    let refusal = client.connect().await.err().context("it answers its member")?;
+    assert!(refusal.to_string().contains("its disk fails"), "{refusal}");
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
+#[tokio::test]
+async fn a_watchtower_with_a_damaged_vault_contests_with_its_kit() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    let data = tower.folder.path().join("data");
+    let kit = wait_for_kit(&data, saved).await?;
+    tower.process.kill();
+    spoil(&data.join("vault"), &kit.certificate.signatures[0].0)?;
+    tower.process.start()?;
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
+#[tokio::test]
+async fn a_watchtower_on_an_empty_disk_has_its_token_again() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    tower.process.kill();
+    std::fs::remove_dir_all(tower.folder.path().join("data"))?;
+    tower.process.start()?;
+    let (_, token) = stage.devnet.plan().member(HONEST).tower.as_ref().context("it has one")?;
+    let made = wait_for(None, || async { read_secret(&tower.folder.path().join("data/token")) });
+    assert_eq!(made.await?, *token);
+    stage.pay(stage.devnet.address(HONEST)).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_exit_uses_all_that_is_sound_and_names_what_is_damaged() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    stage.save_kit("old.json").await?;
+    stage.pay(stage.devnet.address(HONEST)).await?;
+    let newest = stage.devnet.client(HONEST)?.exit_kit().await?;
+    stage.kill_nodes();
+    let (data, mut forged) = (stage.devnet.data_folder(HONEST), newest.clone());
+    forged.certificate.signatures.reverse();
+    let dry_run = async |kits: &str| {
+        let result = stage.result_of(&format!("exit {kits} --key funds.key --dry-run")).await?;
+        anyhow::Ok((text(&result["forecast"]["amount"]).to_owned(), result["warnings"].to_string()))
+    };
+    let kit = data.join("exit-kit.json");
+    forged.write(&kit)?;
+    assert_eq!(dry_run("data/exit-kit.json").await?.0, PAYMENT.to_string());
+    std::fs::write(&kit, "{")?;
+    let (amount, warnings) = dry_run("data/exit-kit.json old.json").await?;
+    assert_eq!(amount, PAYMENT.to_string());
+    assert!(warnings.contains("a kit is damaged"), "{warnings}");
+    assert!(dry_run("old.json mistyped.json").await.is_err());
+
+    let is_log = |path: &PathBuf| {
+        path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"log-"))
+    };
+    for log in files_in(&data)?.into_keys().filter(is_log) {
+        spoil(&log, &newest.certificate.signatures[0].0)?;
+    }
+    let (_, warnings) = dry_run("data/exit-kit.json old.json").await?;
+    assert!(warnings.contains("its log is damaged"), "{warnings}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most() -> Result<()> {
+    let stage = Stage::start(Plan::new(spec(3))?).await?;
+    let (net, mut kits) = (&stage.devnet, Vec::new());
+    stage.save_kit("old.json").await?;
+    for _ in 0..12 {
+        net.send(0, 1, 1).await;
+        kits.push(net.client(HONEST)?.exit_kit().await?);
+    }
+    stage.kill_nodes();
+    let (listener, asked) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await?, Arc::new(AtomicUsize::new(0)));
+    let url = format!("http://{}", listener.local_addr()?);
+    let drip = async move || axum::Json(kits[asked.fetch_add(1, SeqCst).min(11)].clone());
+    let liar = axum::Router::new().route("/v1/exit-kit", axum::routing::get(drip));
+    tokio::spawn(axum::serve(listener, liar).into_future());
+
+    let fees = async || anyhow::Ok(net.ledger_client().supply().await?.fees);
+    let before = fees().await?;
+    let exit = "exit old.json --key head.key --fuel-key fuel.key --yes";
+    stage.result_of(&format!("{exit} --ask-node {url},token")).await?;
+    let disputes = (fees().await? - before) / u128::from(net.plan().spec.terms.dispute_fee);
+    assert!(disputes <= 4, "it paid for {disputes} disputes");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stopped_nodes_kit_has_all_that_was_saved() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let net = &stage.devnet;
+    // A request that never ends keeps the node running for as long as a stop allows.
+    let api = net.plan().member(HONEST).api_url().replace("http://", "");
+    let mut unfinished = tokio::net::TcpStream::connect(api).await?;
+    let token = read_secret(&net.folder(HONEST).join("token"))?;
+    let request = format!(
+        "POST /v1/transfers HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {token}\r\n\
+         content-type: application/octet-stream\r\ncontent-length: 99\r\n\r\n"
+    );
+    unfinished.write_all(request.as_bytes()).await?;
+    let mut saved = net.send(0, 0, 1).await;
+    let paying = async {
+        loop {
+            saved = net.send(0, 0, 1).await;
+        }
+    };
+    tokio::select! { stopped = net.member(HONEST).stop() => stopped?, () = paying => {} };
+    let kit = ExitKit::read(&net.data_folder(HONEST).join("exit-kit.json"))?;
+    assert!(kit.certificate.number() >= saved, "{} of {saved}", kit.certificate.number());
+    Ok(())
+}

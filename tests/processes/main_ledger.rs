@@ -1,0 +1,112 @@
+//! What commands believe of the main ledger, and what they pay it.
+
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use axum::body::Bytes;
+use axum::extract::Request;
+use axum::http::header::CONTENT_TYPE;
+use headwater_devnet::{Process, wait_for};
+use headwater_format::Entry;
+use headwater_ledger_net::Flood;
+use serde_json::Value;
+
+use crate::support::{BINARY, DEPOSIT, Net, background, member, spec, try_run, wait_for_log};
+
+/// The arguments with which member 0's firm deposits, through the node at `url`.
+fn deposit(net: &Net, amount_and_more: &str, url: &str) -> String {
+    let (folder, ledger) = (net.folder(member(0)), net.plan().ledger_url());
+    let at = folder.display();
+    format!(
+        "deposit {amount_and_more} --key {at}/funds.key --manifest {at}/manifest.json \
+         --journal {at}/journal --url {url} --token-file {at}/token --ledger {ledger}"
+    )
+}
+
+async fn with_money() -> Result<Net> {
+    let net = Net::funded(spec(2)).await;
+    net.ledger_admin()?
+        .faucet(&[Entry { amount: 10_000_000, address: net.address(member(0)) }])
+        .await?;
+    Ok(net)
+}
+
+async fn result_of(net: &Net, arguments: String) -> Result<Value, String> {
+    let folder = net.folder(member(0));
+    tokio::task::spawn_blocking(move || try_run(&folder, &arguments)).await.unwrap()
+}
+
+fn start(net: &Net, arguments: &str) -> Process {
+    background(&arguments.split_whitespace().collect::<Vec<_>>(), &net.root().join("command.log"))
+}
+
+#[tokio::test]
+async fn a_member_that_calls_a_deposit_refunded_does_not_get_it_twice() -> Result<()> {
+    let net = with_money().await?;
+    let honest = net.plan().member(member(0)).api_url();
+    let (listener, to) = (tokio::net::TcpListener::bind("127.0.0.1:0").await?, honest.clone());
+    let liar = format!("http://{}", listener.local_addr()?);
+    let (lied, mut lies) = tokio::sync::mpsc::unbounded_channel();
+    let lie = async move |request: Request| {
+        let http = headwater_http::client_builder(&to, None).unwrap().build().unwrap();
+        let asked = http.get(format!("{to}{}", request.uri())).headers(request.headers().clone());
+        let mut body = asked.send().await.unwrap().bytes().await.unwrap();
+        if request.uri().path().starts_with("/v1/deposits/") {
+            let mut progress: Value = serde_json::from_slice(&body).unwrap();
+            (progress["stage"], progress["final"]) = ("refunded".into(), true.into());
+            body = Bytes::from(progress.to_string());
+            lied.send(()).unwrap();
+        }
+        ([(CONTENT_TYPE, "application/json")], body)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(lie)).into_future());
+
+    let lied_to = start(&net, &deposit(&net, "5000 --id invoice", &liar));
+    lies.recv().await;
+    wait_for(None, || async {
+        ensure!(lies.len() > 1 || lied_to.exit_status().is_some(), "it has heard one lie");
+        Ok(())
+    })
+    .await?;
+    lied_to.kill();
+    result_of(&net, deposit(&net, "5000 --id invoice", &honest)).await.unwrap();
+    assert_eq!(net.balance(member(0)).await?, DEPOSIT + 5000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_refund_waits_out_a_flood_that_would_cost_more_than_it_is_worth() -> Result<()> {
+    let net = with_money().await?;
+    let (admin, ledger) = (net.ledger_admin()?, net.ledger_client());
+    net.member(member(1)).kill();
+    let before = ledger.supply().await?.fees;
+    let node = net.plan().member(member(0)).api_url();
+    let running = start(&net, &deposit(&net, "5000 --deadline-blocks 20", &node));
+    wait_for_log(&running, "locked on the main ledger").await;
+    admin.flood(Flood { fee: 1_000_000, blocks: 35 }).await?;
+    wait_for(None, || async { running.exit_status().context("it runs") }).await?;
+    assert!(running.log_tail().contains("refunded"), "{}", running.log_tail());
+    assert!(ledger.supply().await?.fees - before < 100);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_result_that_cannot_be_written_is_a_failure_and_the_rerun_pays_nothing() -> Result<()> {
+    let net = Net::funded(spec(2)).await;
+    let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
+    let pay = format!("pay {} 7 --key funds.key --journal journal {node}", net.address(member(1)));
+    for arguments in [&format!("status {node}"), &pay] {
+        let mut command = Command::new(BINARY);
+        command.current_dir(net.folder(member(0))).args(arguments.split_whitespace()).env_clear();
+        let full = std::fs::File::options().write(true).open("/dev/full")?;
+        let output = command.stdin(Stdio::null()).stdout(full).output()?;
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("cannot be written"),
+            "{output:?}"
+        );
+    }
+    result_of(&net, pay).await.unwrap();
+    assert_eq!(net.balance(member(1)).await?, DEPOSIT + 7);
+    Ok(())
+}
