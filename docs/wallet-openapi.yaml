@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
-    that you do not know. `x-scope` is the least scope that a token needs.
+    that you do not know. An order or cancellation with a `headwater-head` header is refused in any other head.
+    `x-scope` is the least scope that a token needs.
   license: { name: MIT, identifier: MIT }
 servers:
   - url: http://127.0.0.1:7403
@@ -16,7 +17,7 @@ paths:
     get:
       operationId: payments
       summary: List the ids that have ended, in the order of history
-      description: The order and the cursors are the same in every wallet with these accounts.
+      description: The order and the cursors are the same in every wallet with these accounts, up to the ids that end after the settlement.
       x-scope: read
       parameters:
         - { name: from, in: query, description: "An earlier `next`, or a snapshot number.", schema: { type: string } }
@@ -268,7 +269,9 @@ components:
       properties:
         entry: { $ref: "#/components/schemas/Hash", description: No other incoming payment has the same. }
         account: { type: string }
-        kind: { enum: [received, deposit] }
+        kind:
+          description: Credit only the first two. A `sweep` may be the account's own money. A `gap` is only posted, and says that history is gone from its `snapshot` up to its `cursor`.
+          enum: [received, deposit, sweep, gap]
         amount: { $ref: "#/components/schemas/Amount" }
         from: { type: array, items: { $ref: "#/components/schemas/Address" } }
         reference: { type: [string, "null"], description: Null if it is empty or is not text. }
@@ -284,11 +287,12 @@ components:
         payments: { type: array, items: { $ref: "#/components/schemas/Incoming" } }
         next: { type: string, description: The next request's `from`. It moves on even if nothing was found. }
         caught_up: { type: boolean }
+        left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history shows no first sweep from them." }
     WebhookBody:
       type: object
       required: [type, data]
       properties:
-        type: { const: payment.incoming }
+        type: { enum: [payment.incoming, account.swept, history.gone] }
         data: { $ref: "#/components/schemas/Incoming" }
     Payout:
       type: object
@@ -332,6 +336,7 @@ components:
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
         webhook_cursor: { type: [string, "null"], description: How far its incoming payments have been posted. }
+        former_cursors: { type: object, additionalProperties: { type: string }, description: The same for each former address. }
     ErrorBody:
       type: object
       required: [error]

@@ -57,7 +57,9 @@ class WalletFaults:
             node = self.rng.choice(cluster.machines)
             options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
-            return (await cluster.try_cli(file.parent, "sweep", *options))[0] == 0
+            status, _, errors = await cluster.try_cli(file.parent, "sweep", *options)
+            # An empty account cannot be marked as replaced. Its key is not used again here.
+            return status == 0 or "is empty, but" in errors
 
         await until("an account was swept to its new key", swept, SWEEP_PATIENCE_S)
         callers.formers[account].append(old)

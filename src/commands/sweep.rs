@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use headwater_client::api::{
-    ApiError, MAX_LIMIT, PageQuery, PaymentKind, PaymentsQuery, Unspent, explain,
+    ApiError, MAX_LIMIT, PageQuery, Payment, PaymentKind, PaymentsQuery, Unspent, explain,
 };
 use headwater_client::wallet::payment_body;
 use headwater_client::{Client, Error};
@@ -15,7 +15,7 @@ use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
 use headwater_wallet::engine::Memo;
 use serde_json::json;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls, within};
 use super::prepared::Prepared;
@@ -113,6 +113,9 @@ async fn sweep(client: Client, args: Args, out: Output) -> Result<()> {
         let bodies = plan(&client, (from, to), patience).await?;
         let is_late = deadline.is_some_and(|deadline| Instant::now() >= deadline);
         if bodies.len() == 0 || is_late {
+            if moved.entries == 0 && !is_late {
+                require_swept(&client, from, patience).await?;
+            }
             let advice = "run the same command again";
             return within(patience, report(&client, (from, to), &moved, advice, out)).await;
         }
@@ -127,46 +130,69 @@ async fn require_unused(
     (from, to): (Address, Address),
     patience: Duration,
 ) -> Result<()> {
+    let otherwise =
+        format!("add --to-used, and list {from} as `former` in wallet.toml, or with --former");
+    let is_use = |it: &Payment| is_spend(it) || is_sweep_from(from, it);
+    let first = find_payment(client, to, is_use, patience).await.with_context(|| {
+        format!("nothing was moved, as the member does not show whether {to} has spent. To go on at once, {otherwise}")
+    })?;
     ensure!(
-        !is_used(client, (from, to), patience).await,
+        !first.is_some_and(|it| is_spend(&it)),
         "nothing was moved: {to} has spent before, so history would not tie it to the ids of the \
-         old address, and it could pay them again. Sweep to a new address. Or add --to-used, and \
-         list {from} as `former` in wallet.toml, or with --former"
+         old address, and it could pay them again. Sweep to a new address. Or {otherwise}"
     );
     Ok(())
 }
 
-/// Whether `to` spent before any sweep from `from`. False if the member does not say, as a thief
-/// would not wait.
-async fn is_used(client: &Client, (from, to): (Address, Address), patience: Duration) -> bool {
+/// For an address that is empty. Only a transfer can stop the wallets and scripts that have its key.
+async fn require_swept(client: &Client, from: Address, patience: Duration) -> Result<()> {
+    let is_sweep = |it: &Payment| {
+        matches!(&it.kind, PaymentKind::Spent { outputs, .. }
+            if matches!(&outputs[..], [only] if Memo::in_reference(&only.reference) == Some(Memo::Moved)))
+    };
+    let sweep = find_payment(client, from, is_sweep, patience).await;
+    sweep.and_then(|it| it.context("history shows no sweep from it")).map(drop).with_context(|| {
+        format!(
+            "{from} is empty, but could pay ids again once money reaches it: pay it 1 with no id, and \
+             run the same command again. List it as `former` in any case"
+        )
+    })
+}
+
+fn is_spend(payment: &Payment) -> bool {
+    matches!(&payment.kind, PaymentKind::Spent { outputs, .. }
+        if !outputs.iter().all(|it| Memo::is_loan(it.amount, &it.reference)))
+}
+
+fn is_sweep_from(address: Address, payment: &Payment) -> bool {
+    matches!(&payment.kind, PaymentKind::Received { reference, from, .. }
+        if *from == [address] && Memo::in_reference(reference) == Some(Memo::Moved))
+}
+
+/// The address's first that `is_it`. It takes the member's word, as a thief would not wait.
+async fn find_payment(
+    client: &Client,
+    address: Address,
+    is_it: impl Fn(&Payment) -> bool,
+    patience: Duration,
+) -> Result<Option<Payment>> {
     let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
     loop {
-        let Ok(page) = timeout(patience, client.payments(&to, &query)).await else { return false };
-        let page = match page {
-            Err(Error::Api(ApiError { history_from: Some(first), .. })) if query.from.is_none() => {
-                query.from = Some(first.to_string());
-                continue;
-            }
-            Err(_) => return false,
-            Ok(page) => page,
-        };
-        for payment in page.payments {
-            match payment.kind {
-                PaymentKind::Spent { outputs, .. }
-                    if !outputs.iter().all(|it| Memo::is_loan(it.amount, &it.reference)) =>
+        let page =
+            match within(patience, async { anyhow::Ok(client.payments(&address, &query).await) })
+                .await?
+            {
+                Err(Error::Api(ApiError { history_from: Some(first), .. }))
+                    if query.from.is_none() =>
                 {
-                    return true;
+                    query.from = Some(first.to_string());
+                    continue;
                 }
-                PaymentKind::Received { reference, from: payers, .. }
-                    if payers == [from] && Memo::in_reference(&reference) == Some(Memo::Moved) =>
-                {
-                    return false;
-                }
-                _ => {}
-            }
-        }
-        if page.caught_up || query.from.as_ref() == Some(&page.next) {
-            return false;
+                page => page?,
+            };
+        let found = page.payments.into_iter().find(&is_it);
+        if found.is_some() || page.caught_up || query.from.as_ref() == Some(&page.next) {
+            return Ok(found);
         }
         query.from = Some(page.next);
     }
@@ -186,6 +212,9 @@ pub async fn send(
     }
     let mut moved = Moved::default();
     deliver(client, prepared.transfers.iter().cloned(), patience, &mut moved).await?;
+    if moved.entries == 0 && within(patience, client.balance(&prepared.from)).await?.amount == 0 {
+        require_swept(client, prepared.from, patience).await?;
+    }
     within(patience, report(client, (prepared.from, to), &moved, "prepare another sweep", out))
         .await
 }

@@ -44,7 +44,8 @@ pub struct Args {
 struct Report {
     #[serde(flatten)]
     payment: Payment,
-    withdrawal: WithdrawalProgress,
+    /// None if history that is gone has its number.
+    withdrawal: Option<WithdrawalProgress>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -88,6 +89,21 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         }
         Ok(progress)
     };
+    let following = async {
+        let error = match following.await {
+            Ok(progress) => return Ok(Some(progress)),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(&Error::Api(ApiError { history_from: Some(first), .. }))
+                if payment.answer.snapshot < Some(first)
+                    && member.verifier.shows_all_paid_before(client, first).await? =>
+            {
+                Ok(None)
+            }
+            _ => Err(error),
+        }
+    };
     let followed = timeout_at(args.payer.ledger_deadline(), following).await;
     let withdrawal = followed.context("it is not final yet").flatten().map_err(|error| {
         let advice = match error.downcast_ref() {
@@ -98,11 +114,11 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         };
         error.context(advice)
     })?;
-    payment.answer.is_final = withdrawal.is_final;
+    payment.answer.is_final = withdrawal.as_ref().is_none_or(|it| it.is_final);
     let text = format!(
         "{}\n{}\ntransfer {}",
         args.payer.headline(&payment, format_args!("{amount} has left the head for {to}")),
-        describe(&withdrawal),
+        withdrawal.as_ref().map_or("it is final on the main ledger".into(), describe),
         payment.id()
     );
     out.payment(&Report { payment, withdrawal }, text, journal)

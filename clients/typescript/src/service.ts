@@ -55,7 +55,7 @@ export type Refused = z.output<typeof Refused>;
 const Incoming = z.object({
   entry: Hex32,
   account: z.string(),
-  kind: z.enum(["received", "deposit"]),
+  kind: z.enum(["received", "deposit", "sweep", "gap"]),
   amount: Amount,
   from: z.array(z.string()),
   reference: z.string().nullable(),
@@ -64,7 +64,7 @@ const Incoming = z.object({
   time: z.coerce.date(),
   cursor: z.string(),
 });
-/** New money. `entry` is its own, so credit each `entry` once. */
+/** Credit each `entry` once, if its `kind` is `received` or `deposit`. */
 export type Incoming = z.output<typeof Incoming>;
 
 const Page = z.object({ next: z.string(), caught_up: z.boolean() });

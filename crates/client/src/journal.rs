@@ -93,6 +93,26 @@ impl Journal {
         exists.then(|| Ok(read_json::<Record>(&path)?.details)).transpose()
     }
 
+    /// The file and the details of a payment with no id that is not finished, if any `is_it`.
+    pub fn find_unfinished(
+        folder: &Path,
+        is_it: impl Fn(&str) -> bool,
+    ) -> Result<Option<(PathBuf, String)>> {
+        for entry in
+            folder.exists().then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten()
+        {
+            let path = entry?.path();
+            // Another run may finish with its file meanwhile.
+            if path.extension().is_some_and(|it| it == "json")
+                && let Ok(Record { id: None, details, .. }) = read_json(&path)
+                && is_it(&details)
+            {
+                return Ok(Some((path, details)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether a release before 0.6.0, which asked for no proofs, began this payment with an id.
     pub fn is_old(&self) -> bool {
         self.id.is_some() && self.path.parent() == self.lock_path.parent()

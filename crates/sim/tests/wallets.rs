@@ -7,7 +7,7 @@ const SEEDS: u64 = 1000;
 const MOST_SEEDS_FOR_A_MUTANT: u64 = 20_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 19] = [
+const PATHS: [&str; 20] = [
     "wallet: a command leaves an account to the service",
     "wallet: a damaged cache is set aside",
     "wallet: a feed does not add up",
@@ -16,6 +16,7 @@ const PATHS: [&str; 19] = [
     "wallet: a pending order is given up",
     "wallet: a withdrawal is final",
     "wallet: an id ended under a former key",
+    "wallet: an id is refused for an unlisted address",
     "wallet: an id is sent again for another account",
     "wallet: an id that was paid is stopped",
     "wallet: an old ending is corrected",
@@ -94,6 +95,7 @@ caught_by_seeds! {
     reads_one_page: "wallet-reads-one-page" breaks W1,
     reads_only_before_sweep: "wallet-reads-only-before-sweep" breaks W1,
     signs_early: "wallet-signs-early" breaks W1 | W2,
+    skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2,
     spends_arrivals_alone: "wallet-spends-arrivals-alone" breaks W1 | W2,
     sweeps_one_account: "wallet-sweeps-one-account" breaks W1,
     takes_feeds_as_whole: "wallet-takes-feeds-as-whole" breaks W1,

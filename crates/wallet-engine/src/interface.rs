@@ -3,20 +3,32 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{Address, Answer, EntryId, HeadId, Output, SecretKey, Transfer, TransferId};
+use headwater_mutants::mutant;
 
 use crate::memo::LOAN;
 use crate::{Ending, IdHash, Memo, Order, Record, Task};
 
-/// With this many ids pending, a new one is refused.
+/// With this many ids pending, a new one is refused, unless its account has few of them.
 pub const MAX_PENDING: usize = 65_536;
 
 #[derive(Clone)]
 pub struct Signer {
     pub key: SecretKey,
     pub address: Address,
-    /// The account's addresses before a change of key. History may show more, unless the list is
-    /// given and empty.
+    /// The account's addresses before a change of key, as the user has listed them. History may show
+    /// more, unless the list is given and empty.
     pub formers: Option<Vec<Address>>,
+    /// Addresses that were swept to the account, and are somebody else's.
+    pub strangers: Vec<Address>,
+    /// By the user's word, snapshots from before this key existed, and before any former one did.
+    pub since: u64,
+    pub former_since: u64,
+}
+
+impl Signer {
+    pub fn new(key: SecretKey, address: Address) -> Self {
+        Self { key, address, formers: None, strangers: Vec::new(), since: 0, former_since: 0 }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -85,6 +97,8 @@ pub enum Delay {
     StandingBy,
     /// See [`HeadStatus::needs_ledger`].
     Ledger,
+    /// See [`Page::is_far_behind`].
+    LongRead,
     /// A saved header's time has yet to reach its `created_at`.
     Clock,
     /// A free entry, to pay with or to write its ending with.
@@ -114,6 +128,10 @@ pub enum Refusal {
     StandingBy,
     /// See [`HeadStatus::needs_ledger`].
     NeedsLedger,
+    /// See [`Page::is_far_behind`].
+    LongRead,
+    /// This address was swept to an account and may have paid the id, but is not listed as its former.
+    Unlisted(Box<Address>),
     /// There is no entry to write an ending with.
     NoMoney,
     /// The id may have ended in history that is gone, which reaches up to this time.
@@ -210,11 +228,42 @@ pub enum Question {
         account: usize,
         address: Address,
         from: Option<String>,
-        /// From every round, and not only those that a member names.
-        is_whole: bool,
+        depth: Depth,
     },
     Clock,
     Payouts,
+}
+
+/// Which rounds a feed is read from: every one, or only those that a member names.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Depth {
+    /// Through this snapshot the address had no key, so there is nothing to hide.
+    pub since: u64,
+    /// Something was left out, so no member's word will do.
+    pub is_forced: bool,
+    /// Anyone can have the wallet read such an address, so that must not take long.
+    pub is_unlisted: bool,
+}
+
+/// Why a page can be taken to lack nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Basis {
+    EveryRound,
+    OwnMembersWord,
+    AnyMembersWord,
+}
+
+impl Depth {
+    /// `is_long` if reading every round would hold the wallet up.
+    pub fn basis(self, is_own_member: bool, is_long: bool) -> Basis {
+        match () {
+            _ if self.is_forced => Basis::EveryRound,
+            _ if is_own_member => Basis::OwnMembersWord,
+            _ if self.is_unlisted && is_long => Basis::AnyMembersWord,
+            _ if mutant("wallet-skims-at-any-member") => Basis::AnyMembersWord,
+            _ => Basis::EveryRound,
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -244,7 +293,7 @@ pub enum Event {
     Clock {
         time_ms: u64,
     },
-    /// A saved snapshot, its count of withdrawals, and how many of the head's are paid for good.
+    /// A certified snapshot, its count of withdrawals, and how many of the head's are paid for good.
     Payouts {
         snapshot: u64,
         count: u64,
@@ -261,6 +310,9 @@ pub struct Page {
     pub through: u64,
     /// Nothing that was saved before the question is left to read.
     pub is_last: bool,
+    pub basis: Basis,
+    /// Reading the rest would take more than some minutes, which the user has not asked for.
+    pub is_far_behind: bool,
 }
 
 /// The last snapshot that is wholly before a feed's cursor.
@@ -328,8 +380,10 @@ pub enum Notice {
         account: usize,
     },
     Replaced,
-    /// History shows that `to` replaces `from`, whose ids it now shares.
+    /// `from` was swept to `to`, and is not listed. Its ids are refused.
     Succeeds(Move),
+    /// See [`Page::is_far_behind`].
+    LongRead(Address),
     /// The wallet pays no more, as it does not list `to`.
     Left(Move),
     HistoryGone {

@@ -27,6 +27,40 @@ pub struct Memory {
     /// Until an older release's cache has been held against history. It shares that row too.
     #[borsh(skip)]
     pub(crate) rechecked: Option<KeptHistory>,
+    /// They have a third row, which a cache of release 0.6.0 lacks.
+    #[borsh(skip)]
+    pub(crate) notes: Notes,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Notes {
+    /// For each address, those that were swept to it before it first spent. Anyone can do that.
+    pub swept_in: BTreeMap<Address, BTreeSet<Address>>,
+    /// The endings of these addresses are kept apart, until the user lists them.
+    pub unlisted: BTreeSet<Address>,
+    pub skimmed: BTreeMap<Address, Skimmed>,
+    /// History that is gone may have been stepped over, and a withdrawal's number with it.
+    pub has_skipped: bool,
+    /// Of the newest id that has ended after the settlement, in the list of ended ids.
+    pub last_place: u64,
+}
+
+/// The last snapshots that were read on a member's word, since an audit last covered them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Skimmed {
+    pub through: u64,
+    pub at_others_through: u64,
+}
+
+impl Notes {
+    /// That release read on any member's word.
+    pub fn of_older_release(bookmarks: &BTreeMap<Address, Bookmark>) -> Self {
+        let skimmed = bookmarks.iter().filter_map(|(address, bookmark)| {
+            let through = read_through(bookmark.cursor.as_deref()?)?;
+            Some((*address, Skimmed { through, at_others_through: through }))
+        });
+        Self { skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
+    }
 }
 
 #[derive(
@@ -40,8 +74,15 @@ pub(crate) struct KeptHistory {
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        let (bookmarks, payouts, lineages, told_early, rechecked) = Default::default();
-        Self { head, bookmarks, gone_until_ms: None, payouts, lineages, told_early, rechecked }
+        let (bookmarks, payouts, lineages, told_early, rechecked, notes) = Default::default();
+        let gone_until_ms = None;
+        Self { head, bookmarks, gone_until_ms, payouts, lineages, told_early, rechecked, notes }
+    }
+
+    /// Whether it is known as the former of another address, or was swept to one.
+    pub fn is_linked(&self, address: &Address) -> bool {
+        let formers = self.lineages.values().map(|it| &it.formers);
+        formers.chain(self.notes.swept_in.values()).any(|all| all.contains(address))
     }
 
     /// Makes an older release's memory that of a new cache. Every feed is read again, and what the
@@ -54,7 +95,8 @@ impl Memory {
                 bookmark.earmarks = Earmarks::default();
             }
         }
-        Self { payouts: Payouts::default(), rechecked: Some(KeptHistory::default()), ..self }
+        let (payouts, notes) = Default::default();
+        Self { payouts, notes, rechecked: Some(KeptHistory::default()), ..self }
     }
 
     pub fn awaits_old_cache(&self) -> bool {
@@ -80,16 +122,18 @@ impl Memory {
     /// Has every feed read again.
     pub(crate) fn rewind(&mut self) {
         self.bookmarks.values_mut().for_each(Bookmark::rewind);
+        self.notes.skimmed.clear();
         for lineage in self.lineages.values_mut() {
             (lineage.was_swept, lineage.lenders, lineage.tally) = Default::default();
         }
     }
 
-    /// A withdrawal's number comes from the feed, so it is not final before that is read.
+    /// A withdrawal's number comes from the feed, so it is not final without, unless that may be gone.
     pub(crate) fn payout(&self, record: &Record) -> Option<Payout> {
         let payout = self.payouts.of(record)?;
-        let has_read =
-            |it: &Bookmark| it.cursor.as_deref().and_then(read_through) >= record.snapshot;
+        let has_read = |it: &Bookmark| {
+            it.cursor.as_deref().and_then(read_through) >= record.snapshot && self.notes.has_skipped
+        };
         let is_read = payout.number.is_some()
             || self.bookmarks.get(&record.order.as_ref()?.from).is_none_or(has_read)
             || mutant("wallet-ends-withdrawals-unread");
@@ -132,7 +176,7 @@ impl Bookmark {
 /// What history shows of who else has paid, or may pay, an address's ids.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
-    /// The addresses that this one replaces.
+    /// The addresses that the user says it replaces, and any that release 0.6.0 took from history.
     pub formers: BTreeSet<Address>,
     /// From then on, money that is moved here brings no ids with it.
     pub(crate) has_spent: bool,

@@ -125,7 +125,7 @@ impl Command {
         };
         let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
         let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
-        self.claims.release(&free_ids(&keys, &replies, is_unsigned))?;
+        release(&self.claims, &keys, &replies, is_unsigned)?;
         outcome.map(|()| replies)
     }
 }
@@ -138,19 +138,24 @@ fn say_corrections(say: &Say, effects: &Effects) {
     }
 }
 
-/// Those that are not paid in this scope, and that nothing signed so far can pay.
-fn free_ids(
+/// Frees the ids that are not paid in this scope, and that nothing signed so far can pay.
+fn release(
+    claims: &Claims,
     keys: &[IdHash],
     replies: &[Reply],
     is_unsigned: impl Fn(&IdHash) -> bool,
-) -> BTreeSet<IdHash> {
-    let is_free = |(key, reply): &(&IdHash, &Reply)| match reply.as_ref().map(|it| it.state) {
-        Ok(State::Ended { ending: Ending::Rejected(_), .. })
-        | Err(Refusal::TooLittle { .. } | Refusal::NotFound) => true,
-        Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => false,
-        _ => is_unsigned(key),
-    };
-    keys.iter().zip(replies).filter(is_free).map(|(key, _)| *key).collect()
+) -> Result<()> {
+    let (mut free, mut settled) = (BTreeSet::new(), BTreeSet::new());
+    for (key, reply) in keys.iter().zip(replies) {
+        match reply.as_ref().map(|it| it.state) {
+            Ok(State::Ended { ending: Ending::Rejected(_), .. }) => _ = settled.insert(*key),
+            Err(Refusal::TooLittle { .. } | Refusal::NotFound) => _ = free.insert(*key),
+            Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => {}
+            _ => free.extend(Some(key).filter(|key| is_unsigned(key))),
+        }
+    }
+    claims.release(&(&free | &settled))?;
+    claims.release_for_formers(&settled)
 }
 
 /// Asks for each reply that is still [`Refusal::CatchingUp`].

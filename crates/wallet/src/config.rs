@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
 use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
@@ -36,7 +36,7 @@ struct File {
     #[serde(default)]
     read_all: bool,
     api: Api,
-    members: Vec<Endpoint>,
+    members: Vec<Member>,
     partner: Option<Endpoint>,
     webhook: Option<WebhookFiles>,
     accounts: BTreeMap<String, AccountFiles>,
@@ -60,6 +60,17 @@ struct Endpoint {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct Member {
+    url: String,
+    token_file: PathBuf,
+    ca_file: Option<PathBuf>,
+    /// See [`Node`].
+    #[serde(default)]
+    own: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct WebhookFiles {
     url: String,
     secret_file: PathBuf,
@@ -74,6 +85,13 @@ struct AccountFiles {
     owner: Option<PublicKey>,
     /// Its addresses before a change of key.
     former: Option<Vec<HeadAddress>>,
+    /// See [`Signer`] for these three.
+    #[serde(default)]
+    not_former: Vec<HeadAddress>,
+    #[serde(default)]
+    since: u64,
+    #[serde(default)]
+    former_since: u64,
 }
 
 /// A checked configuration, with its keys and tokens read.
@@ -124,7 +142,9 @@ impl Setup {
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        for (name, AccountFiles { key, owner, former }) in file.accounts {
+        for (name, AccountFiles { key, owner, former, not_former, since, former_since }) in
+            file.accounts
+        {
             let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
                 Some(owner) => Address { owner, account: Some(key.public()) },
@@ -144,7 +164,12 @@ impl Setup {
             for former in formers.iter().flatten() {
                 ensure!(addresses.insert(*former), "`accounts.{name}.former` repeats {former}");
             }
-            signers.insert(name, Signer { key, address, formers });
+            let strangers: Result<Vec<_>, _> = in_head(not_former);
+            let strangers = strangers.with_context(|| format!("`accounts.{name}.not_former`"))?;
+            if let Some(both) = formers.iter().flatten().find(|it| strangers.contains(it)) {
+                bail!("`accounts.{name}` has {both} as both `former` and `not_former`");
+            }
+            signers.insert(name, Signer { key, address, formers, strangers, since, former_since });
         }
         let journal = folder.join(file.journal);
         Ok(Self { path: path.into(), journal, head, api, verifier, signers, remotes })
@@ -173,10 +198,11 @@ impl Remotes {
         let within = |file: &Option<PathBuf>| file.as_ref().map(|file| folder.join(file));
         ensure!(!file.members.is_empty(), "`members`: list at least one url and token_file");
         let mut nodes = Vec::new();
-        for (number, Endpoint { url, token_file, ca_file }) in file.members.iter().enumerate() {
+        for (number, Member { url, token_file, ca_file, own }) in file.members.iter().enumerate() {
             let token = Token::read(&folder.join(token_file)).context("`members`")?;
-            let own = Node::of_member(number, url, token.secret(), within(ca_file).as_deref());
-            nodes.extend(own.context("`members`")?);
+            let more =
+                Node::of_member((number, *own), url, token.secret(), within(ca_file).as_deref());
+            nodes.extend(more.context("`members`")?);
         }
         let partner = file.partner.as_ref().map(|Endpoint { url, token_file, ca_file }| {
             let partner =

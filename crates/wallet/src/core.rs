@@ -17,7 +17,7 @@ use crate::config::Remotes;
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
 use crate::questions::{Caught, Members};
-use crate::report::explain_correction;
+use crate::report::{LONG_READ, explain_correction};
 use crate::time::Uptime;
 use crate::verifier::lie;
 use crate::{Time, Verifier};
@@ -205,8 +205,9 @@ impl Core {
                 "another wallet has taken these accounts over, so this one has stopped paying"
             ),
             Notice::Succeeds(Move { from, to }) => {
-                warn!(account = %to, former = %from, "an account was swept here, and its ids come with it")
+                warn!(account = %to, former = %from, "an address was swept to this account, and the ids that it has ended are refused: list it under `former`, or else `not_former`")
             }
+            Notice::LongRead(account) => error!(%account, "{LONG_READ}"),
             Notice::Left(Move { from, to }) => error!(
                 account = %from, new = %to,
                 "an account was swept to a new address, so this wallet has stopped paying: give it the new key"
@@ -271,7 +272,14 @@ mod tests {
                 }
                 _ => {
                     let (items, next) = (std::mem::take(&mut unread), (saved + 1).to_string());
-                    let page = Page { items, next, through: saved, is_last: true };
+                    let page = Page {
+                        items,
+                        next,
+                        through: saved,
+                        is_last: true,
+                        basis: Basis::EveryRound,
+                        is_far_behind: false,
+                    };
                     Event::Feed { account: 0, page }
                 }
             }));
@@ -289,7 +297,7 @@ mod tests {
                 assert_eq!(effects.tasks.len(), 1);
                 is_written.then_some(()).context("the disk is full")
             });
-            let core = paying(folder.path(), Signer { key, address, formers: None }, keeper);
+            let core = paying(folder.path(), Signer::new(key, address), keeper);
 
             let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(1), oneshot::channel());
             let action = Action::Pay(Order { from: address, output: Output::new(5, address) });

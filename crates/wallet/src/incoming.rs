@@ -1,130 +1,179 @@
-//! New money in an account, read from the members' feed. The wallet stores none of it.
+//! An account's one feed of new money, for both the route and the webhook. It is made from proven
+//! rounds alone, and the wallet stores none of it.
 
-use std::collections::HashMap;
+mod item;
+
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::Result;
-use headwater_client::Client;
-use headwater_client::api::{PaymentKind, PaymentsQuery};
-use headwater_format::{Address, EntryId, TransferId, reference_text};
-use headwater_store::{Movement, MovementKind};
-use headwater_wallet_engine::Memo;
-use serde::Serialize;
-use serde_with::{DisplayFromStr, hex::Hex, serde_as};
-use tokio::time::Instant;
+use anyhow::{Context, Result, bail};
+use headwater_client::Error;
+use headwater_client::api::PaymentsQuery;
+use headwater_format::Address;
+use headwater_store::Cursor;
+use headwater_wallet_engine::{Depth, Signer};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Time;
-use crate::questions::Members;
-use crate::verifier::{Verifier, lie};
+use crate::Node;
+use crate::cursors::of_other_head;
+use crate::state::ServiceState;
+pub use item::Incoming;
 
-#[serde_as]
-#[derive(Serialize)]
-pub struct Incoming {
-    /// No other has the same.
-    pub entry: EntryId,
-    account: String,
-    kind: &'static str,
-    #[serde_as(as = "DisplayFromStr")]
-    amount: u64,
-    from: Vec<Address>,
-    reference: Option<String>,
-    #[serde_as(as = "Hex")]
-    reference_hex: Vec<u8>,
-    transfer: TransferId,
-    pub snapshot: u64,
-    time: Time,
-    pub cursor: String,
+/// A member that hides a payment from a waiting reader delays it by this much.
+const LONGEST_HINT: Duration = Duration::from_secs(2);
+const SHORTEST_HINT: Duration = Duration::from_millis(10);
+/// A member can pretend that the head has stood still, so the others are asked this often too.
+const SECOND_OPINION_INTERVAL: Duration = Duration::from_secs(5);
+const SECOND_OPINION_PATIENCE: Duration = Duration::from_secs(3);
+const FORMERS_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Each takes a connection to a member, and callers may have all the other files.
+static READS: Semaphore = Semaphore::const_new(32);
+static HINTS: Semaphore = Semaphore::const_new(64);
+/// For a reader that gets no hint.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the service keeps for an account's feed.
+pub struct Account {
+    pub address: Address,
+    pub formers: Vec<Address>,
+    since: u64,
+    former_since: u64,
+    /// When a member that is not in use was last asked, and how many have been.
+    second_opinions: Mutex<(Instant, usize)>,
 }
 
-impl Incoming {
-    /// The payer, if it says that this address replaces it.
-    pub fn swept_from(&self) -> Option<Address> {
-        let [payer] = self.from[..] else { return None };
-        (Memo::in_reference(&self.reference_hex) == Some(Memo::Moved)).then_some(payer)
+impl Account {
+    pub fn new(&Signer { address, ref formers, since, former_since, .. }: &Signer) -> Self {
+        let (formers, second_opinions) =
+            (formers.clone().unwrap_or_default(), (Instant::now(), 0).into());
+        Self { address, formers, since, former_since, second_opinions }
     }
 }
 
-#[derive(Serialize)]
-pub struct IncomingPage {
+pub struct Feed<'a> {
+    service: &'a ServiceState,
+    name: &'a str,
+    account: &'a Account,
+    /// Each address with its last snapshot. After a former one's first sweep, a thief could pay in
+    /// there, have that credited, and take it back.
+    pub sources: Vec<(Address, u64)>,
+    /// The former addresses whose first sweep history does not show.
+    pub left_out: Vec<Address>,
+}
+
+pub struct Page {
     pub payments: Vec<Incoming>,
-    pub next: String,
+    pub next: Cursor,
     pub caught_up: bool,
+    pub is_far_behind: bool,
 }
 
-/// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
-pub async fn read(
-    members: &Members,
-    (name, address): (&str, Address),
-    mut from: Option<String>,
-    limit: usize,
-    wait: Duration,
-) -> Result<IncomingPage> {
-    let deadline = Instant::now() + wait;
-    loop {
-        let left = deadline.saturating_duration_since(Instant::now());
-        let query =
-            PaymentsQuery { from, limit: Some(limit), wait_ms: Some(left.as_millis() as u64) };
-        let ask = |client| proven_page(&members.verifier, client, (name, address), &query);
-        let page = members.ask(ask).await?;
-        if !page.payments.is_empty() || Instant::now() >= deadline {
-            return Ok(page);
-        }
-        from = Some(page.next);
+impl<'a> Feed<'a> {
+    pub async fn of(service: &'a ServiceState, name: &'a str) -> Result<Self> {
+        let (index, (_, account)) = service
+            .accounts
+            .iter()
+            .enumerate()
+            .find(|it| it.1.0 == name)
+            .context("no such account")?;
+        let deadline = Instant::now() + FORMERS_PATIENCE;
+        let ends = loop {
+            match service.core.inspect(move |it| it.former_ends(index)).await.context("stopping")? {
+                Some(ends) => break ends,
+                None if Instant::now() < deadline => sleep(10 * SHORTEST_HINT).await,
+                None => bail!("the history of this account's former addresses is not read yet"),
+            }
+        };
+        let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
+        let sources = sources.chain([(account.address, u64::MAX)]).collect();
+        let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        Ok(Self { service, name, account, sources, left_out })
     }
-}
 
-/// The feed says only which entries are new. All else comes from their rounds.
-async fn proven_page(
-    verifier: &Verifier,
-    client: Client,
-    (name, address): (&str, Address),
-    query: &PaymentsQuery,
-) -> Result<IncomingPage> {
-    let page = client.payments(&address, query).await?;
-    let named = page.payments.into_iter().filter_map(|it| match it.kind {
-        PaymentKind::Received { reference, .. } if Memo::is_loan(it.amount, &reference) => None,
-        PaymentKind::Deposit { entry, .. } | PaymentKind::Received { entry, .. } => {
-            Some((it.snapshot, entry))
+    /// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
+    pub async fn read(&self, mut from: Cursor, limit: usize, wait: Duration) -> Result<Page> {
+        let (members, deadline) = (&self.service.core.members, Instant::now() + wait);
+        loop {
+            let turn = READS.acquire().await?;
+            let mut page = members.ask(|node| self.page(node, from)).await?;
+            if page.payments.is_empty()
+                && let Some(other) = self.second_opinion(page.next).await
+            {
+                page = other;
+            }
+            drop(turn);
+            if let Some(left_out) = page.payments.drain(limit.min(page.payments.len())..).next() {
+                (page.next, page.caught_up) = (left_out.at, false);
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            if !page.payments.is_empty() || page.is_far_behind || left.is_zero() {
+                return Ok(page);
+            }
+            if page.caught_up || page.next == from {
+                tokio::join!(
+                    self.await_hint(page.next, left.min(LONGEST_HINT)),
+                    sleep(SHORTEST_HINT)
+                );
+            }
+            from = page.next;
         }
-        _ => None,
-    });
-    let named: Vec<_> = named.collect();
-    let proven =
-        verifier.movements(&client, address, named.iter().map(|it| it.0).collect()).await?;
-    let mut proven: HashMap<_, _> =
-        proven.into_iter().filter_map(|it| incoming(name, it)).map(|it| (it.entry, it)).collect();
-    let mut payments = Vec::new();
-    for (_, entry) in named {
-        payments.push(proven.remove(&entry).ok_or_else(|| lie(format!("{entry} never came in")))?);
     }
-    Ok(IncomingPage { payments, next: page.next, caught_up: page.caught_up })
-}
 
-fn incoming(account: &str, movement: Movement) -> Option<Incoming> {
-    let Movement { cursor, time_ms, id: transfer, amount, kind, .. } = movement;
-    let (kind, entry, reference_hex, from) = match kind {
-        MovementKind::Deposit { entry, .. } => ("deposit", entry, Vec::new(), Vec::new()),
-        MovementKind::Received { entry, reference, from, is_change: false }
-            if !Memo::is_loan(amount, &reference) =>
-        {
-            ("received", entry, reference, from)
+    /// Returns once a member says that the address has done something, which is taken for no more.
+    async fn await_hint(&self, from: Cursor, wait: Duration) {
+        let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
+        let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
+        let query = &PaymentsQuery { from, limit: Some(1), wait_ms };
+        let ask =
+            |it: Node| async move { Ok(it.client.payments(&self.account.address, query).await?) };
+        let _ = timeout(wait + LONGEST_HINT, self.service.core.members.ask(ask)).await;
+    }
+
+    /// What another member has from there on, if one is due to be asked, and has any payment.
+    async fn second_opinion(&self, from: Cursor) -> Option<Page> {
+        let members = &self.service.core.members;
+        let in_use = members.link.borrow().member.filter(|it| !members.node(*it).is_own)?;
+        let other = {
+            let mut last =
+                self.account.second_opinions.lock().expect("nothing panics under the lock");
+            let count = last.1.checked_rem(members.count() - 1)?;
+            *last = (last.0.elapsed() >= SECOND_OPINION_INTERVAL)
+                .then(|| (Instant::now(), count + 1))?;
+            (in_use + 1 + count) % members.count()
+        };
+        let page = timeout(SECOND_OPINION_PATIENCE, async {
+            members.status_of(other).await?;
+            self.page(members.node(other), from).await
+        });
+        page.await.ok()?.ok().filter(|page| !page.payments.is_empty())
+    }
+
+    async fn page(&self, node: Node, from: Cursor) -> Result<Page> {
+        let (Account { address: present, formers, since, former_since, .. }, members) =
+            (self.account, &self.service.core.members);
+        let (mut payments, mut through) = (Vec::new(), u64::MAX);
+        let (mut caught_up, mut is_far_behind) = (true, false);
+        for &(address, last) in self.sources.iter().filter(|it| it.1 >= from.snapshot) {
+            let since = if address == *present { *since } else { *former_since };
+            let depth = Depth { since, ..Depth::default() };
+            let feed = members.verifier.feed(&node, address, from, depth).await?;
+            if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
+                Err(Error::from(of_other_head()))?;
+            }
+            if feed.through < last {
+                through = through.min(feed.through);
+                caught_up &= feed.end.is_some() && address == *present;
+                is_far_behind |= feed.is_far_behind;
+            }
+            let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
+            payments
+                .extend(own.filter_map(|it| Incoming::of(it, (self.name, formers), members.head)));
         }
-        _ => return None,
-    };
-    let (snapshot, cursor) = (cursor.snapshot, cursor.after().to_string());
-    let (account, time, reference) =
-        (account.into(), Time(time_ms), reference_text(&reference_hex).map(Into::into));
-    Some(Incoming {
-        entry,
-        account,
-        kind,
-        amount,
-        from,
-        reference,
-        reference_hex,
-        transfer,
-        snapshot,
-        time,
-        cursor,
-    })
+        payments.retain(|it| it.at.snapshot <= through);
+        payments.sort_by_key(|it| it.at);
+        let next = from.max(Cursor::start_of(through.saturating_add(1)));
+        Ok(Page { payments, next, caught_up, is_far_behind })
+    }
 }

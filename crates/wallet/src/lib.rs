@@ -8,6 +8,7 @@ mod claims;
 mod command;
 mod config;
 mod core;
+mod cursors;
 mod incoming;
 mod journal;
 mod link;

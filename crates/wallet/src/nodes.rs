@@ -11,17 +11,19 @@ pub struct Node {
     pub client: Client,
     /// The same for the nodes of one group.
     pub(crate) member: usize,
+    /// It is the firm's own, so its word is taken for which rounds concern an address.
+    pub(crate) is_own: bool,
 }
 
 impl Node {
     /// `urls` has one, or a group's with commas between them.
     pub fn of_member(
-        member: usize,
+        (member, is_own): (usize, bool),
         urls: &str,
         token: &str,
         ca_file: Option<&Path>,
     ) -> Result<Vec<Self>> {
-        let node = |url| Ok(Self { client: Client::new(url, token, ca_file)?, member });
+        let node = |url| Ok(Self { client: Client::new(url, token, ca_file)?, member, is_own });
         urls.split(',').map(node).collect()
     }
 }

@@ -46,6 +46,8 @@ struct Status {
 struct Account {
     address: Address,
     webhook_cursor: Option<String>,
+    #[serde(default)]
+    former_cursors: BTreeMap<Address, String>,
 }
 
 /// Since when the partner has had work, and has ended none.
@@ -95,13 +97,16 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
         };
         let partner = service.partner()?;
         let status = status_of(&partner, service.core.members.head).await;
-        for Account { address, webhook_cursor } in
+        for Account { address, webhook_cursor, former_cursors } in
             status.iter().filter(|it| it.has_turn()).flat_map(|it| it.accounts.values())
         {
             if !listed.contains(address) && unlisted.replace(*address).is_none() {
                 error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
             }
             webhook_cursor.iter().for_each(|it| service.delivered.set(*address, it.clone()));
+            former_cursors
+                .iter()
+                .for_each(|(former, it)| service.delivered.set(*former, it.clone()));
         }
         let paying = status.and_then(|status| {
             // No memo tells of the ids that fail then, so each wallet ends its own.

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::debug;
 
+use crate::Node;
 use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
@@ -63,7 +64,11 @@ impl Members {
     }
 
     pub fn client(&self, index: usize) -> Client {
-        self.remotes.borrow().nodes[index].client.clone()
+        self.node(index).client
+    }
+
+    pub fn node(&self, index: usize) -> Node {
+        self.remotes.borrow().nodes[index].clone()
     }
 
     /// Fails unless the member is in this head. Another head's history would show nothing paid.
@@ -79,7 +84,7 @@ impl Members {
     /// Asks the member in use, and then each other one. The error is the most hopeful of theirs.
     pub async fn ask<T, Asking: Future<Output = Result<T>>>(
         &self,
-        ask: impl Fn(Client) -> Asking,
+        ask: impl Fn(Node) -> Asking,
     ) -> Result<T> {
         let (mut link, mut errors) = (self.link.clone(), Vec::new());
         let in_use = link.borrow().member;
@@ -88,7 +93,7 @@ impl Members {
                 if Some(index) != in_use {
                     self.status_of(index).await?;
                 }
-                ask(self.client(index)).await
+                ask(self.node(index)).await
             };
             let is_left = |it: &LinkState| Some(index) == in_use && it.member != in_use;
             let answer = tokio::select! {
@@ -102,7 +107,7 @@ impl Members {
                         self.caught
                             .send_replace(Some(Caught { member: Some(index), lie: lie.clone() }));
                     }
-                    errors.push((self.remotes.borrow().nodes[index].member, error));
+                    errors.push((self.node(index).member, error));
                 }
             }
         }
@@ -152,14 +157,13 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
     let verifier = &*members.verifier;
     match *question {
         Question::Entries { account, address, sweep } => {
-            let (snapshot, coins) = members.ask(|client| entries(client, address)).await?;
+            let (snapshot, coins) = members.ask(|it| entries(it.client, address)).await?;
             Ok(Event::Entries { account, sweep, snapshot, coins })
         }
-        Question::Feed { account, address, ref from, is_whole } => {
+        Question::Feed { account, address, ref from, depth } => {
             let from: Cursor =
                 from.as_deref().unwrap_or("1").parse().map_err(anyhow::Error::msg)?;
-            let read =
-                |client| async move { verifier.feed(&client, address, from, is_whole).await };
+            let read = |node| async move { verifier.feed(&node, address, from, depth).await };
             let error = match members.ask(read).await {
                 Ok(feed) => return Ok(Event::Feed { account, page: page(feed) }),
                 Err(error) => error,
@@ -171,15 +175,16 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
                 first > from.snapshot,
                 "it lacks no history from snapshot {first} on, yet gives none"
             );
-            let date = |client| async move { verifier.time_before(&client, first).await };
+            let date = |it: Node| async move { verifier.time_before(&it.client, first).await };
             let until_ms = members.ask(date).await?;
             Ok(Event::Gone { account, first, until_ms })
         }
         Question::Clock => {
-            let header = members.ask(|it| async move { verifier.latest_header(&it).await }).await?;
+            let header =
+                members.ask(|it| async move { verifier.latest_header(&it.client).await }).await?;
             Ok(Event::Clock { time_ms: header.highest_time_ms() })
         }
-        Question::Payouts => members.ask(|client| payouts(verifier, client)).await,
+        Question::Payouts => members.ask(|it| payouts(verifier, it.client)).await,
     }
 }
 
@@ -200,7 +205,7 @@ async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>)> {
     }
 }
 
-fn page(Feed { movements, through, is_last }: Feed) -> Page {
+fn page(Feed { movements, through, end, basis, is_far_behind }: Feed) -> Page {
     let item = |Movement { cursor, id, amount, kind, .. }| {
         let kind = match kind {
             MovementKind::Spent { inputs, outputs } => ItemKind::Spent { amount, inputs, outputs },
@@ -215,11 +220,12 @@ fn page(Feed { movements, through, is_last }: Feed) -> Page {
         Item { snapshot: cursor.snapshot, transfer: id, kind }
     };
     let next = Cursor::start_of(through.saturating_add(1)).to_string();
-    Page { items: movements.into_iter().map(item).collect(), next, through, is_last }
+    let items = movements.into_iter().map(item).collect();
+    Page { items, next, through, is_last: end.is_some(), basis, is_far_behind }
 }
 
 async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
-    let header = verifier.latest_header(&client).await?;
+    let header = verifier.newest_header(&client).await?;
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
     // What the header shows must not wait for a ledger that is down.
     let asking = async {

@@ -18,6 +18,11 @@ pub const STOPPED: &str = "this id will not be paid from now on, but history tha
 pub(crate) const NEEDS_LEDGER: &str = "the member says that the head was closed and has settled, \
      which only the main ledger can show: add --ledger";
 
+pub(crate) const LONG_READ: &str = "reading every snapshot, so that no member can hide a payment, \
+     would take over five minutes. If the member is your firm's own, mark it `own = true` \
+     (--own-member). Or give a snapshot from before the key existed as `since` (--since), and for \
+     former keys `former_since` (--former-since). Or set `read_all` (--read-all), and wait";
+
 /// The caller's name for a payment. It needs no escaping in a URL.
 #[derive(Debug, Clone, DeserializeFromStr)]
 pub struct PaymentId(pub String);
@@ -152,6 +157,7 @@ fn explain_delay(delay: Delay) -> String {
         Delay::CatchingUp => "it waits for the wallet to catch up with the head",
         Delay::StandingBy => "this wallet stands by, so send it to the one that is paying",
         Delay::Ledger => NEEDS_LEDGER,
+        Delay::LongRead => LONG_READ,
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
         Delay::Entries => "it waits for free entries, or for money to reach the wallet",
         Delay::Head { is_ending_unpaid: true, .. } => {
@@ -195,6 +201,12 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
              If there is none, start this one again",
         ),
         Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
+        Refusal::LongRead => not_ready(LONG_READ),
+        Refusal::Unlisted(address) => not_ready(&format!(
+            "{address} was swept to this account, and may have paid {id}. If it is the account's \
+             earlier address, list it as `former` (--former). If it is somebody else's, list it as \
+             `not_former` (--not-former). Then send this again, under the same id"
+        )),
         Refusal::NoMoney => not_ready(
             "every account is empty, so the head could not record how this ends: \
              pay something in, and send it again",

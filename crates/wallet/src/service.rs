@@ -14,6 +14,7 @@ use tracing::error;
 
 use crate::config::Remotes;
 use crate::core::{Core, Wallet};
+use crate::incoming::Account;
 use crate::partner::{learn_ids, stand_by};
 use crate::routes::router;
 use crate::state::ServiceState;
@@ -22,7 +23,7 @@ use crate::{Journal, Setup, Verifier};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
-    accounts: BTreeMap<String, Address>,
+    accounts: BTreeMap<String, Account>,
     listed: Vec<Address>,
     verifier: Arc<Verifier>,
     remotes: watch::Receiver<Remotes>,
@@ -34,7 +35,9 @@ pub struct Service {
 
 impl Service {
     pub async fn bind(setup: Setup) -> Result<Self> {
-        let (accounts, addresses) = (setup.addresses(), setup.listed());
+        let (by_name, addresses) = (setup.addresses(), setup.listed());
+        let accounts = setup.signers.iter().map(|(name, it)| (name.clone(), Account::new(it)));
+        let accounts: BTreeMap<_, _> = accounts.collect();
         let (reloaded, remotes) = watch::channel(setup.remotes);
         let (path, head) = (setup.path.clone(), setup.head);
         // First, as a SIGHUP with no handler would end the process.
@@ -46,12 +49,14 @@ impl Service {
         let (mut journal, contents) = Journal::open(&setup.journal, setup.head, &addresses)?;
         let mut damage = contents.damage.clone();
         let delivered = Delivered::read(&setup.journal, &mut damage);
-        delivered.upgrade(&accounts, contents.memory.bookmarks.keys().copied())?;
+        delivered.upgrade(&by_name, contents.memory.bookmarks.keys().copied())?;
+        if contents.cache.lacks_notes()? {
+            let formers =
+                accounts.values().flat_map(|it| it.formers.iter().map(|old| (*old, it.address)));
+            delivered.upgrade_formers(formers.filter(|it| contents.memory.is_linked(&it.0)))?;
+        }
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
-        let is_read = |address: &Address| {
-            addresses.contains(address)
-                || contents.memory.lineages.values().any(|it| it.formers.contains(address))
-        };
+        let is_read = |it: &Address| addresses.contains(it) || contents.memory.is_linked(it);
         if let Some(account) = contents.memory.bookmarks.keys().find(|it| !is_read(it)) {
             bail!(
                 "this journal has listed {account}, whose ids could be paid again: put it back \

@@ -6,12 +6,13 @@ use headwater_format::Address;
 
 use crate::RemoteWallet;
 use crate::core::Handle;
+use crate::incoming::Account;
 use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
     pub core: Handle,
     /// In the engine's order.
-    pub accounts: BTreeMap<String, Address>,
+    pub accounts: BTreeMap<String, Account>,
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
@@ -28,6 +29,6 @@ impl ServiceState {
     }
 
     pub fn name_of(&self, address: Address) -> Option<&String> {
-        self.accounts.iter().find(|(_, it)| **it == address).map(|(name, _)| name)
+        self.accounts.iter().find(|(_, it)| it.address == address).map(|(name, _)| name)
     }
 }

@@ -1,35 +1,35 @@
 //! Takes from a member only what every member has signed. See `journal/believing-members.md`.
-//!
-//! A feed only names the rounds to read, so it can leave some out. The engine's books find that.
 
 mod commands;
+mod feeds;
+mod pace;
 mod recent;
+mod scans;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use headwater_client::Client;
-use headwater_client::api::{Condition, MAX_LIMIT, PaymentsQuery};
+use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::{Chain, fetch_rounds};
-use headwater_store::{Cursor, Movement, MovementKind, Party, movements};
+use headwater_store::{Movement, MovementKind, Party, movements};
 use tokio::task::spawn_blocking;
 
 use crate::report::NEEDS_LEDGER;
+pub(crate) use feeds::Feed;
+use pace::Pace;
 use recent::{Recent, Round};
+use scans::Scans;
 
 /// Rounds this close together are read in one request, with those between them.
 const NEAR_ROUNDS: u64 = 4;
-const PARALLEL_READS: usize = 4;
-/// A page of a feed ends after this long, so that its reader sees progress.
-const PAGE_TIME: Duration = Duration::from_secs(1);
 
 /// No honest member sends this.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -45,82 +45,26 @@ pub struct Verifier {
     head: HeadId,
     /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
     ledger: Option<LedgerClient>,
-    /// Reads every round, so that no feed can hide even money that the wallet never meets. Off by
-    /// default, as it costs all of the head's traffic. Turn it on for members that are other firms'.
+    /// Reads every round even at the firm's own member, and however long that takes.
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
     /// No later snapshot can be saved.
     settled: OnceLock<u64>,
     recent: Recent,
-}
-
-/// All that an address did in some rounds.
-pub struct Feed {
-    pub movements: Vec<Movement>,
-    pub through: u64,
-    pub is_last: bool,
+    scans: Scans,
+    pace: Pace,
 }
 
 impl Verifier {
     pub fn new(manifest: Manifest, ledger: Option<LedgerClient>, reads_all: bool) -> Self {
-        let (head, (saved, settled, recent)) = (manifest.head_id(), Default::default());
-        Self { manifest, head, ledger, reads_all, saved, settled, recent }
+        let (head, (saved, settled, recent, scans, pace)) =
+            (manifest.head_id(), Default::default());
+        Self { manifest, head, ledger, reads_all, saved, settled, recent, scans, pace }
     }
 
     pub fn head(&self) -> HeadId {
         self.head
-    }
-
-    /// `is_whole` reads every round, and not only those that the member names.
-    pub(crate) async fn feed(
-        &self,
-        client: &Client,
-        address: Address,
-        from: Cursor,
-        is_whole: bool,
-    ) -> Result<Feed> {
-        let (began, start) = (Instant::now(), from.snapshot.max(1));
-        let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
-            let all = rounds.iter().flat_map(|it| movements(&it.applied, Party::Address(address)));
-            all.filter(|it| it.cursor >= from).collect()
-        };
-        // A busy wallet has these already, from proving its answers.
-        let at_hand = self.recent.run(start..=u64::MAX);
-        let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
-        let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
-        let page = client.payments(&address, &PaymentsQuery { from, limit, wait_ms: None }).await?;
-        let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
-        let end = page.next.parse::<Cursor>().map_err(lie)?.snapshot.saturating_sub(1);
-        let end = named.last().map_or(end, |last| end.max(*last)).max(next - 1);
-        let wanted = match is_whole || self.reads_all {
-            true => vec![next..=end],
-            false => stretches(named.range(next..).copied().collect()),
-        };
-        let read = |wanted: RangeInclusive<u64>| async move {
-            let (mut found, (mut next, last)) = (Vec::new(), wanted.into_inner());
-            while next <= last {
-                let rounds = self.rounds(client, next..=last).await?;
-                found.extend(of_address(&rounds));
-                next += rounds.len() as u64;
-                if began.elapsed() > PAGE_TIME {
-                    return Ok((found, Some(next - 1)));
-                }
-            }
-            anyhow::Ok((found, None))
-        };
-        let (mut reads, mut through) =
-            (stream::iter(wanted).map(read).buffered(PARALLEL_READS), end);
-        while let Some((more, cut_at)) = reads.try_next().await? {
-            found.extend(more);
-            if let Some(cut_at) = cut_at {
-                through = cut_at;
-                break;
-            }
-        }
-        self.require_all_saved(client, &found).await?;
-        let is_last = page.caught_up && through == end && Some(&end) >= self.settled.get();
-        Ok(Feed { movements: found, through, is_last })
     }
 
     /// All that the address did in these snapshots.
@@ -188,7 +132,7 @@ impl Verifier {
             return Ok(at_hand);
         }
         let after = wanted.start().checked_sub(1).ok_or_else(|| lie("snapshot 0 is empty"))?;
-        let count = wanted.end() - after;
+        let (count, began) = (wanted.end() - after, Instant::now());
         let mut rounds = fetch_rounds(client, after, Some(count), true).await?;
         let Some((last, earlier)) = rounds.split_last_mut() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
@@ -202,6 +146,9 @@ impl Verifier {
         let rounds = rounds.into_iter().zip(ids).map(|(applied, ids)| Round { applied, ids });
         let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
         self.recent.keep(&rounds);
+        if (rounds.len() as u64) < count {
+            self.pace.note(rounds.len(), began.elapsed());
+        }
         rounds.truncate(count as usize);
         Ok(rounds)
     }
@@ -247,7 +194,7 @@ impl Verifier {
         self.saved.fetch_max(saved, Relaxed);
         // One certificate of the present spares a receipt for each page of old history.
         if !receipt.snapshot.links.is_empty() && receipt.holds.is_empty() {
-            self.certified(client.exit_kit().await?.certificate)?;
+            self.newest_header(client).await?;
         }
         Ok(())
     }
@@ -263,21 +210,24 @@ impl Verifier {
         }
         let header = match &self.ledger {
             Some(ledger) => ledger.settled_header(self.head).await?,
-            None => {
-                Some(self.certified(client.exit_kit().await?.certificate)?).filter(|it| it.last)
-            }
+            None => Some(self.newest_header(client).await?).filter(|it| it.last),
         };
         Ok(header.map(|header| self.settled.get_or_init(|| header.number)).is_some())
     }
 
     /// A time that no header before the snapshot `first` has passed.
     pub(crate) async fn time_before(&self, client: &Client, first: u64) -> Result<u64> {
-        let newest = self.certified(client.exit_kit().await?.certificate)?;
+        let newest = self.newest_header(client).await?;
         if newest.number + 1 == first {
             return Ok(newest.highest_time_ms());
         }
         let rounds = self.rounds(client, first..=first).await?;
         Ok(rounds.first().context("it has no such snapshot")?.applied.header.highest_time_ms())
+    }
+
+    /// It may not be saved, but is there in a stall too.
+    pub(crate) async fn newest_header(&self, client: &Client) -> Result<Header> {
+        self.certified(client.exit_kit().await?.certificate)
     }
 
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {

@@ -12,19 +12,20 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
 use headwater_client::api::{ApiError, MAX_LIMIT};
 use headwater_files::read_secret;
-use headwater_format::Address;
 use headwater_http::{client_builder, retry::Retry};
+use headwater_store::Cursor;
 use headwater_wallet_engine::Standing;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
 use sha2::Sha256;
 use tokio::time::sleep;
-use tracing::error;
+use tracing::{error, warn};
 
 use crate::Time;
-use crate::incoming::{self, Incoming};
+use crate::incoming::{Feed, Incoming};
 use crate::questions::api_error;
+use crate::report::LONG_READ;
 use crate::state::ServiceState;
 
 pub use delivered::Delivered;
@@ -44,9 +45,67 @@ pub struct Webhook {
 }
 
 /// Ends when the core does.
-pub async fn deliver_all(service: &ServiceState) -> Option<()> {
-    service.webhook()?.deliver_all(service).await;
-    None
+pub async fn deliver_all(service: &ServiceState) {
+    let accounts = join_all(service.accounts.keys().map(|name| deliver(service, name)));
+    tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
+}
+
+async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
+    let (mut reading, mut complaint) = (Retry::new("the feed", INTERVAL), String::new());
+    let (delivered, is_paying) =
+        (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
+    loop {
+        if !is_paying().await? {
+            sleep(INTERVAL).await;
+            continue;
+        }
+        let Some(feed) = reading.check(Feed::of(service, name).await).await else { continue };
+        let addresses = || feed.sources.iter().map(|it| it.0);
+        let open = feed.sources.iter().map(|&(address, last)| (delivered.place(address), last));
+        let from = open.filter(|(place, last)| place.snapshot <= *last).map(|it| it.0).min()?;
+        let page = feed.read(from, MAX_LIMIT, FEED_WAIT).await;
+        if let Some(&ApiError { history_from: Some(first), .. }) =
+            page.as_ref().err().and_then(api_error)
+            && first > from.snapshot
+        {
+            error!(
+                account = name,
+                first, "what came in before this snapshot is not posted: that history is gone"
+            );
+            let account = (name, service.accounts[name].address);
+            post(service, &Incoming::gap(account, from, first, service.core.members.head)).await?;
+            delivered.advance(addresses(), Cursor::start_of(first));
+            continue;
+        }
+        let Some(page) = reading.check(page).await else { continue };
+        let why = match feed.left_out.first() {
+            _ if page.is_far_behind => LONG_READ.into(),
+            Some(former) => format!(
+                "history shows no first sweep from {former}, so nothing that came in there is posted"
+            ),
+            None => String::new(),
+        };
+        if std::mem::replace(&mut complaint, why) != complaint && !complaint.is_empty() {
+            warn!(account = name, "{complaint}");
+        }
+        if !is_paying().await? {
+            continue;
+        }
+        for payment in page.payments {
+            if payment.at >= delivered.place(payment.address) {
+                post(service, &payment).await?;
+            }
+            delivered.advance(addresses(), payment.at.after());
+        }
+        delivered.advance(addresses(), page.next);
+    }
+}
+
+/// Until the receiver has taken it.
+async fn post(service: &ServiceState, payment: &Incoming) -> Option<()> {
+    let mut retry = Retry::new("the webhook", LONGEST_PAUSE);
+    while retry.check(service.webhook()?.post(payment, &service.delivered).await).await.is_none() {}
+    Some(())
 }
 
 impl Webhook {
@@ -63,95 +122,9 @@ impl Webhook {
         Ok(Self { http, url: url.into(), signer: Hmac::new_from_slice(&secret)? })
     }
 
-    async fn deliver_all(&self, service: &ServiceState) {
-        let accounts = join_all(
-            service
-                .accounts
-                .iter()
-                .map(|(name, address)| self.deliver(service, (name, *address), None)),
-        );
-        tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
-    }
-
-    /// For a former address of the account `name`, it ends after the snapshot `last`.
-    async fn deliver(
-        &self,
-        service: &ServiceState,
-        (name, address): (&str, Address),
-        last: Option<u64>,
-    ) -> Option<()> {
-        let wait = if last.is_some() { Duration::ZERO } else { FEED_WAIT };
-        let (mut reading, mut posting) =
-            (Retry::new("the feed", INTERVAL), Retry::new("the webhook", LONGEST_PAUSE));
-        let (delivered, is_paying) =
-            (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
-        loop {
-            if !is_paying().await? {
-                sleep(INTERVAL).await;
-                continue;
-            }
-            let page = incoming::read(
-                &service.core.members,
-                (name, address),
-                delivered.get(address),
-                MAX_LIMIT,
-                wait,
-            )
-            .await;
-            if let Some(&ApiError { history_from: Some(first), .. }) =
-                page.as_ref().err().and_then(api_error)
-            {
-                error!(
-                    account = name,
-                    first,
-                    "the webhook misses what came in before this snapshot: that history is gone"
-                );
-                delivered.set(address, first.to_string());
-                continue;
-            }
-            let Some(page) = reading.check(page).await else { continue };
-            if !is_paying().await? {
-                continue;
-            }
-            for payment in page.payments {
-                if last.is_some_and(|last| payment.snapshot > last) {
-                    return Some(());
-                }
-                self.finish_former(service, name, &payment).await?;
-                while posting
-                    .check(service.webhook()?.post(&payment, delivered).await)
-                    .await
-                    .is_none()
-                {}
-                delivered.set(address, payment.cursor);
-            }
-            delivered.set(address, page.next);
-            if last.is_some() && page.caught_up {
-                return Some(());
-            }
-        }
-    }
-
-    /// If `payment` is the first sweep from an address that the wallet no longer lists, posts what
-    /// came in there until then. A thief could pay in more, have it credited, and take it back.
-    async fn finish_former(
-        &self,
-        service: &ServiceState,
-        name: &str,
-        payment: &Incoming,
-    ) -> Option<()> {
-        let is_unfinished =
-            |it: &Address| service.name_of(*it).is_none() && service.delivered.get(*it).is_some();
-        if let Some(former) = payment.swept_from().filter(is_unfinished) {
-            Box::pin(self.deliver(service, (name, former), Some(payment.snapshot))).await?;
-            service.delivered.forget(former);
-        }
-        Some(())
-    }
-
     async fn post(&self, payment: &Incoming, delivered: &Delivered) -> Result<()> {
         let (id, seconds) = (payment.entry.to_string(), Time::now().0 / 1000);
-        let body = json!({ "type": "payment.incoming", "data": payment }).to_string();
+        let body = json!({ "type": payment.event(), "data": payment }).to_string();
         let signature =
             self.signer.clone().chain_update(format!("{id}.{seconds}.{body}")).finalize();
         let request = (self.http.post(&self.url).header(CONTENT_TYPE, "application/json"))

@@ -60,9 +60,10 @@ impl NodeArgs {
     }
 
     /// The one that `client` has reached comes first.
-    fn nodes(&self, client: &Client) -> Result<Vec<Node>> {
+    fn nodes(&self, client: &Client, is_own: bool) -> Result<Vec<Node>> {
         let token = self.token()?;
-        let mut nodes = Node::of_member(0, &self.url, token.secret(), self.ca_file.as_deref())?;
+        let mut nodes =
+            Node::of_member((0, is_own), &self.url, token.secret(), self.ca_file.as_deref())?;
         nodes.sort_by_key(|node| node.client.url() != client.url());
         Ok(nodes)
     }

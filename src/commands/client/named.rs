@@ -18,9 +18,7 @@ use crate::output::Output;
 impl PayerArgs {
     pub async fn engine(&self, member: &Member, deadline: Instant, out: Output) -> Result<Command> {
         let head = member.verifier.head();
-        let ((key, address), folder) = (self.signer()?, self.journal_folder(head)?);
-        let formers = Some(self.formers(head)?).filter(|all| !all.is_empty());
-        let signer = Signer { key, address, formers };
+        let (signer, folder) = (self.account(head)?, self.journal_folder(head)?);
         let say = Arc::new(move |line| out.progress(line));
         let (nodes, verifier) = (member.nodes.clone(), member.verifier.clone());
         Command::open(nodes, verifier, signer, &folder, deadline, say).await
@@ -113,10 +111,13 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
              was first tried after that, say when with --created-at, and keep that for every try",
             Time(*until_ms)
         ),
-        Err(refusal @ (Refusal::Moved(_) | Refusal::Served | Refusal::Elsewhere(_))) => {
-            explain_refusal(id, refusal).to_string()
-        }
-        Err(refusal @ Refusal::NeedsLedger) => {
+        Err(
+            refusal @ (Refusal::Moved(_)
+            | Refusal::Served
+            | Refusal::Elsewhere(_)
+            | Refusal::Unlisted(_)),
+        ) => explain_refusal(id, refusal).to_string(),
+        Err(refusal @ (Refusal::NeedsLedger | Refusal::LongRead)) => {
             format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_refusal(id, refusal))
         }
         Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),

@@ -15,7 +15,7 @@ use headwater_format::{
     TransferId,
 };
 use headwater_http::retry::Backoff;
-use headwater_wallet::engine::{Action, Order, Scope};
+use headwater_wallet::engine::{Action, Order, Scope, Signer};
 use headwater_wallet::{Time, Verifier, keep_formers};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -44,6 +44,9 @@ pub struct PayerArgs {
     /// An address that --from replaces, whose ids it keeps. Give it once for each.
     #[arg(long, value_name = "ADDRESS")]
     former: Vec<HeadAddress>,
+    /// Somebody else's address that was swept to --from, whose ids mean nothing here.
+    #[arg(long, value_name = "ADDRESS")]
+    not_former: Vec<HeadAddress>,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long, value_parser = id)]
     pub(super) id: Option<String>,
@@ -62,7 +65,16 @@ pub struct PayerArgs {
     /// The head's manifest. A payment with an id needs it, or a --from that names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// With an id, read every snapshot, so that a member can hide nothing. Slow in a busy head.
+    /// The member is your firm's own. With an id, only the snapshots that it names are then read.
+    #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
+    own_member: bool,
+    /// A snapshot from before this key existed. With an id, every later one is read.
+    #[arg(long, value_name = "SNAPSHOT", default_value_t = 0, hide_default_value = true)]
+    since: u64,
+    /// The same for the keys of --former.
+    #[arg(long, value_name = "SNAPSHOT", default_value_t = 0, hide_default_value = true)]
+    former_since: u64,
+    /// With an id, read every snapshot however long that takes, and also at your own member.
     #[arg(long)]
     read_all: bool,
     #[command(flatten)]
@@ -157,6 +169,20 @@ impl PayerArgs {
         keep_formers(&self.journal_folder(head)?, scope, &given.context("--former")?)
     }
 
+    pub(super) fn account(&self, head: HeadId) -> Result<Signer> {
+        let ((key, address), since, former_since) = (self.signer()?, self.since, self.former_since);
+        let formers = Some(self.formers(head)?).filter(|all| !all.is_empty());
+        let strangers: Result<_, _> = self.not_former.iter().map(|it| it.in_head(head)).collect();
+        Ok(Signer {
+            key,
+            address,
+            formers,
+            strangers: strangers.context("--not-former")?,
+            since,
+            former_since,
+        })
+    }
+
     /// For a run that may never reach the member.
     pub fn note_formers(&self) -> Result<()> {
         match self.manifest.as_ref().filter(|_| !self.former.is_empty()) {
@@ -192,7 +218,7 @@ impl PayerArgs {
         self.has_id().then(|| self.require_head()).transpose()?;
         let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
         let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
-        Ok(Member { client: client.clone(), verifier, nodes: node.nodes(client)? })
+        Ok(Member { client: client.clone(), verifier, nodes: node.nodes(client, self.own_member)? })
     }
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
@@ -200,9 +226,22 @@ impl PayerArgs {
     }
 
     pub(super) fn journal_from(&self, head: HeadId, what: &str, from: Address) -> Result<Journal> {
-        let details = format!("{what}, from {from}, in head {head}");
+        let (folder, in_any_head) =
+            (self.journal_folder(head)?, format!("{what}, from {from}, in head "));
+        let details = format!("{in_any_head}{head}");
+        let is_elsewhere = |other: &str| other.starts_with(&in_any_head) && other != details;
+        if !self.has_id()
+            && let Some((file, other)) = Journal::find_unfinished(&folder, is_elsewhere)?
+        {
+            bail!(
+                "this run did nothing: a like one was left unfinished in another head ({other}), and \
+                 may have taken effect. Run it there with --resume. If that head is gone, look in \
+                 its statement, and then delete {}",
+                file.display()
+            );
+        }
         let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
-        Journal::open(&self.journal_folder(head)?, self.id.clone(), details, retry_time)
+        Journal::open(&folder, self.id.clone(), details, retry_time)
     }
 
     pub fn ledger_deadline(&self) -> Instant {

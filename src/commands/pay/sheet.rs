@@ -65,7 +65,7 @@ pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
         line.split(|it: char| !it.is_alphanumeric()).any(|it| it.parse::<HeadAddress>().is_ok())
     };
     let has_cells = |line: &str| {
-        line.split(char::from(separator)).filter(|it| !it.trim().is_empty()).count() >= 3
+        line.split(SEPARATORS.map(char::from)).filter(|it| !it.trim().is_empty()).count() >= 3
     };
     if let Some(index) =
         lines().take(above).position(|(_, line)| has_address(line) && has_cells(line))
@@ -120,10 +120,25 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         }
         ensure!(
             reading.literal_ids || !spreadsheet::would_rewrite(&row.id),
-            "line {line}: a spreadsheet would save the id {:?} as another, and the row would then \
-             be paid again. Use ids such as pay-0041. If this file may be partly paid, or no \
-             spreadsheet ever saves it, keep its ids and add --literal-ids",
+            "line {line}: a spreadsheet would save the id {:?} as another, or has made it from \
+             another, and the row would be paid again. If a spreadsheet has saved this file since it \
+             was run, go back to the file as it was. In a new file, use ids such as pay-0041. Add \
+             --literal-ids only if no spreadsheet has ever saved it",
             row.id
+        );
+        ensure!(
+            reading.literal_ids
+                || !["#", "//", "\"", "Err:"].iter().any(|it| row.id.starts_with(it)),
+            "line {line}: the id {:?} looks like a comment, a spreadsheet's error or a stray quote. \
+             Remove the row or mend it. If it is meant, add --literal-ids",
+            row.id
+        );
+        let written =
+            text[position.byte() as usize + empty_lines..].lines().next().unwrap_or_default();
+        ensure!(
+            !header.may_split_amount(&record, written),
+            "line {line}: this could be one amount with a comma in it. If it is an amount and a \
+             reference, put the reference in quotes"
         );
         if let Some(first) = lines_of_ids.insert(row.id.clone(), line) {
             bail!(
@@ -153,6 +168,16 @@ impl Header {
         Some(Self { cells: names.len(), id: id?, to: to?, amount: amount?, reference })
     }
 
+    /// Such as `1,500` in a row that lacks its reference, and so has the right number of cells.
+    fn may_split_amount(&self, cells: &StringRecord, written: &str) -> bool {
+        let Some(next) = self.reference.filter(|at| *at == self.amount + 1) else { return false };
+        let (amount, next) = (&cells[self.amount], &cells[next]);
+        amount.len() <= 3
+            && next.len() == 3
+            && next.bytes().all(|it| it.is_ascii_digit())
+            && written.contains(&format!("{amount},{next}"))
+    }
+
     fn row(&self, line: usize, cells: &StringRecord) -> Result<Row> {
         // Or 1,500 with no quotes could pass for an amount of 1 and a reference.
         ensure!(
@@ -162,7 +187,7 @@ impl Header {
             self.cells
         );
         ensure!(
-            cells.iter().all(|it| !it.contains('\n') || !it.contains("hw1")),
+            cells.iter().all(|it| !it.contains('\n') || !it.to_ascii_lowercase().contains("hw1")),
             "a quote is not closed"
         );
         let (id, to) = (&cells[self.id], &cells[self.to]);
@@ -265,6 +290,11 @@ mod tests {
             ("1.23457E+11,@,5,", "rounded"),
             ("0041,@,5,", "--literal-ids"),
             ("b,hw1x,5,", "address"),
+            ("01. Okt,@,5,", "go back to the file as it was"),
+            ("# b,@,5,", "a comment"),
+            ("#REF!,@,5,", "a comment"),
+            ("b,@,1,500", "a comma in it"),
+            ("b,@,5,\"rent\nc,HW1Q,5,", "not closed"),
             ("b,@,5,\"rent\nc,@,5,", "not closed"),
         ] {
             let error = read_with_address(&format!("id,to,amount,reference\na,@,5,\n\n{row}\n"))
@@ -275,6 +305,7 @@ mod tests {
         for (text, complaint) in [
             ("a,@,5\n", "header row"),
             ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks"),
+            ("a;@;5\nid,to,amount\nb,@,5", "line 1 looks"),
             (
                 "id,to,amount,Currency,name,from\na,@,5,EUR,,",
                 r#"line 1: the columns ["Currency", "from"]"#,

@@ -6,6 +6,9 @@ use regex::bytes::RegexSet;
 
 const MONTH: &str = "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?\
                      |sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)";
+/// As German, Dutch, Nordic, French, Italian, Spanish and Portuguese spreadsheets shorten them.
+const OTHER_MONTH: &str = "(mrz|mrt|mai|mei|maj|okt|dez|des|janv|mars|avr|juin|juil|gen|mag|giu|lug\
+                           |ago|set|ott|dic|ene|abr|fev|out)";
 /// A day, a short year or a year that a spreadsheet's calendar has.
 const DATE_PART: &str = r"(\d\d?|19\d\d|[2-9]\d\d\d)";
 /// Longer numbers are shown, and saved, with an exponent.
@@ -13,7 +16,7 @@ const MOST_DIGITS: usize = 11;
 
 static VALUES: LazyLock<RegexSet> = LazyLock::new(|| {
     let (month, part, gap) = (MONTH, DATE_PART, "[-/., ]*");
-    let forms: [&str; 8] = [
+    let forms: [&str; 9] = [
         // A formula, or the sign that text follows.
         "[-+=@'].*",
         // A number, a sum of money, a date or a time, as any country writes it.
@@ -23,6 +26,8 @@ static VALUES: LazyLock<RegexSet> = LazyLock::new(|| {
         r"\d+-\d+-\d+t[\d:.]+",
         &format!("({part}{gap})?{month}{gap}{part}([-/., ]+{part})?"),
         &format!("{part}{gap}{month}"),
+        // Only as they save a date, which stops a file that has been rewritten.
+        &format!(r"\d\d?[-/. ]+{OTHER_MONTH}\.?([-/ ]{part})?|{OTHER_MONTH}\.? {part}"),
         "true|false",
     ];
     RegexSet::new(forms.map(|form| format!("(?i-u)^({form})$"))).expect("the forms are valid")

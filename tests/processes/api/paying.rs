@@ -194,7 +194,7 @@ async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
         let is_feed = String::from_utf8_lossy(request).contains("/payments");
         Some(Duration::from_secs(if is_feed { 2 } else { 0 }))
     });
-    let payer = format!("{} {}", payer.replace(&url, &slow.await), net.naming());
+    let payer = format!("{} {} --own-member", payer.replace(&url, &slow.await), net.naming());
     let pay = format!("--json pay {} 7 --id first --timeout 10 {payer}", net.address(member(1)));
     let mut command = std::process::Command::new(BINARY);
     let output = command.current_dir(folder).args(pay.split(' ')).env_clear().output().unwrap();

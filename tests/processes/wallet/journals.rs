@@ -203,6 +203,8 @@ async fn a_command_pays_an_id_once_with_any_journal() {
     assert_eq!(run(&folder, &follow)["withdrawal"]["final"], true);
 
     lose_history(&net).await;
+    let again = run(&folder, &format!("withdraw 30 --id out {payer}"));
+    assert_eq!((&again["id"], &again["final"]), (&leaving["id"], &json!(true)));
     assert_fails(&folder, &pay("10 --id rent --journal f"), "--created-at");
     // A service whose sweep is gone could still be paying.
     let water = pay(&format!("7 --id water --journal f --created-at {}", Time::now()));

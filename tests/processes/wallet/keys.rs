@@ -1,5 +1,6 @@
 //! What was ordered before a change of key, and what the old key can still do.
 
+use headwater_client::api::Condition;
 use headwater_files::read_key;
 use headwater_format::{Address, Body, Output};
 use headwater_wallet::engine::{IdHash, Memo};
@@ -8,10 +9,11 @@ use serde_json::{Value, json};
 
 use super::desk::Desk;
 use super::firm::{Firm, init};
+use super::liar::{Liar, Lie};
 use crate::support::*;
 
 /// The account is its key's own, and `old` has 1,000.
-async fn firm_with_keys() -> (Firm, [Address; 2]) {
+pub async fn firm_with_keys() -> (Firm, [Address; 2]) {
     let mut firm = Firm::prepare(0).await;
     let desk = Desk::new(&firm.net, firm.folder.path());
     let keys = [desk.account("old", 1000).await, desk.account("new", 0).await];
@@ -20,7 +22,7 @@ async fn firm_with_keys() -> (Firm, [Address; 2]) {
 }
 
 /// Sweeps, and returns the configuration with the new key.
-fn change_key(firm: &Firm, [old, new]: [Address; 2]) -> Value {
+pub fn change_key(firm: &Firm, [old, new]: [Address; 2]) -> Value {
     let desk = Desk::new(&firm.net, firm.folder.path());
     desk.run(&format!("sweep --from {old} --to {new} --key old.key")).unwrap();
     let mut config = firm.config.clone();
@@ -124,4 +126,87 @@ async fn a_used_address_is_swept_to_only_on_purpose_and_then_keeps_its_former() 
         desk.run(&format!("pay --csv wages.csv --key new.key --journal {journal}")).unwrap();
     }
     assert_eq!(desk.paid().await, 102);
+}
+
+#[tokio::test]
+async fn only_a_listed_address_ends_ids_and_no_id_that_another_has_ended_is_paid() {
+    let (firm, keys @ [old, _]) = firm_with_keys().await;
+    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
+    let paid = desk.run(&format!("pay {payee} 5 --id a --reference a --key old.key")).unwrap();
+    let other = desk.account("other", 0).await;
+    desk.run(&format!("pay {other} 1 --id b --key old.key")).unwrap();
+    let mut config = change_key(&firm, keys);
+    config["accounts"]["desk"] = json!({ "key": "../new.key" });
+    let wallet = firm.serve("first", &config, init).await;
+    assert_eq!(wallet.pay("c", 5).await["status"], "saved");
+    let look = wallet.call(Method::GET, "/v1/payments/a", &Value::Null).await;
+    for reply in [look, wallet.submit("a", 5).await, wallet.cancel("b").await] {
+        assert_eq!(reply["error"]["code"], "not_ready");
+        assert!(text(&reply["error"]["message"]).contains("`former`"), "{reply}");
+    }
+
+    let restart = async |setting: &str| {
+        let mut config = config.clone();
+        config["accounts"]["desk"][setting] = json!([old]);
+        let config = toml::to_string(&config).unwrap();
+        wallet.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
+    };
+    restart("not_former").await;
+    assert_eq!(wallet.pay("b", 5).await["status"], "saved");
+    restart("former").await;
+    assert_eq!(wallet.pay("a", 5).await["transfer"], paid["id"]);
+    assert_eq!(wallet.pay("b", 5).await["status"], "saved");
+    assert_eq!(firm.received().await.len(), 3);
+}
+
+#[tokio::test]
+async fn ids_that_an_ended_head_never_paid_are_free_also_if_the_old_key_had_taken_them() {
+    let ((firm, keys @ [old, new]), next) = (firm_with_keys().await, Net::funded(spec(2)).await);
+    let (desk, later) =
+        (Desk::new(&firm.net, firm.folder.path()), Desk::new(&next, firm.folder.path()));
+    let pay = format!("pay {} 5 --id wage --journal j", firm.net.address(member(1)));
+    let liar = Liar::start(&firm.net).await;
+    liar.tell(Lie::DropsPayments);
+    let url = firm.net.plan().member(member(0)).api_url();
+    let (at, line) = (
+        firm.folder.path().to_owned(),
+        format!("{pay} --key old.key --timeout 5 {}", desk.node.replace(&url, &liar.url)),
+    );
+    tokio::task::spawn_blocking(move || try_run(&at, &line)).await.unwrap().unwrap_err();
+    change_key(&firm, keys);
+    firm.end().await;
+    firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    desk.fails(&format!("{pay} --key new.key --former {old}"), "nothing was paid");
+
+    next.pay(member(0), Output::new(10, new)).await.unwrap();
+    later.run(&format!("{pay} --key new.key")).unwrap();
+}
+
+#[tokio::test]
+async fn a_sweep_does_not_take_an_address_for_new_that_it_cannot_see() {
+    let (firm, [old, new]) = firm_with_keys().await;
+    let (liar, at) = (Liar::start(&firm.net).await, firm.folder.path().to_owned());
+    liar.tell(Lie::ForbidsFeeds);
+    let token = firm.net.folder(member(0)).join("token");
+    let sweep = format!(
+        "sweep --from {old} --to {new} --key old.key --url {} --token-file {}",
+        liar.url,
+        token.display()
+    );
+    let both = move || {
+        assert_fails(&at, &sweep, "does not show whether");
+        run(&at, &format!("{sweep} --to-used"))
+    };
+    assert_eq!(tokio::task::spawn_blocking(both).await.unwrap()["amount"], "1000");
+}
+
+#[tokio::test]
+async fn a_sweep_that_finds_nothing_succeeds_only_if_an_earlier_one_has_retired_the_address() {
+    let (firm, [_, new]) = firm_with_keys().await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let robbed = desk.account("robbed", 0).await;
+    let sweep = format!("sweep --from {robbed} --to {new} --key robbed.key");
+    desk.fails(&sweep, "could pay ids again");
+    firm.net.pay(member(0), Output::new(1, robbed)).await.unwrap();
+    assert_eq!([(); 2].map(|()| desk.run(&sweep).unwrap()["amount"].clone()), ["1", "0"]);
 }

@@ -11,7 +11,8 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, routing::get};
 use headwater_client::Client;
 use headwater_client::api::*;
-use headwater_format::{Answer, encode};
+use headwater_format::{Answer, Transfer, encode};
+use headwater_wallet::engine::Memo;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -23,6 +24,10 @@ pub enum Lie {
     /// It passes no transfer on, and says that each is saved.
     SavesNothing,
     DropsTransfers,
+    /// It passes on only a wallet's sweeps.
+    DropsPayments,
+    /// As for a token that is limited to other addresses.
+    ForbidsFeeds,
     /// Over HTTP, and passes nothing on.
     Answers(Answer),
     /// Its feeds lack these snapshots.
@@ -40,6 +45,12 @@ pub enum Lie {
     Inflates,
     /// As a group's node that has lost its mates: it says so, and passes no transfer on.
     IsCutOff,
+    /// Its feeds start from the head's start, whatever is asked.
+    Replays,
+    /// It has saved nothing after this snapshot.
+    StandsAt(u64),
+    /// It gives old rounds one at a time, and two seconds late.
+    Dribbles,
 }
 
 #[derive(Clone)]
@@ -48,6 +59,8 @@ pub struct Liar {
     member: Client,
     http: reqwest::Client,
     lie: Arc<Mutex<Lie>>,
+    /// Has a handle for each request that it is passing on.
+    requests: Arc<Mutex<Arc<()>>>,
 }
 
 impl Liar {
@@ -56,7 +69,13 @@ impl Liar {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
-        let liar = Self { url, member: net.client(member(0)).unwrap(), http, lie: Arc::default() };
+        let liar = Self {
+            url,
+            member: net.client(member(0)).unwrap(),
+            http,
+            lie: Arc::default(),
+            requests: Arc::default(),
+        };
         let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
             upgrade.on_upgrade(async move |socket| _ = liar.converse(socket).await)
         };
@@ -67,6 +86,10 @@ impl Liar {
 
     pub fn tell(&self, lie: Lie) {
         *self.lie.lock().unwrap() = lie;
+    }
+
+    pub fn open_requests(&self) -> usize {
+        Arc::strong_count(&self.requests.lock().unwrap()) - 1
     }
 
     fn lie(&self) -> Lie {
@@ -84,6 +107,7 @@ impl Liar {
                     let answer = match self.lie() {
                         Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
                         Lie::DropsTransfers | Lie::IsCutOff => Answer::Pending,
+                        Lie::DropsPayments if !transfers.iter().all(|it| is_sweep(&it.1)) => Answer::Pending,
                         _ => {
                             sender.submit(&transfers).await?;
                             continue;
@@ -93,6 +117,27 @@ impl Liar {
                 }
             };
             socket.send(Message::Binary(encode(&reply).into())).await?;
+        }
+    }
+
+    async fn altered(&self, uri: Uri) -> Uri {
+        let (path, query) = (uri.path(), uri.query().unwrap_or_default());
+        let without = |name| {
+            query.split('&').filter(|it| !it.starts_with(name)).collect::<Vec<_>>().join("&")
+        };
+        match self.lie() {
+            Lie::Replays if path.ends_with("/payments") => {
+                format!("{path}?{}", without("from=")).parse().unwrap()
+            }
+            Lie::Dribbles if path == "/v1/rounds" => {
+                let Query(asked) = Query::<SnapshotsQuery>::try_from_uri(&uri).unwrap();
+                if asked.limit < Some(100) {
+                    return uri;
+                }
+                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+                format!("{path}?{}&limit=1", without("limit=")).parse().unwrap()
+            }
+            _ => uri,
         }
     }
 
@@ -107,6 +152,8 @@ impl Liar {
                 serde_json::to_vec(&TransferAnswer::new(None, answer)).unwrap(),
             );
         }
+        let _open = liar.requests.lock().unwrap().clone();
+        let uri = liar.altered(uri).await;
         let request = liar.http.request(method, format!("{}{uri}", liar.member.url()));
         let Ok(reply) = request.headers(headers).body(body).send().await else {
             return (StatusCode::BAD_GATEWAY, Vec::new());
@@ -114,6 +161,11 @@ impl Liar {
         let (status, mut body) = (reply.status(), reply.bytes().await.unwrap_or_default().to_vec());
         let route = uri.path().rsplit('/').find(|it| it.parse::<u64>().is_err()).unwrap();
         let Ok(mut said) = serde_json::from_slice::<Value>(&body) else {
+            if let (Lie::Pruned(first), "rounds") = (liar.lie(), route)
+                && Query::<SnapshotsQuery>::try_from_uri(&uri).unwrap().after < Some(first - 1)
+            {
+                return pruned(first);
+            }
             if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
                 let mut rounds: Vec<headwater_format::AppliedRound> =
                     headwater_format::decode(&body).unwrap();
@@ -135,9 +187,15 @@ impl Liar {
             (Lie::Invents(item), "payments") if first_asked() == 1 => {
                 said["payments"].as_array_mut().unwrap().insert(0, json!(item));
             }
-            (Lie::Pruned(first), "payments") if first_asked() < first => {
-                let error = ErrorBody { error: ApiError::pruned(first, 1) };
-                return (StatusCode::GONE, serde_json::to_vec(&error).unwrap());
+            (Lie::Pruned(first), "payments") if first_asked() < first => return pruned(first),
+            (Lie::ForbidsFeeds, "payments") => {
+                let error = ErrorBody { error: ApiError::new(ErrorCode::Forbidden, "not yours") };
+                return (StatusCode::FORBIDDEN, serde_json::to_vec(&error).unwrap());
+            }
+            (Lie::StandsAt(last), "barrier") => said["snapshot"] = json!(last),
+            (Lie::StandsAt(last), "payments") => {
+                said =
+                    json!({ "payments": [], "next": format!("{}.0", last + 1), "caught_up": true })
             }
             (Lie::Settled, "status") => said["condition"] = json!("settled"),
             (Lie::IsCutOff, "status") => said["condition"] = json!("stalled"),
@@ -151,4 +209,14 @@ impl Liar {
         }
         (status, serde_json::to_vec(&said).unwrap())
     }
+}
+
+fn pruned(first: u64) -> (StatusCode, Vec<u8>) {
+    let error = ErrorBody { error: ApiError::pruned(first, 1) };
+    (StatusCode::GONE, serde_json::to_vec(&error).unwrap())
+}
+
+fn is_sweep(transfer: &[u8]) -> bool {
+    let Transfer { body, .. } = headwater_format::decode(transfer).unwrap();
+    matches!(Memo::in_reference(&body.outputs[0].reference), Some(Memo::Sweep { .. }))
 }

@@ -26,19 +26,19 @@ pub async fn firm_with_liar() -> (Firm, Liar) {
 }
 
 /// Runs a command for the firm's account, at the liar.
-fn command(firm: &Firm, liar: &Liar, command: &str) -> Result<Value, String> {
+pub fn command(firm: &Firm, liar: &Liar, command: &str) -> Result<Value, String> {
     let (token, from) = (firm.net.folder(member(0)).join("token"), firm.account);
     let node = format!("--url {} --token-file {}", liar.url, token.display());
     let line = format!("{command} --key desk.key --from {from} {node} {}", firm.net.naming());
     block_in_place(|| try_run(firm.folder.path(), &line))
 }
 
-fn pay(firm: &Firm, liar: &Liar, id: &str, more: &str) -> Result<Value, String> {
+pub fn pay(firm: &Firm, liar: &Liar, id: &str, more: &str) -> Result<Value, String> {
     let payee = firm.net.address(member(1));
     command(firm, liar, &format!("pay {payee} 7 --id {id} --reference {id} {more}"))
 }
 
-async fn newest(firm: &Firm) -> u64 {
+pub async fn newest(firm: &Firm) -> u64 {
     firm.net.client(member(0)).unwrap().barrier().await.unwrap()
 }
 
@@ -74,8 +74,10 @@ async fn no_part_of_a_feed_can_be_left_out_to_have_an_id_paid_again() {
     let hidden = [snapshot..snapshot + 1, 0..now + 1, funded + 1..now + 1, 0..u64::MAX];
     for (journal, hidden) in hidden.into_iter().enumerate() {
         liar.tell(Lie::Hides(hidden));
-        let again = pay(&firm, &liar, "rent", &format!("--journal j{journal}")).unwrap();
-        assert_eq!(again["id"], paid["id"]);
+        for own in ["", "--own-member"] {
+            let again = pay(&firm, &liar, "rent", &format!("--journal j{journal}{own} {own}"));
+            assert_eq!(again.unwrap()["id"], paid["id"]);
+        }
     }
     assert_eq!(firm.received().await.len(), 2);
 }
@@ -87,7 +89,7 @@ async fn reading_every_snapshot_finds_money_that_has_all_left_the_account() {
     let paid = command(&firm, &liar, &all).unwrap();
     liar.tell(Lie::Hides(0..newest(&firm).await + 1));
     firm.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
-    let again = command(&firm, &liar, &format!("{all} --journal new --read-all")).unwrap();
+    let again = command(&firm, &liar, &format!("{all} --journal new")).unwrap();
     assert_eq!(again["id"], paid["id"]);
 }
 

@@ -3,6 +3,7 @@
 mod api;
 mod batches;
 mod desk;
+mod feeds;
 mod firm;
 mod hand_overs;
 mod incoming;

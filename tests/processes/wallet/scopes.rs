@@ -65,12 +65,16 @@ async fn a_file_is_paid_once_across_changes_of_key() {
     desk.run(&format!("sweep --from {old} --to {new} --key old.key")).unwrap();
 
     desk.sheet(&[("march-a", 100), ("march-b", 101)]);
-    assert_eq!(desk.run("pay --csv wages.csv --key new.key").unwrap()["paid"], 2);
+    desk.fails("pay --csv wages.csv --key new.key", &format!("{old} was swept to this account"));
+    let again = desk.run(&format!("pay --csv wages.csv --key new.key --former {old}"));
+    assert_eq!(again.unwrap()["paid"], 2);
     assert_eq!(desk.paid().await, 201);
     let listed = format!("pay --csv wages.csv --key new.key --journal j --former {old}");
     assert_eq!(desk.run(&listed).unwrap()["paid"], 2);
     desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
-    assert_eq!(desk.run("pay --csv wages.csv --key newest.key").unwrap()["paid"], 2);
+    let newer = format!("pay --csv wages.csv --key newest.key --former {new}");
+    desk.fails(&newer, &format!("{old} was swept to this account"));
+    assert_eq!(desk.run(&format!("{newer} --former {old}")).unwrap()["paid"], 2);
     desk.fails(&format!("pay {payee} 99 --id march-a --key newest.key"), "a payment of 100");
 
     net.pay(member(0), Output::new(1000, old)).await.unwrap();
@@ -103,7 +107,7 @@ async fn a_wallet_with_a_new_key_and_a_new_journal_pays_nothing_again() {
     // After a thief has taken all, there is no sweep to show the change.
     desk.account("refilled", 100).await;
     for (name, account) in [
-        ("found", json!({ "key": "../new.key" })),
+        ("swept", json!({ "key": "../new.key", "former": [old] })),
         ("listed", json!({ "key": "../refilled.key", "former": [old] })),
     ] {
         let mut config = firm.config.clone();
@@ -116,7 +120,7 @@ async fn a_wallet_with_a_new_key_and_a_new_journal_pays_nothing_again() {
     firm.net.pay(member(0), Output::new(100, old)).await.unwrap();
     firm.crash().await;
     firm.status_when(|it| it["role"] == "replaced").await;
-    assert!(text(&firm.submit("found", 5).await["error"]["message"]).contains("was swept to"));
+    assert!(text(&firm.submit("swept", 5).await["error"]["message"]).contains("was swept to"));
     assert_eq!(firm.received().await.len(), 3);
 }
 
@@ -201,4 +205,22 @@ async fn a_payment_with_no_id_is_not_taken_for_one_that_timed_out_long_ago() {
     assert_eq!(desk.run(&format!("{pay} --resume")).unwrap()["resumed"], true);
     assert_eq!(desk.run(&pay).unwrap()["resumed"], false);
     assert_eq!(desk.paid().await, 20);
+}
+
+#[tokio::test]
+async fn an_unfinished_payment_with_no_id_is_not_made_again_in_another_head() {
+    let (net, next, folder) =
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (desk, later) = (Desk::new(&net, folder.path()), Desk::new(&next, folder.path()));
+    let own = desk.account("own", 1000).await;
+    next.pay(member(0), Output::new(1000, own)).await.unwrap();
+    let pay = format!("pay {} 10 --key own.key", net.address(member(1)));
+    net.ledger().unwrap().pause();
+    net.wait_for_status(member(0), |status| status.obstacle.is_some()).await;
+    desk.fails(&format!("{pay} --timeout 1"), "run the same command again");
+    net.ledger().unwrap().resume();
+
+    later.fails(&pay, "unfinished in another head");
+    assert_eq!(desk.run(&format!("{pay} --resume")).unwrap()["resumed"], true);
+    assert_eq!(later.run(&pay).unwrap()["resumed"], false);
 }

@@ -115,3 +115,48 @@ async fn a_commands_time_out_covers_its_first_request() {
         desk.fails(&format!("{command} --key own.key --timeout 2"), "not answered for 2 s");
     }
 }
+
+#[tokio::test]
+async fn a_reader_of_the_list_sees_each_id_that_fails_after_the_settlement() {
+    let firm = Firm::start(FUNDS).await;
+    firm.end().await;
+    firm.status_when(|it| it["condition"] == "settled").await;
+    let mut path = "/v1/payments".to_owned();
+    for number in 0..12 {
+        let failed = firm.pay(&format!("late-{number}"), 1).await;
+        let page = firm.call(Method::GET, &path, &Value::Null).await;
+        assert_eq!(page["payments"], json!([failed]));
+        path = format!("/v1/payments?from={}", text(&page["next"]));
+        if number == 5 {
+            firm.crash().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawal_becomes_final_in_a_stall() {
+    let firm = Firm::start(FUNDS).await;
+    let (order, path) = (json!({ "id": "out", "amount": "7" }), "/v1/withdrawals?wait_ms=50");
+    let admin = firm.net.ledger_admin().unwrap();
+    admin.set_block_ms(1000).await.unwrap();
+    let saved = firm.until(Method::POST, path, &order, |it| it["payout"]["number"] == 0).await;
+    let is_paid = || async {
+        let entry =
+            firm.net.ledger_client().entry(text(&saved["payout"]["entry"]).parse()?).await?;
+        anyhow::Context::context(entry, "it is in no block")
+    };
+    headwater_devnet::wait_for(None, is_paid).await.unwrap();
+    firm.net.member(member(1)).kill();
+    admin.set_block_ms(100).await.unwrap();
+    firm.until(Method::POST, path, &order, |it| it["final"] == true).await;
+}
+
+#[tokio::test]
+async fn cancellations_of_new_ids_count_towards_the_rate_limit() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    firm.config["api"]["tokens"][0]["transfers_per_s"] = json!(1);
+    let firm = firm.started().await;
+    let cancel = async |number| firm.cancel(&format!("unused-{number}")).await;
+    let replies = futures_util::future::join_all((0..200).map(cancel)).await;
+    assert!(replies.iter().any(|it| it["error"]["code"] == "rate_limited"));
+}

@@ -66,11 +66,11 @@ class Refused(Model):
 
 
 class Incoming(Model):
-    """New money. `entry` is its own, so credit each `entry` once."""
+    """Credit each `entry` once, if its `kind` is `received` or `deposit`."""
 
     entry: Hex32
     account: str
-    kind: Literal["received", "deposit"]
+    kind: Literal["received", "deposit", "sweep", "gap"]
     amount: Amount
     payers: tuple[AddressField, ...] = Field(alias="from")
     reference: str | None

@@ -35,8 +35,6 @@ pub struct Books {
     pub origins: BTreeMap<Address, Address>,
     /// The borrower and the lender of each loan that is not repaid.
     pub debts: Vec<(Address, Address)>,
-    /// A member has left items out, so a withdrawal may be final with no number.
-    pub has_short_feeds: bool,
 }
 
 impl Books {
@@ -137,6 +135,10 @@ impl Books {
                 require!(W2, is_known, "{id} is said to have an order that nobody made");
                 return Ok(());
             }
+            Err(Refusal::Unlisted(_)) => {
+                paths.reach("wallet: an id is refused for an unlisted address");
+                return Ok(());
+            }
             Err(Refusal::Served) => {
                 paths.reach("wallet: a command leaves an account to the service");
                 return Ok(());
@@ -165,8 +167,7 @@ impl Books {
             paths.reach_if(payout.is_final, "wallet: a withdrawal is final");
             // Only the split's memo ties an id to its transfer, and so to a number.
             let is_gone = || paid.is_some_and(|paid| head.has_lost_split_of(paid.transfer));
-            let lacks_number =
-                payout.is_final && payout.number.is_none() && !self.has_short_feeds && !is_gone();
+            let lacks_number = payout.is_final && payout.number.is_none() && !is_gone();
             require!(
                 W2,
                 !lacks_number,

@@ -7,7 +7,7 @@ use headwater_format::{
     Address, Answer, Entry, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, Venue,
     check_shape, check_spend, hash_of,
 };
-use headwater_wallet_engine::{Coin, Item, ItemKind, Memo, Page};
+use headwater_wallet_engine::{Basis, Coin, Item, ItemKind, Memo, Page};
 
 #[derive(Default)]
 pub struct Head {
@@ -173,6 +173,8 @@ impl Head {
             next: format!("{next}.{end}"),
             through: next - 1,
             is_last: end == feed.len(),
+            basis: Basis::EveryRound,
+            is_far_behind: false,
         })
     }
 }

@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use headwater_format::{Address, TransferId};
-use headwater_wallet_engine::{Coin, Item, ItemKind, Notice, Page};
+use headwater_wallet_engine::{Basis, Coin, Depth, Item, ItemKind, Notice, Page};
 
 use super::world::World;
 use crate::Verdict;
 
 #[derive(Default)]
 pub struct Liar {
+    /// The wallet takes its word for which rounds to read, as older releases did. It then tells only
+    /// the lies that the audit is there for. Any other member hides whatever it is given the chance to.
+    pub is_believed: bool,
     /// Until then it lies at random.
     pub until_us: u64,
     has_lied: bool,
@@ -21,10 +24,15 @@ pub struct Liar {
     pub height: Option<u64>,
 }
 
+impl Liar {
+    pub fn new(seed: u64) -> Self {
+        Self { is_believed: seed % 3 != 1, ..Self::default() }
+    }
+}
+
 impl World {
-    /// Money from before history that is gone can be hidden whole, which no wallet can notice.
     pub(super) fn begin_lying(&mut self, lasts_us: u64) {
-        if !self.loses_history {
+        if !self.loses_history || !self.liar.is_believed {
             self.liar.until_us = self.now_us() + lasts_us;
             self.liar.height = lasts_us.is_multiple_of(4).then_some(1 << 40);
         }
@@ -34,13 +42,16 @@ impl World {
         !self.is_calm && self.now_us() < self.liar.until_us && self.dice.percent(50)
     }
 
-    /// At random it hides only the address's own transfers, so that all its money is met.
-    pub(super) fn omit_from_feed(&mut self, address: Address, is_whole: bool, page: &mut Page) {
+    pub(super) fn omit_from_feed(&mut self, address: Address, depth: Depth, page: &mut Page) {
         if self.liar.is_behind_until_listing {
-            *page = Page { items: Vec::new(), next: "1".into(), through: 0, is_last: true };
+            (page.items, page.next, page.through, page.is_last) = (Vec::new(), "1".into(), 0, true);
         }
-        if is_whole {
-            return;
+        page.basis = match depth.basis(self.liar.is_believed, false) {
+            Basis::EveryRound => return,
+            _ => Basis::AnyMembersWord,
+        };
+        if !self.liar.is_believed && self.lies() {
+            page.items.clear();
         }
         let count = page.items.len();
         let is_spend = |item: &Item| matches!(item.kind, ItemKind::Spent { .. });
@@ -52,7 +63,6 @@ impl World {
         hidden.retain(|_| is_present && self.old_keys.is_empty() && self.lies());
         page.items.retain(|item| !hidden.contains(&item.transfer));
         self.liar.has_lied |= page.items.len() < count;
-        self.books.has_short_feeds |= page.items.len() < count;
     }
 
     pub(super) fn told_height(&self) -> u64 {

@@ -330,6 +330,16 @@ impl World {
                     self.request(payer, Request { id, action: Action::Cancel, created_at_ms })?;
                 }
                 Some(Err(Refusal::Conflict(_))) => {}
+                Some(Err(Refusal::Unlisted(_))) => {
+                    require!(
+                        W3,
+                        !self.wallets[payer].lists_formers,
+                        "{id} asks for a listed address"
+                    );
+                    self.lists_formers = true;
+                    self.start(payer, Role::Service);
+                    return Ok(Some(format!("{id} needs its former address listed")));
+                }
                 other => unended = Some(format!("{id} stays {other:?}")),
             }
         }

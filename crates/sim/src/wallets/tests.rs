@@ -257,6 +257,22 @@ fn a_feed_cannot_begin_in_the_middle_of_an_accounts_money() {
     assert_pays_twice_without("wallet-needs-no-origin", story);
 }
 
+#[test]
+fn money_that_has_all_left_an_account_cannot_be_hidden() {
+    let story = || {
+        let mut world = World::with_balances([0, 5])?;
+        world.liar.is_believed = false;
+        world.pay_by_command()?;
+        world.replace_journal(COMMAND, Disk::default());
+        world.liar.hidden_snapshots.extend(1..=world.head.saved());
+        world.fund(SIDE, 1000)?;
+        world.pay_by_command()?;
+        Ok(world.balances())
+    };
+    assert_eq!(story().unwrap(), [0, 1000]);
+    assert_pays_twice_without("wallet-skims-at-any-member", story);
+}
+
 /// The unlisted half of a split could be another wallet's earmark, whose payment a liar holds back.
 #[test]
 fn a_listing_cannot_pass_an_entry_off_as_later_money() {

@@ -50,6 +50,7 @@ pub struct Wallet {
     pub accounts: Vec<Address>,
     /// What it has called ended since it got its journal.
     pub ended: BTreeSet<String>,
+    pub lists_formers: bool,
     runs: u64,
     commits: u64,
     backlog: Vec<Action>,
@@ -81,6 +82,8 @@ pub struct World {
     pub skew_ms: i64,
     pub is_calm: bool,
     pub liar: Liar,
+    /// The operator has been asked to.
+    pub lists_formers: bool,
     /// The accounts of each run that is a service's.
     served_by: BTreeMap<Run, Vec<Address>>,
     agenda: Agenda<Action>,
@@ -92,7 +95,7 @@ pub struct World {
 pub fn account(owner: &SecretKey, number: usize) -> Signer {
     let key = cast::key("wallet account", number);
     let address = Address { owner: owner.public(), account: Some(key.public()) };
-    Signer { address, key, formers: None }
+    Signer::new(key, address)
 }
 
 impl World {
@@ -120,7 +123,8 @@ impl World {
             stalled_until_us: 0,
             filling_until_us: 0,
             is_calm: false,
-            liar: Liar::default(),
+            liar: Liar::new(seed),
+            lists_formers: false,
             served_by: BTreeMap::new(),
             agenda: Agenda::new(),
             offered: Vec::new(),
@@ -188,7 +192,7 @@ impl World {
         let engine = wallet.engine.insert(engine);
         old.into_iter().for_each(|old| engine.recheck(old).expect(ENGINE_WORKS));
         (wallet.runs, wallet.commits, wallet.is_frozen) = (wallet.runs + 1, 1, false);
-        wallet.role = Some(role);
+        (wallet.role, wallet.lists_formers) = (Some(role), self.lists_formers);
         let run = Run { wallet: index, number: wallet.runs };
         if role != Role::Command {
             self.served_by.insert(run, wallet.accounts.clone());
@@ -368,11 +372,11 @@ impl World {
                 self.paths.reach("wallet: history is not here yet");
                 return None;
             }
-            Question::Feed { account, address, ref from, is_whole } => {
+            Question::Feed { account, address, ref from, depth } => {
                 match head.page(address, from.as_deref(), self.page_items) {
                     Some(mut page) => {
                         page.is_last &= self.now_us() >= self.stalled_until_us;
-                        self.omit_from_feed(address, is_whole, &mut page);
+                        self.omit_from_feed(address, depth, &mut page);
                         Event::Feed { account, page }
                     }
                     None => head.gone().map(|(first, until_ms)| Event::Gone {
@@ -429,6 +433,7 @@ impl World {
                 Notice::OtherSpender { .. } => "wallet: another spender took its entries",
                 Notice::Replaced => "wallet: replaced by another",
                 Notice::Succeeds(_) => "wallet: history shows a former address",
+                Notice::LongRead(_) => "wallet: a read is too long",
                 Notice::Left(_) => "wallet: its key has been replaced",
                 Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
                 Notice::ReadsWhole { .. } => "wallet: a feed does not add up",

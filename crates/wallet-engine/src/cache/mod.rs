@@ -12,19 +12,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Output, TransferId, decode, encode};
+use headwater_format::{Address, Output, TransferId, decode, encode};
 use headwater_mutants::mutant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use crate::memory::Notes;
 use crate::{Ending, IdHash, Memory, Record, short_hash};
 use sums::{Bucket, Sums};
 
 const MEMORY_KEY: &[u8] = b"m";
 const LINEAGES_KEY: &[u8] = b"l";
+const NOTES_KEY: &[u8] = b"mn";
 const SUM_KEY: &[u8] = b"s";
 const RECORD: u8 = b'r';
 /// After a record's key, and so in its bucket: when an id that was refused as too old was created.
 const CREATED: u8 = b'c';
+/// The same, and then an address: how that one, which is not listed, has ended the id.
+const UNLISTED: u8 = b'u';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
 /// Only a command's cache has this row, and the rows below.
@@ -190,6 +194,34 @@ impl<R: Rows> Cache<R> {
         self.put(encode(&(RECORD, key, CREATED)), &time_ms)
     }
 
+    pub(crate) fn unlisted_record(&self, key: IdHash, by: Address) -> io::Result<Option<Record>> {
+        self.get(&encode(&(RECORD, key, UNLISTED, by)))?.as_deref().map(parse).transpose()
+    }
+
+    pub(crate) fn add_unlisted(
+        &mut self,
+        key: IdHash,
+        by: Address,
+        record: Record,
+    ) -> io::Result<()> {
+        // Only a bucket that was not checked can have a bad row.
+        let known = self.unlisted_record(key, by).ok().flatten();
+        let record = known.into_iter().fold(record, |new, known| known.joined_with(new));
+        self.put(encode(&(RECORD, key, UNLISTED, by)), &record)
+    }
+
+    /// All that are written.
+    pub(crate) fn unlisted_records(&self, by: Address) -> io::Result<Vec<(IdHash, Record)>> {
+        let mut found = Vec::new();
+        self.rows.scan(&[RECORD], |row, value| {
+            if let Ok((RECORD, key, UNLISTED, address)) = decode::<(u8, _, u8, Address)>(row) {
+                found.extend(parse(value).ok().filter(|_| address == by).map(|it| (key, it)));
+            }
+            row.starts_with(&[RECORD])
+        })?;
+        Ok(found)
+    }
+
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.
     pub fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
         self.join(key, record, |new, known| known.joined_with(new))
@@ -242,10 +274,18 @@ impl<R: Rows> Cache<R> {
     }
 
     pub fn memory(&self) -> io::Result<Option<Memory>> {
-        let memory = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
+        let memory: Option<Memory> = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
+        let Some(memory) = memory else { return Ok(None) };
+        let notes = self.get(NOTES_KEY)?.as_deref().map(parse).transpose()?;
+        let notes = notes.unwrap_or_else(|| Notes::of_older_release(&memory.bookmarks));
         let newer = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
         let (lineages, told_early, rechecked) = newer.unwrap_or_default();
-        Ok(memory.map(|memory| Memory { lineages, told_early, rechecked, ..memory }))
+        Ok(Some(Memory { lineages, told_early, rechecked, notes, ..memory }))
+    }
+
+    /// Whether no release after 0.6.0 has written it.
+    pub fn lacks_notes(&self) -> io::Result<bool> {
+        Ok(self.get(NOTES_KEY)?.is_none())
     }
 
     /// Whether release 0.5.0 wrote it.
@@ -255,6 +295,7 @@ impl<R: Rows> Cache<R> {
 
     pub fn set_memory(&mut self, memory: &Memory) -> io::Result<()> {
         self.put(LINEAGES_KEY.into(), &(&memory.lineages, &memory.told_early, memory.rechecked))?;
+        self.put(NOTES_KEY.into(), &memory.notes)?;
         self.put(MEMORY_KEY.into(), memory)
     }
 

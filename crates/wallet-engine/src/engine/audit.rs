@@ -1,5 +1,8 @@
 //! Finding what a member has left out of a feed or a listing. See `journal/believing-members.md`.
 //!
+//! Feeds are read from every round, except at the firm's own member, by older releases, and for an
+//! unlisted address with a long history.
+//!
 //! A wallet pays only if each [`Tally`] had just the entries that its sweep then spent, and knew
 //! every entry that was spent before. It has then read every transfer that is linked to them.
 //! Otherwise it reads that address's history again, from every round.
@@ -10,6 +13,7 @@ use headwater_format::EntryId;
 use headwater_mutants::mutant;
 
 use super::Engine;
+use crate::memory::Skimmed;
 use crate::tally::Tally;
 use crate::*;
 
@@ -44,6 +48,34 @@ impl<R: Rows> Engine<R> {
         &mut self.lineage(self.accounts[index].address).tally
     }
 
+    fn skimmed(&self, index: usize) -> Skimmed {
+        self.memory.notes.skimmed.get(&self.accounts[index].address).copied().unwrap_or_default()
+    }
+
+    /// Whether nothing can have been left out of its tally.
+    fn has_read_whole(&self, index: usize) -> bool {
+        self.memory.lineages[&self.accounts[index].address].tally.is_whole
+            || self.skimmed(index).through == 0
+    }
+
+    pub(super) fn note_basis(&mut self, index: usize, basis: Basis, through: u64) {
+        if basis != Basis::EveryRound {
+            let skimmed =
+                self.memory.notes.skimmed.entry(self.accounts[index].address).or_default();
+            // A page may end inside its first snapshot.
+            skimmed.through = skimmed.through.max(through).max(1);
+            if basis == Basis::AnyMembersWord {
+                skimmed.at_others_through = skimmed.through;
+            }
+        }
+    }
+
+    pub(super) fn lacks_own_transfer(&self, index: usize, through: u64) -> bool {
+        is_audited()
+            && !self.has_read_whole(index)
+            && self.accounts[index].feed.has_missed_one(through)
+    }
+
     /// False if the item shows that something was left out.
     pub(super) fn count_item(&mut self, index: usize, item: &Item) -> bool {
         let is_listed = item.snapshot <= self.accounts[index].swept_at || self.compare(index);
@@ -55,7 +87,7 @@ impl<R: Rows> Engine<R> {
             _ if item.snapshot <= tally.counted_through => true,
             ItemKind::Spent { amount, inputs, .. } => {
                 self.count_spend(index, item.snapshot, inputs) == u128::from(*amount)
-                    || self.tally(index).is_whole
+                    || self.has_read_whole(index)
                     || mutant("wallet-needs-no-origin")
             }
             ItemKind::Entry(coin) | ItemKind::MovedIn(coin, _) | ItemKind::Borrowed(coin, _) => {
@@ -97,7 +129,7 @@ impl<R: Rows> Engine<R> {
         self.doubt_unproven_gaps();
         let mut short: Vec<_> = (0..self.accounts.len()).collect();
         short.retain(|index| !self.is_complete(*index) && is_audited());
-        short.iter().for_each(|index| self.on_shortfall(*index));
+        short.iter().for_each(|index| _ = self.on_shortfall(*index));
         if !short.is_empty() || self.reads_for_spends() {
             return false;
         }
@@ -109,6 +141,9 @@ impl<R: Rows> Engine<R> {
                 (None, account.swept_at.min(account.feed.through()));
             let known = &mut self.bookmark(self.accounts[index].address).known_through;
             *known = swept_at.max(*known);
+            if self.skimmed(index).through <= swept_at || self.tally(index).is_whole {
+                self.memory.notes.skimmed.remove(&self.accounts[index].address);
+            }
             let is_former = self.is_former(index);
             let tally = self.tally(index);
             let start = match tally.is_whole && swept_at > 0 {
@@ -131,7 +166,7 @@ impl<R: Rows> Engine<R> {
             && account.feed.through() >= self.attempts.newest_saved
             && account.purse.own().iter().all(|entry| tally.has(entry))
             && (!self.is_former(index)
-                || tally.is_whole
+                || self.has_read_whole(index)
                 || is_moved_whole
                 || mutant("wallet-takes-formers-as-whole"))
     }
@@ -149,16 +184,20 @@ impl<R: Rows> Engine<R> {
     }
 
     /// No sweep can show that entries are unspent in a settled head, or at a former address that
-    /// has not moved. Only the rounds since they were made can. True if any are to be read.
+    /// has not moved. Only the rounds since they were made can. True if any of those were read on
+    /// another firm's word, and are to be read again.
     fn reads_for_spends(&mut self) -> bool {
         let mut reads = false;
         for index in (0..self.accounts.len()).filter(|_| !mutant("wallet-skips-the-last-rounds")) {
             let (is_former, is_settled) = (self.is_former(index), self.is_settled());
             let through = self.accounts[index].feed.through();
+            let doubted = self.skimmed(index).at_others_through;
             let Lineage { tally, moved_to, .. } = self.lineage(self.accounts[index].address);
             let is_due =
                 if is_former { moved_to.is_empty() && !tally.is_closed } else { is_settled };
-            if let Some(oldest) = tally.oldest().filter(|_| is_due && !tally.is_whole) {
+            if let Some(oldest) =
+                tally.oldest().filter(|it| is_due && !tally.is_whole && *it <= doubted)
+            {
                 tally.counted_through = through;
                 self.read_whole(index, Some(oldest.to_string()));
                 reads = true;
@@ -167,16 +206,21 @@ impl<R: Rows> Engine<R> {
         reads
     }
 
-    pub(super) fn on_shortfall(&mut self, index: usize) {
+    /// True if the feed is to be read again. If it can lack nothing, only the listing is false, and no
+    /// lie must cost the wallet all that it has read.
+    pub(super) fn on_shortfall(&mut self, index: usize) -> bool {
         let address = self.accounts[index].address;
-        let Tally { is_whole, start, .. } = self.tally(index).clone();
-        if is_whole {
+        if self.has_read_whole(index) {
             self.effects.notices.push(Notice::FalseListing(address));
-        } else {
-            let from = start.as_deref().and_then(read_through).unwrap_or(0) + 1;
-            self.effects.notices.push(Notice::ReadsWhole { address, from });
+            if self.has_swept() {
+                self.start_again();
+            }
+            return false;
         }
+        let from = self.tally(index).start.as_deref().and_then(read_through).unwrap_or(0) + 1;
+        self.effects.notices.push(Notice::ReadsWhole { address, from });
         self.read_again(index);
+        true
     }
 
     /// From every round since the tally began.

@@ -20,12 +20,9 @@ impl<R: Rows> Engine<R> {
             {
                 let (address, from) = (first.address, None);
                 self.gap_check = GapCheck::Asked;
-                self.effects.questions.push(Question::Feed {
-                    account: 0,
-                    address,
-                    from,
-                    is_whole: false,
-                });
+                // Only a member's feed says whether all is there, as it may have rounds below a gap.
+                let depth = Depth { since: 1, ..Depth::default() };
+                self.effects.questions.push(Question::Feed { account: 0, address, from, depth });
             }
         }
         self.gap_check == GapCheck::Asked

@@ -10,45 +10,61 @@ use crate::memo::{LOAN, Spend};
 use crate::*;
 
 /// Bounds what strangers and thieves can have a wallet read and keep.
-const MAX_FORMERS: usize = 64;
+pub(super) const MAX_FORMERS: usize = 64;
 
 impl<R: Rows> Engine<R> {
     pub(super) fn list_accounts(&mut self) {
         let signers = self.signers.clone();
-        signers.iter().enumerate().for_each(|(heir, it)| self.add_account(it.address, heir));
-        for (heir, Signer { address, formers, .. }) in signers.into_iter().enumerate() {
+        signers.iter().enumerate().for_each(|(heir, it)| self.add_account(it.address, heir, true));
+        for (heir, Signer { address, formers, .. }) in signers.iter().cloned().enumerate() {
             match formers.filter(|_| !mutant("wallet-ignores-listed-formers")) {
                 Some(none) if none.is_empty() => self.lineage(address).formers.clear(),
                 listed => self.lineage(address).formers.extend(listed.into_iter().flatten()),
             }
             self.add_formers(address, heir);
         }
+        self.add_unlisted();
     }
 
-    fn add_account(&mut self, address: Address, heir: usize) {
+    pub(super) fn add_account(&mut self, address: Address, heir: usize, is_listed: bool) {
         self.memory.bookmarks.entry(address).or_default();
         self.memory.lineages.entry(address).or_default();
-        let (purse, queue, feed, listed) = Default::default();
+        let (purse, queue, feed, listed, memo_ms) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
-        self.accounts.push(Account {
-            address,
-            heir,
-            purse,
-            queue,
-            feed,
-            swept_at,
-            listed,
-            memo_ms: None,
-        });
+        let account =
+            Account { address, heir, is_listed, purse, queue, feed, swept_at, listed, memo_ms };
+        self.accounts.push(account);
     }
 
     fn add_formers(&mut self, address: Address, heir: usize) {
         for former in self.lineage(address).formers.clone() {
             if self.heir_of(former).is_none() {
-                self.add_account(former, heir);
+                self.add_account(former, heir, true);
                 self.add_formers(former, heir);
             }
         }
+    }
+
+    /// The addresses that the user has listed for a signer, each with the snapshot of its first sweep
+    /// to one of the account's, if history shows that. None while it still may.
+    pub fn former_ends(&self, signer: usize) -> Option<Vec<(Address, Option<u64>)>> {
+        let Signer { address: present, formers, .. } = &self.signers[signer];
+        let formers = formers.as_deref().unwrap_or_default();
+        let is_audited =
+            self.attempts.has_caught_up || matches!(self.phase, Phase::StandingBy { .. });
+        let end = |former: &Address| {
+            // One that follows history that is gone may not be the first, unless its target was new.
+            let is_first = |to| {
+                self.memory.gone_until_ms.is_none()
+                    || self.memory.notes.swept_in.get(to).is_some_and(|it| it.contains(former))
+            };
+            let sweeps = self.memory.lineages.get(former).into_iter().flat_map(|it| &it.moved_to);
+            let own =
+                sweeps.filter(|(to, _)| *to != former && (*to == present || formers.contains(to)));
+            let end = own.min_by_key(|it| it.1).filter(|it| is_first(it.0)).map(|it| *it.1);
+            (end.is_some() || (is_audited && self.has_read_all(1))).then_some((*former, end))
+        };
+        formers.iter().map(end).collect()
     }
 
     pub(super) fn lineage(&mut self, address: Address) -> &mut Lineage {
@@ -75,28 +91,6 @@ impl<R: Rows> Engine<R> {
         Report { order, former, state }
     }
 
-    /// Anyone can send such money, so it counts only for an address that is still new.
-    pub(super) fn on_moved_in(&mut self, index: usize, from: Address) {
-        let Account { address: to, heir, .. } = self.accounts[index];
-        let wants_none = self
-            .signers
-            .get(index)
-            .is_some_and(|it| it.formers.as_ref().is_some_and(Vec::is_empty));
-        let is_full = self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
-        let lineage = self.lineage(to);
-        if lineage.has_spent || wants_none || is_full || mutant("wallet-ignores-moves-in") {
-            return;
-        }
-        if lineage.formers.insert(from) {
-            self.add_formers(to, heir);
-            self.effects.notices.push(Notice::Succeeds(Move { from, to }));
-            if self.has_swept() {
-                self.start_again();
-            }
-        }
-        self.lineage(from).tally.was_moved = true;
-    }
-
     pub(super) fn on_borrowed(&mut self, index: usize, lender: Address, snapshot: u64) {
         let lenders = &mut self.lineage(self.accounts[index].address).lenders;
         if lenders.len() < MAX_FORMERS {
@@ -113,6 +107,8 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn note_lineage(&mut self, spend: Spend) {
         let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
+        let moved_to = spend.sends(Memo::Moved);
+        let is_to_own = moved_to.is_some_and(|to| self.heir_of(to).is_some());
         let has_gap = self.memory.gone_until_ms.is_some();
         let lineage = self.lineage(spend.from);
         let spent: u128 = spend.outputs.iter().map(|it| u128::from(it.amount)).sum();
@@ -132,8 +128,7 @@ impl<R: Rows> Engine<R> {
             Some(Memo::Earmarked { .. }) => !lineage.was_swept && !has_gap,
             _ => repaid.is_some(),
         };
-        if let Some(to) = spend.sends(Memo::Moved).filter(|_| lineage.moved_to.len() < MAX_FORMERS)
-        {
+        if let Some(to) = moved_to.filter(|_| is_to_own || lineage.moved_to.len() < MAX_FORMERS) {
             if lineage.moved_to.is_empty() {
                 lineage.tally.note_move();
             }
@@ -173,17 +168,23 @@ impl<R: Rows> Engine<R> {
     /// wait in vain.
     pub(super) fn find_bar(&self) -> Option<Refusal> {
         let lineage = |account: &Account| &self.memory.lineages[&account.address];
+        let is_listed =
+            |to: &Address| self.accounts.iter().any(|it| it.address == *to && it.is_listed);
         let moved = self.paying_accounts().iter().find_map(|account| {
-            let to = *lineage(account).moved_to.keys().find(|to| self.heir_of(**to).is_none())?;
+            let to = *lineage(account).moved_to.keys().find(|to| !is_listed(to))?;
             Some(Refusal::Moved(Move { from: account.address, to }.into()))
         });
-        let is_served = self.role == Role::Command
-            && self.accounts.iter().any(|account| lineage(account).is_served)
-            && !mutant("wallet-command-pays-for-a-service");
-        let is_stuck = self.role == Role::Command && self.needs_ledger();
+        let moved = moved.filter(|_| !mutant("wallet-pays-after-moving"));
+        if self.role != Role::Command {
+            return moved;
+        }
+        let served = self.accounts.iter().find(|account| lineage(account).is_served);
+        let served = served.filter(|_| !mutant("wallet-command-pays-for-a-service")).map(|it| {
+            if it.is_listed { Refusal::Served } else { Refusal::Unlisted(it.address.into()) }
+        });
         moved
-            .filter(|_| !mutant("wallet-pays-after-moving"))
-            .or(is_served.then_some(Refusal::Served))
-            .or(is_stuck.then_some(Refusal::NeedsLedger))
+            .or(served)
+            .or(self.needs_ledger().then_some(Refusal::NeedsLedger))
+            .or(self.is_far_behind().then_some(Refusal::LongRead))
     }
 }

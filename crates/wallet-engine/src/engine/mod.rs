@@ -9,6 +9,7 @@ mod recheck;
 mod signing;
 mod sweeping;
 mod tasks;
+mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
@@ -32,6 +33,8 @@ struct Account {
     address: Address,
     /// The index of the signer that pays its ids.
     heir: usize,
+    /// False if only a sweep ties it to the account.
+    is_listed: bool,
     purse: Purse,
     /// Ids to pay, oldest first. One that no longer waits is dropped when it gets to the front.
     queue: VecDeque<IdHash>,
@@ -50,6 +53,14 @@ struct Open {
     flight: Option<u64>,
     /// Funds count as too little only after this read of the feed.
     first_read: u64,
+    /// An unlisted address has ended it, so it waits for the user to say whose that is.
+    held_by: Option<Address>,
+}
+
+impl Open {
+    fn is_unsigned(&self) -> bool {
+        self.flight.is_none() && self.held_by.is_none()
+    }
 }
 
 /// A question that is asked again and again, one at a time.
@@ -96,6 +107,8 @@ pub struct Engine<R> {
     /// Numbers the reads of all feeds.
     reads: u64,
     open: HashMap<IdHash, Open>,
+    /// How many of those each account has.
+    open_by_account: HashMap<Option<usize>, usize>,
     arrivals: u64,
     /// By account: ids whose verdict is to be written. Like a queue, it may hold some that no longer wait.
     verdicts: BTreeMap<Option<usize>, VecDeque<IdHash>>,
@@ -136,6 +149,7 @@ impl<R: Rows> Engine<R> {
             attempts: Default::default(),
             reads: 0,
             open: HashMap::new(),
+            open_by_account: HashMap::new(),
             arrivals: 0,
             verdicts: BTreeMap::new(),
             early: BTreeSet::new(),
@@ -146,6 +160,7 @@ impl<R: Rows> Engine<R> {
             effects: Effects::default(),
         };
         engine.list_accounts();
+        engine.take_over_listed_endings()?;
         for mut task in tasks {
             if engine.named_record(task.key, &task.id)?.is_none() {
                 // That key may be a thief's, and any other payee would not be what was ordered.
@@ -156,7 +171,7 @@ impl<R: Rows> Engine<R> {
                 {
                     task.verdict.get_or_insert(Unpaid::Cancelled);
                 }
-                engine.keep(task);
+                engine.keep(task)?;
             }
         }
         if engine.role != Role::Standby {

@@ -1,6 +1,6 @@
 //! Following each account's feed: endings, new money, other spenders, and history that is gone.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 
 use headwater_format::TransferId;
@@ -29,8 +29,9 @@ pub struct Feed {
     not_before_ms: u64,
     /// The last snapshot that has been read whole.
     through: u64,
-    /// The wallet's transfers that were answered before the feed got to them.
-    unread: HashSet<TransferId>,
+    /// The wallet's transfers that were answered before the feed got to them, with their snapshots.
+    unread: HashMap<TransferId, u64>,
+    is_far_behind: bool,
     /// The last spend that was read. The items after it may be its outputs.
     last: Option<LastSpend>,
     /// The read under way is from a cursor that no longer holds.
@@ -64,8 +65,13 @@ impl Feed {
         (self.through, self.due_ms, self.is_outdated) = (0, 0, self.asked.is_some());
     }
 
-    pub fn expect(&mut self, transfer: TransferId) {
-        self.unread.insert(transfer);
+    pub fn expect(&mut self, transfer: TransferId, snapshot: u64) {
+        self.unread.insert(transfer, snapshot);
+    }
+
+    /// Whether it has passed one of the wallet's transfers, and not shown it.
+    pub fn has_missed_one(&self, through: u64) -> bool {
+        self.unread.values().any(|snapshot| *snapshot <= through)
     }
 }
 
@@ -79,6 +85,10 @@ impl<R: Rows> Engine<R> {
 
     pub fn has_read_all(&self, read: u64) -> bool {
         self.recheck.is_none() && self.accounts.iter().all(|account| account.feed.has_read(read))
+    }
+
+    pub(super) fn is_far_behind(&self) -> bool {
+        self.accounts.iter().any(|account| account.feed.is_far_behind)
     }
 
     /// The last snapshot that has been read whole, for every account.
@@ -115,12 +125,18 @@ impl<R: Rows> Engine<R> {
                 feed.asked = Some(self.reads);
                 let address = account.address;
                 let from = self.memory.bookmarks[&address].cursor.clone();
-                let is_whole = self.memory.lineages[&address].tally.is_whole;
+                let Signer { address: present, since, former_since, .. } =
+                    self.signers[account.heir];
+                let depth = Depth {
+                    since: if address == present { since } else { former_since },
+                    is_forced: self.memory.lineages[&address].tally.is_whole,
+                    is_unlisted: !account.is_listed,
+                };
                 self.effects.questions.push(Question::Feed {
                     account: index,
                     address,
                     from,
-                    is_whole,
+                    depth,
                 });
             }
         }
@@ -141,12 +157,22 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn on_page(&mut self, index: usize, page: Page) -> io::Result<()> {
         let Some(read) = self.end_read(index) else { return Ok(()) };
+        self.note_basis(index, page.basis, page.through);
         for item in page.items {
-            if !self.count_item(index, &item) {
-                self.on_shortfall(index);
+            if !self.count_item(index, &item) && self.on_shortfall(index) {
                 return Ok(());
             }
             self.on_item(index, item)?;
+        }
+        if self.lacks_own_transfer(index, page.through) && self.on_shortfall(index) {
+            return Ok(());
+        }
+        if page.is_far_behind && !self.is_far_behind() {
+            self.effects.notices.push(Notice::LongRead(self.accounts[index].address));
+        }
+        self.accounts[index].feed.is_far_behind = page.is_far_behind;
+        if page.is_far_behind && self.role == Role::Command {
+            self.stop_if_barred();
         }
         let cursor = &mut self.bookmark(self.accounts[index].address).cursor;
         let is_stuck = cursor.replace(page.next) == *cursor;
@@ -199,7 +225,11 @@ impl<R: Rows> Engine<R> {
                 let paid = self.memory.lineages[&account.address].last_paid;
                 if let Some((_, key)) = paid.filter(|paid| paid.0 == transfer) {
                     let record = Record::new(Ending::Saved(transfer), Some(snapshot));
-                    self.cache.add(key, Record { withdrawal: Some(number), ..record })?;
+                    let record = Record { withdrawal: Some(number), ..record };
+                    match account.is_listed {
+                        true => _ = self.cache.add(key, record)?,
+                        false => self.cache.add_unlisted(key, account.address, record)?,
+                    }
                 }
             }
         }
@@ -211,7 +241,7 @@ impl<R: Rows> Engine<R> {
         if let Some(tag) = self.flights.tag_of(&transfer) {
             self.on_saved(tag, spend.snapshot)?;
         }
-        let is_own = self.accounts[index].feed.unread.remove(&transfer);
+        let is_own = self.accounts[index].feed.unread.remove(&transfer).is_some();
         let mut ended = self.bookmark(spend.from).earmarks.read(spend);
         if ended.is_empty() {
             ended.extend(self.doubted_payment(spend));
@@ -222,7 +252,9 @@ impl<R: Rows> Engine<R> {
                     self.lineage(spend.from).last_paid = Some((transfer, key));
                 }
                 let is_stop = record.ending == Ending::Unpaid(Unpaid::Stopped);
-                if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
+                if !self.accounts[index].is_listed {
+                    self.on_unlisted_ending(spend.from, key, record)?;
+                } else if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
                 }
             }
@@ -273,6 +305,8 @@ impl<R: Rows> Engine<R> {
             }
             self.note_gap(until_ms);
         }
+        self.memory.notes.has_skipped = true;
+        self.memory.notes.skimmed.remove(&address);
         self.recall_before(index, first, until_ms);
         self.tally(index).restart(Some(first.to_string()));
         self.tally(index).skipped_until_ms = Some(until_ms);
@@ -281,8 +315,6 @@ impl<R: Rows> Engine<R> {
         self.lineage(address).lenders.clear();
         self.lineage(address).was_swept = false;
         self.accounts[index].feed.due_ms = 0;
-        if !self.has_swept() {
-            self.accounts[index].feed.unread.clear();
-        }
+        self.accounts[index].feed.unread.retain(|_, snapshot| *snapshot >= first);
     }
 }

@@ -9,7 +9,7 @@ use headwater_format::{
     Witness,
 };
 
-use super::{Engine, Open, Phase, Recurring};
+use super::{Account, Engine, Open, Phase, Recurring};
 use crate::flights::{Pays, Signed};
 use crate::memo::{Earmarks, Spend};
 use crate::purse::{MAX_PIECES, Plan, total};
@@ -52,11 +52,16 @@ impl<R: Rows> Engine<R> {
         }
     }
 
+    /// The first payment in line, if it waits only for change that is on its way. Call it after paying.
+    fn gathering(&self, index: usize) -> Option<&Open> {
+        let Account { queue, purse, .. } = &self.accounts[index];
+        let open = self.open.get(queue.front()?)?;
+        purse.needs_only_change(open.task.order.as_ref()?.output.amount).then_some(open)
+    }
+
     /// Last, as a stream of new money would otherwise keep every entry busy.
     fn take_in_arrivals(&mut self, index: usize) {
-        let first = self.first_in_line(index).and_then(|(_, open)| open.task.order.as_ref());
-        let due = first.map(|order| order.output.amount);
-        if due.is_some_and(|amount| self.accounts[index].purse.needs_only_change(amount)) {
+        if self.gathering(index).is_some() {
             return;
         }
         while let purse = &self.accounts[index].purse
@@ -105,7 +110,7 @@ impl<R: Rows> Engine<R> {
         loop {
             let key = *queue.front()?;
             match self.open.get(&key) {
-                Some(open) if open.flight.is_none() && open.task.verdict.is_none() => {
+                Some(open) if open.is_unsigned() && open.task.verdict.is_none() => {
                     return Some((key, open));
                 }
                 _ => queue.pop_front(),
@@ -154,9 +159,8 @@ impl<R: Rows> Engine<R> {
     /// Writes the oldest verdicts of an account, or of ids with none, with one transfer. False if there
     /// is none, or no free entry.
     fn write_verdicts(&mut self, own: Option<usize>) -> bool {
-        if self.verdicts[&own].is_empty() {
-            return false;
-        }
+        let Some(first) = self.verdicts[&own].front() else { return false };
+        let arrival = self.open.get(first).map_or(0, |open| open.arrival);
         let has_entries = |index: &usize| {
             !self.accounts[*index].purse.own().is_empty() && self.takes_verdicts(*index)
         };
@@ -165,13 +169,17 @@ impl<R: Rows> Engine<R> {
             Some(own) => own..own + 1,
             None => 0..self.signers.len(),
         };
-        let free = |index: usize| Some((index, self.accounts[index].purse.largest().next()?));
+        // A stream of verdicts must not keep an earlier payment from gathering its entries.
+        let free = |index: usize| {
+            let earlier = self.gathering(index).is_some_and(|open| open.arrival < arrival);
+            Some((index, self.accounts[index].purse.largest().next().filter(|_| !earlier)?))
+        };
         let Some((index, coin)) = places.filter(has_entries).find_map(free) else { return false };
         let (mut keys, mut memos) = (Vec::new(), Vec::new());
         while (keys.len() as u64) < coin.amount.min(MAX_PIECES)
             && let Some(key) = self.verdicts.get_mut(&own).and_then(VecDeque::pop_front)
         {
-            let open = self.open.get(&key).filter(|it| it.flight.is_none() && !keys.contains(&key));
+            let open = self.open.get(&key).filter(|it| it.is_unsigned() && !keys.contains(&key));
             if let Some(why) = open.and_then(|open| self.verdict_on(&open.task)) {
                 keys.push(key);
                 memos.push(Some(Memo::unpaid(key, why)));
@@ -201,8 +209,7 @@ impl<R: Rows> Engine<R> {
         if self.early.is_empty() {
             return;
         }
-        let free =
-            |(index, it): (usize, &super::Account)| Some((index, it.purse.largest().next_back()?));
+        let free = |(index, it): (usize, &Account)| Some((index, it.purse.largest().next_back()?));
         if self.clock.needs_nudge
             && let Some((index, coin)) = self.accounts.iter().enumerate().find_map(free)
         {
@@ -311,7 +318,7 @@ impl<R: Rows> Engine<R> {
         let (from, saved) = (account.address, cancellation.as_ref().unwrap_or(&flight.first));
         let Body { inputs, outputs, .. } = &saved.transfer.body;
         account.purse.exchange(inputs, &flight.first.change(from), &saved.change(from));
-        account.feed.expect(saved.id);
+        account.feed.expect(saved.id, snapshot);
         for (key, record) in
             earmarks.read(Spend { from, transfer: saved.id, snapshot, inputs, outputs })
         {

@@ -56,7 +56,7 @@ pub struct Attempts {
     /// The last snapshot with a transfer of the wallet's.
     pub newest_saved: u64,
     /// Since it last took over.
-    has_caught_up: bool,
+    pub has_caught_up: bool,
 }
 
 impl Attempts {
@@ -252,7 +252,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// A service keeps what is pending, which its successor's memos or its partner may yet end.
-    fn stop_if_barred(&mut self) -> bool {
+    pub(super) fn stop_if_barred(&mut self) -> bool {
         self.bar = self.find_bar();
         let Some(bar) = self.bar.clone() else { return false };
         self.lay_down(Phase::StandingBy { was_replaced: true });

@@ -14,6 +14,9 @@ impl<R: Rows> Engine<R> {
         let key = IdHash::of(&request.id);
         let reply = if self.open.contains_key(&key) {
             let report = self.amend(key, &request.action);
+            if let Some(address) = self.open[&key].held_by {
+                return Ok(Err(Refusal::Unlisted(address.into())));
+            }
             let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
             if may_have_ended { Err(Refusal::CatchingUp) } else { Ok(report) }
         } else if self.is_unchecked(key)? {
@@ -28,6 +31,8 @@ impl<R: Rows> Engine<R> {
                 true => Err(Refusal::CatchingUp),
                 false => Ok(self.report_record(record)),
             }
+        } else if let Some(address) = self.unlisted_payer(key)? {
+            Err(Refusal::Unlisted(address.into()))
         } else {
             self.take(key, &request)?
         };
@@ -38,12 +43,14 @@ impl<R: Rows> Engine<R> {
         Ok(request.action.checked(reply))
     }
 
-    /// False if it is pending, has ended, or is refused for history that is gone.
+    /// False if it is pending, has ended, or is refused for good.
     pub fn is_new(&self, request: &Request) -> io::Result<bool> {
         let key = IdHash::of(&request.id);
         let created_at_ms = self.first_date(key, request)?;
         let task = Task { key, id: String::new(), order: None, created_at_ms, verdict: None };
-        let is_refused = self.standing() == Standing::Current && self.doubt(&task).is_some();
+        let is_old = request.action != Action::Cancel && self.doubt(&task).is_some();
+        let is_refused =
+            (is_old && self.standing() == Standing::Current) || self.unlisted_payer(key)?.is_some();
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
     }
 
@@ -74,12 +81,12 @@ impl<R: Rows> Engine<R> {
             return Ok(Err(refusal));
         }
         if matches!(self.phase, Phase::Ended) {
-            let record = self.settled(task);
+            let record = self.settled(task, !is_look);
             let record = if is_look { record } else { self.cache.add(key, record)?.0 };
             return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
-        self.keep(task);
+        self.keep(task)?;
         if matches!(self.phase, Phase::Paying) {
             self.enqueue(key);
         }
@@ -103,6 +110,7 @@ impl<R: Rows> Engine<R> {
         let doubt = self.doubt(task).filter(|_| task.verdict.is_none());
         match self.standing() {
             Standing::StandingBy { .. } => self.refusal_to_stand_by(),
+            Standing::CatchingUp if self.is_far_behind() => Some(Refusal::LongRead),
             Standing::CatchingUp if is_look || doubt.is_some() || self.may_have_forgotten => {
                 Some(Refusal::CatchingUp)
             }
@@ -112,8 +120,14 @@ impl<R: Rows> Engine<R> {
                 self.want_all_read();
                 Some(Refusal::NoMoney)
             }
-            _ => (self.open.len() >= MAX_PENDING).then_some(Refusal::Busy),
+            _ => self.is_full_for(task).then_some(Refusal::Busy),
         }
+    }
+
+    /// One account must not take the room of all.
+    fn is_full_for(&self, task: &Task) -> bool {
+        let own = self.open_by_account.get(&self.account_of(task)).copied().unwrap_or(0);
+        self.open.len() >= MAX_PENDING && own >= MAX_PENDING / 2 / (self.signers.len() + 1)
     }
 
     fn refusal_to_stand_by(&self) -> Option<Refusal> {
@@ -122,12 +136,17 @@ impl<R: Rows> Engine<R> {
     }
 
     /// History has ended without the id, which shows as much as a memo would. It is listed last.
-    fn settled(&self, task: Task) -> Record {
+    fn settled(&mut self, task: Task, is_kept: bool) -> Record {
+        let place = self.memory.notes.last_place.max(self.read_through() + 1) + 1;
+        if is_kept {
+            // Durable before a list can show it, or a later id could get a place that a reader has passed.
+            (self.memory.notes.last_place, self.save_due_ms) = (place, 0);
+        }
         let ending = match self.doubt(&task) {
             Some(_) => Ending::Unpaid(Unpaid::Stopped),
             None => Ending::Rejected(Rejection::Settled),
         };
-        let record = Record::new(ending, Some(self.read_through() + 1));
+        let record = Record::new(ending, Some(place));
         Record { id: Some(task.id), order: task.order, ..record }
     }
 
@@ -150,11 +169,20 @@ impl<R: Rows> Engine<R> {
         task.verdict.map(|why| if is_in_doubt { Unpaid::Stopped } else { why })
     }
 
-    pub(super) fn keep(&mut self, task: Task) {
+    pub(super) fn keep(&mut self, task: Task) -> io::Result<()> {
         self.arrivals += 1;
-        let arrival = self.open.get(&task.key).map_or(self.arrivals, |open| open.arrival);
-        let first_read = self.reads + 1;
-        self.open.insert(task.key, Open { task, arrival, flight: None, first_read });
+        let arrival = self.forget(task.key).map_or(self.arrivals, |open| open.arrival);
+        let (first_read, held_by) = (self.reads + 1, self.unlisted_payer(task.key)?);
+        *self.open_by_account.entry(self.account_of(&task)).or_default() += 1;
+        self.open.insert(task.key, Open { task, arrival, flight: None, first_read, held_by });
+        Ok(())
+    }
+
+    fn forget(&mut self, key: IdHash) -> Option<Open> {
+        let open = self.open.remove(&key)?;
+        let account = self.account_of(&open.task);
+        self.open_by_account.entry(account).and_modify(|count| *count -= 1);
+        Some(open)
     }
 
     fn amend(&mut self, key: IdHash, action: &Action) -> Report {
@@ -197,13 +225,14 @@ impl<R: Rows> Engine<R> {
     /// The wallet has caught up, so no id that is still pending is in the history that is left.
     pub(super) fn take_up_tasks(&mut self) -> io::Result<()> {
         for key in self.open_in_order() {
-            let task = &self.open[&key].task;
+            let Open { task, held_by: None, .. } = &self.open[&key] else { continue };
             if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(key, task.created_at_ms)?;
                 self.decide(key, Err(doubt));
             } else if matches!(self.phase, Phase::Ended) {
-                self.end(key, self.settled(task.clone()), true)?;
+                let record = self.settled(task.clone(), true);
+                self.end(key, record, true)?;
             } else {
                 self.enqueue(key);
             }
@@ -212,7 +241,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {
-        self.open.remove(&key);
+        self.forget(key);
         self.effects.decided.push((key, reply));
     }
 
@@ -266,6 +295,7 @@ impl<R: Rows> Engine<R> {
         let delay = match (self.standing(), flight.and_then(|it| self.flights.get(it))) {
             (Standing::StandingBy { .. }, _) => Delay::StandingBy,
             _ if self.needs_ledger() => Delay::Ledger,
+            (Standing::CatchingUp, _) if self.is_far_behind() => Delay::LongRead,
             (Standing::CatchingUp, _) => Delay::CatchingUp,
             (_, Some(flight)) => {
                 let answer = self.flights.split_before(flight).unwrap_or(flight).answer;

@@ -9,7 +9,7 @@ use headwater_format::{Output, TransferId, encode};
 use headwater_wallet_engine::*;
 use tokio::time::sleep;
 
-use super::{Command, PAUSE, Progress, free_ids, say_corrections};
+use super::{Command, PAUSE, Progress, release, say_corrections};
 use crate::config::Remotes;
 use crate::core::{Core, Handle};
 use crate::journal::Store;
@@ -68,7 +68,7 @@ impl Command {
         });
         let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
-        self.claims.release(&free_ids(&keys, &survey.replies, |_| false))?;
+        release(&self.claims, &keys, &survey.replies, |_| false)?;
         Ok(survey)
     }
 }

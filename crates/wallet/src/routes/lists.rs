@@ -1,36 +1,33 @@
 //! What the wallet has paid, and what has come in.
 
-use std::str::FromStr;
 use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_client::api::ErrorCode;
+use headwater_client::api::{ErrorCode, FROM_NOW};
+use headwater_format::Address;
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_wallet_engine::{IdHash, Place, Refusal};
+use headwater_store::Cursor;
+use headwater_wallet_engine::{Place, Refusal};
 use serde::{Deserialize, Serialize};
-use serde_with::{DeserializeFromStr, skip_serializing_none};
+use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, unreadable};
-use crate::explain_refusal;
-use crate::incoming::{self, IncomingPage};
+use crate::incoming::{Feed, Incoming};
 use crate::questions::api_error;
-use crate::report::PaymentJson;
+use crate::report::{LONG_READ, PaymentJson};
 use crate::state::ServiceState;
+use crate::{Node, cursors, explain_refusal};
 
 /// How long a list waits for the feeds to be read to their ends.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(5);
 
-/// A snapshot, and perhaps a dot and the first hash in it.
-#[derive(DeserializeFromStr)]
-struct Cursor(Place);
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ListQuery {
-    from: Option<Cursor>,
+    from: Option<String>,
     limit: Option<usize>,
     #[serde(default)]
     pending: bool,
@@ -53,6 +50,15 @@ struct IncomingQuery {
     wait_ms: Option<u64>,
 }
 
+#[derive(Serialize)]
+struct IncomingPage {
+    payments: Vec<Incoming>,
+    next: String,
+    caught_up: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    left_out: Vec<Address>,
+}
+
 pub fn routes() -> Routes {
     Routes::new().route("/v1/payments", get(list))
 }
@@ -72,16 +78,15 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
             .collect();
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
+    let first = query.from.map_or(Ok(Place::FIRST), |it| cursors::read_ended(&it, head))?;
     let is_read = read_feeds(&service).await?;
-    let first = query.from.map_or(Place::FIRST, |cursor| cursor.0);
     let found = service.inspect(move |wallet| wallet.list(first, limit)).await?;
     let found = found.map_err(unreadable)?;
-    let Place { snapshot, key } = found.last().map_or(first, |(last, ..)| last.next());
-    let hash = u128::from_be_bytes(key.0);
+    let next = found.last().map_or(first, |(last, ..)| last.next());
     let payments: Vec<_> =
         found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
     let (next, caught_up) =
-        (Some(format!("{snapshot}.{hash:x}")), is_read && payments.len() < limit);
+        (Some(cursors::write_ended(next, head)), is_read && payments.len() < limit);
     Ok(Json(List { payments, next, caught_up }))
 }
 
@@ -103,30 +108,31 @@ async fn list_incoming(
     Extension(grant): Caller,
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
-    let (name, address) = service.account(&grant, query.account.as_deref())?;
+    let (name, _) = service.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
-    let page =
-        incoming::read(&service.core.members, (name, address), query.from, limit, wait).await;
-    page.map(Json).map_err(|error| match api_error(&error) {
-        Some(error) if matches!(error.code, ErrorCode::BadRequest | ErrorCode::Pruned) => {
+    let members = &service.core.members;
+    let from = match query.from.as_deref() {
+        None => Default::default(),
+        Some(FROM_NOW) => {
+            let latest = |it: Node| async move { members.verifier.latest_header(&it.client).await };
+            Cursor::start_of(members.ask(latest).await.map_err(no_feed)?.number + 1)
+        }
+        Some(cursor) => cursors::read_incoming(cursor, members.head)?,
+    };
+    let feed = Feed::of(&service, name).await.map_err(no_feed)?;
+    let page = feed.read(from, limit, wait).await.map_err(no_feed)?;
+    if page.is_far_behind && page.payments.is_empty() {
+        return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
+    }
+    let (next, caught_up) = (cursors::write_incoming(page.next, members.head), page.caught_up);
+    Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out: feed.left_out }))
+}
+
+fn no_feed(error: anyhow::Error) -> Problem {
+    match api_error(&error) {
+        Some(error) if matches!(error.code, ErrorCode::Conflict | ErrorCode::Pruned) => {
             error.clone().into()
         }
-        _ => Problem::new(ErrorCode::NotReady, format!("no member gives the feed now: {error:#}")),
-    })
-}
-
-fn place(snapshot: u64, hash: u128) -> Place {
-    Place { snapshot, key: IdHash(hash.to_be_bytes()) }
-}
-
-impl FromStr for Cursor {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
-        let (snapshot, hash) = text.split_once('.').unwrap_or((text, "0"));
-        let parts = snapshot.parse().ok().zip(u128::from_str_radix(hash, 16).ok());
-        parts
-            .map(|(snapshot, hash)| Self(place(snapshot, hash)))
-            .ok_or("give a snapshot number, or an earlier `next`")
+        _ => Problem::new(ErrorCode::NotReady, format!("there is no feed just now: {error:#}")),
     }
 }

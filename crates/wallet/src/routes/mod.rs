@@ -49,7 +49,7 @@ async fn require_head(State(service): Shared, request: Request) -> Result<Reques
 impl ServiceState {
     /// If the token may use only one, it needs no name.
     fn account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
-        let all = self.accounts.iter().map(|(name, address)| (name.as_str(), *address));
+        let all = self.accounts.iter().map(|(name, account)| (name.as_str(), account.address));
         let own = all.filter(|(_, address)| grant.require_account(address).is_ok());
         let account = match name {
             Some(name) => own.clone().find(|(known, _)| *known == name),

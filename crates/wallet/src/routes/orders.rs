@@ -77,10 +77,7 @@ pub fn routes() -> Routes {
                         Query(query): Query<WaitQuery>,
                         body: Body| {
                 let request = service.order(&grant, body.json()?, to_main_ledger)?;
-                if !service.admit(&grant, std::slice::from_ref(&request)).await?[0] {
-                    return Err(Problem::rate_limited("transfers_per_s"));
-                }
-                service.answer(&grant, request, query.wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
+                service.take(&grant, request, query.wait_ms).await
             },
         )
     };
@@ -106,9 +103,7 @@ async fn cancel(
             service.show(&grant, &look, reply[0].clone())?;
         }
     }
-    service
-        .answer(&grant, query.request(id, Action::Cancel), query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))
-        .await
+    service.take(&grant, query.request(id, Action::Cancel), query.wait_ms).await
 }
 
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.
@@ -207,6 +202,19 @@ impl ServiceState {
             orders.iter().map(admits).collect::<std::io::Result<_>>()
         };
         self.inspect(admit).await?.map_err(unreadable)
+    }
+
+    /// For an order or a cancellation. Either makes a transfer, if its id is new.
+    async fn take(
+        &self,
+        grant: &Grant,
+        request: Request,
+        wait_ms: Option<u64>,
+    ) -> Result<Json<PaymentJson>> {
+        if !self.admit(grant, std::slice::from_ref(&request)).await?[0] {
+            return Err(Problem::rate_limited("transfers_per_s"));
+        }
+        self.answer(grant, request, wait_ms.unwrap_or(DEFAULT_WAIT_MS)).await
     }
 
     async fn answer(

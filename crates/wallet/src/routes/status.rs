@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 
 use super::{Routes, ServiceState, Shared};
-use crate::{Time, explain_refusal};
+use crate::{Time, explain_refusal, incoming};
 
 #[derive(Serialize)]
 pub struct Status {
@@ -41,6 +41,7 @@ pub struct Account {
     pub queued: usize,
     pub journal: &'static str,
     pub webhook_cursor: Option<String>,
+    pub former_cursors: BTreeMap<String, String>,
 }
 
 pub fn open_routes() -> Routes {
@@ -78,7 +79,10 @@ impl ServiceState {
         });
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
-        let account = |((name, &address), summary): ((&String, &Address), _)| {
+        let account = |((name, account), summary): ((&String, &incoming::Account), _)| {
+            let (address, formers) = (account.address, account.formers.iter());
+            let former_cursors =
+                formers.filter_map(|it| Some((it.to_string(), self.delivered.get(*it)?))).collect();
             let (head_address, webhook_cursor) =
                 (address.named(members.head), self.delivered.get(address));
             let AccountSummary { available, free_entries, queued } = summary;
@@ -92,6 +96,7 @@ impl ServiceState {
                     queued,
                     journal,
                     webhook_cursor,
+                    former_cursors,
                 },
             )
         };

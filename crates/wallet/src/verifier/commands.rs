@@ -86,11 +86,19 @@ impl Verifier {
             .ok_or_else(|| lie(format!("{id} withdrew nothing")))?)
     }
 
+    /// Whether a certificate shows every withdrawal from before the snapshot `first` paid for good.
+    pub async fn shows_all_paid_before(&self, client: &Client, first: u64) -> Result<bool> {
+        let newest = self.newest_header(client).await?.withdrawals;
+        Ok(newest.count <= newest.first_unpaid
+            || self.rounds(client, first..=first).await?[0].applied.header.withdrawals.count
+                <= newest.first_unpaid)
+    }
+
     /// For a withdrawal that the member calls final. False if a later header may still show that.
     pub async fn shows_paid(&self, client: &Client, number: u64) -> Result<bool> {
         // Asked first, so that the header is a stopped head's last.
         let condition = client.status().await?.member.condition;
-        let newest = self.certified(client.exit_kit().await?.certificate)?;
+        let newest = self.newest_header(client).await?;
         if number < newest.withdrawals.first_unpaid || self.is_paid_for_good(number).await? {
             return Ok(true);
         }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
+use headwater_store::Cursor;
 use headwater_wallet_engine::read_through;
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -67,6 +68,17 @@ impl Delivered {
         write(&self.path, &cursors)
     }
 
+    /// Release 0.6.0 forgot a former address's cursor once it was done with it. Each pair is a former
+    /// address that its journal knew, and the present one.
+    pub fn upgrade_formers(&self, pairs: impl Iterator<Item = (Address, Address)>) -> Result<()> {
+        let before = self.all().clone();
+        for (former, present) in pairs.filter(|it| self.get(it.0).is_none()) {
+            self.get(present).into_iter().for_each(|cursor| self.set(former, cursor));
+        }
+        let cursors = self.all();
+        if *cursors == before { Ok(()) } else { write(&self.path, &cursors) }
+    }
+
     pub fn get(&self, address: Address) -> Option<String> {
         self.all().get(&address.to_string()).cloned()
     }
@@ -75,8 +87,13 @@ impl Delivered {
         self.all().insert(address.to_string(), cursor);
     }
 
-    pub(super) fn forget(&self, address: Address) {
-        self.all().remove(&address.to_string());
+    /// Where posts go on for that address.
+    pub(super) fn place(&self, address: Address) -> Cursor {
+        self.get(address).and_then(|it| it.parse().ok()).unwrap_or_default()
+    }
+
+    pub(super) fn advance(&self, addresses: impl Iterator<Item = Address>, to: Cursor) {
+        addresses.filter(|it| self.place(*it) < to).for_each(|it| self.set(it, to.to_string()));
     }
 
     fn all(&self) -> MutexGuard<'_, Cursors> {

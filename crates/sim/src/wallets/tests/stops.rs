@@ -1,6 +1,6 @@
 //! What must not keep a wallet from ending its ids.
 
-use headwater_wallet_engine::{Reply, State};
+use headwater_wallet_engine::{MAX_PENDING, Reply, State};
 
 use super::*;
 
@@ -41,12 +41,14 @@ fn new_money_that_waits_to_be_merged_holds_up_no_payment() -> Verdict {
     while merges(&world) == before {
         world.run_us(100)?;
     }
+    // One after the other, the merges take over 150 rounds.
+    let due_us = world.now_us() + SECOND_US / 10;
     while !has_ended(world.order("refund", MAIN, 7)?) {
         world.run_us(100)?;
     }
-    assert!(world.head.coins(address).len() > 2000, "it waited for the merges");
+    assert!(world.now_us() < due_us, "it is {} µs late", world.now_us() - due_us);
     world.wait(2)?;
-    assert!(world.head.coins(address).len() < 100);
+    assert!(world.head.coins(address).len() < 1100);
     Ok(())
 }
 
@@ -108,4 +110,50 @@ fn a_wallet_that_was_replaced_ends_its_orders_once_the_head_has_settled() -> Ver
     world.wait(2)?;
     assert!(has_ended(world.order("rent", MAIN, 7)?));
     Ok(())
+}
+
+#[test]
+fn a_settlement_fails_a_pending_order_whose_entries_are_older_than_history() -> Verdict {
+    let mut world = World::with_balances([1000, 1000])?;
+    world.liar.is_believed = false;
+    world.start(SERVICE, Role::Service);
+    world.wait(5)?;
+    world.forget_all();
+    world.stalled_until_us = u64::MAX;
+    assert!(!has_ended(world.order("rent", MAIN, 7)?));
+    (world.head.is_settled, world.stalled_until_us) = (true, 0);
+    world.wait(5)?;
+    assert!(has_ended(world.order("rent", MAIN, 7)?));
+    Ok(())
+}
+
+#[test]
+fn one_account_cannot_take_the_room_of_all() -> Verdict {
+    let mut world = serving([1, 1000])?;
+    let (from, created_at_ms) = (world.signers[MAIN].address, Some(u64::MAX));
+    let engine = world.wallets[SERVICE].engine.as_mut().unwrap();
+    let mut order = |id: usize, from| {
+        let action = Action::Pay(Order { from, output: Output::new(1, from) });
+        engine.request(Request { id: id.to_string(), action, created_at_ms }).unwrap()
+    };
+    assert!((0..MAX_PENDING).all(|id| order(id, from).is_ok()));
+    assert_eq!(order(MAX_PENDING, from), Err(Refusal::Busy));
+    assert!(order(MAX_PENDING, world.signers[SIDE].address).is_ok());
+    Ok(())
+}
+
+#[test]
+fn a_stream_of_cancellations_holds_up_no_earlier_payment() -> Verdict {
+    let mut world = serving([1000, 0])?;
+    world.wait(2)?;
+    for number in 0..300 {
+        let (id, from) = (format!("unused-{number}"), world.signers[MAIN].address);
+        world.books.open(id.clone(), Order { from, output: Output::new(1, from) }, None);
+        world.request(SERVICE, Request { id, action: Action::Cancel, created_at_ms: None })?;
+        if number >= 50 && has_ended(world.order("most", MAIN, 999)?) {
+            return Ok(());
+        }
+        world.run_us(500)?;
+    }
+    panic!("the payment still waits")
 }

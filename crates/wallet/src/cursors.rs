@@ -1,0 +1,49 @@
+//! Callers store cursors, and may come back with one in the next head, where it would skip much. So
+//! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
+
+use headwater_client::api::{ApiError, ErrorCode, HeadMark};
+use headwater_format::HeadId;
+use headwater_store::Cursor;
+use headwater_wallet_engine::{IdHash, Place};
+
+pub fn of_other_head() -> ApiError {
+    ApiError::new(
+        ErrorCode::Conflict,
+        "`from` is another head's cursor: in this one, start with none",
+    )
+}
+
+fn unreadable() -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, "`from`: give a snapshot number, or an earlier `next`")
+}
+
+fn unmarked(position: u64, head: HeadId) -> Result<u64, ApiError> {
+    let (mark, position) = HeadMark::take_off(position);
+    mark.is_none_or(|it| it == HeadMark::of(head)).then_some(position).ok_or_else(of_other_head)
+}
+
+/// As a node's feed has it.
+pub fn write_incoming(cursor: Cursor, head: HeadId) -> String {
+    Cursor { position: HeadMark::of(head).put_on(cursor.position), ..cursor }.to_string()
+}
+
+pub fn read_incoming(text: &str, head: HeadId) -> Result<Cursor, ApiError> {
+    let cursor: Cursor = text.parse().map_err(|_| unreadable())?;
+    Ok(Cursor { position: unmarked(cursor.position, head)?, ..cursor })
+}
+
+/// A snapshot, the first hash in it, and the mark.
+pub fn write_ended(Place { snapshot, key }: Place, head: HeadId) -> String {
+    format!("{snapshot}.{:x}.{}", u128::from_be_bytes(key.0), HeadMark::of(head).put_on(0))
+}
+
+pub fn read_ended(text: &str, head: HeadId) -> Result<Place, ApiError> {
+    let mut parts = text.splitn(3, '.');
+    let [snapshot, hash, mark] = [(); 3].map(|()| parts.next().unwrap_or("0"));
+    let (Ok(snapshot), Ok(hash), Ok(mark)) =
+        (snapshot.parse(), u128::from_str_radix(hash, 16), mark.parse())
+    else {
+        return Err(unreadable());
+    };
+    unmarked(mark, head).map(|_| Place { snapshot, key: IdHash(hash.to_be_bytes()) })
+}

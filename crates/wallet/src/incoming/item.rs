@@ -1,0 +1,109 @@
+//! One item of an account's feed, as callers see it.
+
+use headwater_format::{Address, EntryId, HeadId, TransferId, hash_of, reference_text};
+use headwater_store::{Cursor, Movement, MovementKind};
+use headwater_wallet_engine::Memo;
+use serde::Serialize;
+use serde_with::{DisplayFromStr, hex::Hex, serde_as};
+
+use crate::{Time, cursors};
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Deposit,
+    Received,
+    /// From a former address of the account, or from one that says it is. It may all be credited already.
+    Sweep,
+    /// No money, but snapshots whose history is gone. Only the webhook has these, as it cannot fail.
+    Gap,
+}
+
+#[serde_as]
+#[derive(Serialize)]
+pub struct Incoming {
+    /// No other has the same.
+    pub entry: EntryId,
+    account: String,
+    kind: Kind,
+    #[serde_as(as = "DisplayFromStr")]
+    amount: u64,
+    from: Vec<Address>,
+    reference: Option<String>,
+    #[serde_as(as = "Hex")]
+    reference_hex: Vec<u8>,
+    transfer: TransferId,
+    snapshot: u64,
+    time: Time,
+    cursor: String,
+    #[serde(skip)]
+    pub at: Cursor,
+    #[serde(skip)]
+    pub address: Address,
+}
+
+impl Incoming {
+    /// None for what is not new to the address.
+    pub fn of(
+        movement: Movement,
+        (account, formers): (&str, &[Address]),
+        head: HeadId,
+    ) -> Option<Self> {
+        let Movement { cursor: at, time_ms, id: transfer, address, amount, kind } = movement;
+        let (kind, entry, reference_hex, from) = match kind {
+            MovementKind::Deposit { entry, .. } => (Kind::Deposit, entry, Vec::new(), Vec::new()),
+            MovementKind::Received { entry, reference, from, is_change: false }
+                if !Memo::is_loan(amount, &reference) =>
+            {
+                let is_sweep = Memo::in_reference(&reference) == Some(Memo::Moved)
+                    || from.iter().all(|it| *it == address || formers.contains(it));
+                (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
+            }
+            _ => return None,
+        };
+        Some(Self {
+            entry,
+            account: account.into(),
+            kind,
+            amount,
+            from,
+            reference: reference_text(&reference_hex).map(Into::into),
+            reference_hex,
+            transfer,
+            snapshot: at.snapshot,
+            time: Time(time_ms),
+            cursor: cursors::write_incoming(at.after(), head),
+            at,
+            address,
+        })
+    }
+
+    /// Stands for what came in from `at` on, and before the snapshot `first`.
+    pub fn gap((account, address): (&str, Address), at: Cursor, first: u64, head: HeadId) -> Self {
+        let name = hash_of("wallet gap", &(head, address, at.snapshot, first)).0;
+        Self {
+            entry: EntryId(name),
+            account: account.into(),
+            kind: Kind::Gap,
+            amount: 0,
+            from: Vec::new(),
+            reference: None,
+            reference_hex: Vec::new(),
+            transfer: TransferId(name),
+            snapshot: at.snapshot.max(1),
+            time: Time::now(),
+            cursor: cursors::write_incoming(Cursor::start_of(first), head),
+            at,
+            address,
+        }
+    }
+
+    /// The `type` of its post.
+    pub fn event(&self) -> &'static str {
+        match self.kind {
+            Kind::Deposit | Kind::Received => "payment.incoming",
+            Kind::Sweep => "account.swept",
+            Kind::Gap => "history.gone",
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! All that one address did, from every round or from those that a member names.
+//! See `journal/reading-every-round.md`.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use headwater_client::Client;
+use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
+use headwater_format::Address;
+use headwater_store::{Cursor, Movement, Party, movements};
+use headwater_wallet_engine::{Basis, Depth, read_through};
+use tokio::time::timeout;
+
+use super::recent::Round;
+use super::{Verifier, lie, stretches};
+use crate::Node;
+
+const PARALLEL_READS: usize = 4;
+/// A page of a feed ends after this long, so that its reader sees progress.
+const PAGE_TIME: Duration = Duration::from_secs(1);
+/// Past this, the head is stalled, and a page has what is saved without claiming that it is all.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+const LONGEST_READ: Duration = Duration::from_secs(300);
+const LONGEST_UNLISTED_READ: Duration = Duration::from_secs(30);
+
+/// All that an address did in some rounds.
+pub struct Feed {
+    pub movements: Vec<Movement>,
+    pub through: u64,
+    /// The member's newest snapshot, if the page is the last.
+    pub end: Option<u64>,
+    pub basis: Basis,
+    /// See [`headwater_wallet_engine::Page::is_far_behind`].
+    pub is_far_behind: bool,
+}
+
+impl Verifier {
+    pub(crate) async fn feed(
+        &self,
+        Node { client, is_own, .. }: &Node,
+        address: Address,
+        from: Cursor,
+        depth: Depth,
+    ) -> Result<Feed> {
+        let (start, is_own) = (from.snapshot.max(1), *is_own && !self.reads_all);
+        let is_early = start <= depth.since;
+        // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
+        let newest = match !is_own && (is_early || depth.is_unlisted) {
+            true => self.newest_header(client).await?.number,
+            false => u64::MAX,
+        };
+        let is_long = self.takes_over(LONGEST_UNLISTED_READ, newest.saturating_sub(start));
+        let mut feed = match depth.basis(is_own, is_long) {
+            // A `since` that the head has not reached is some other head's.
+            _ if is_early && !is_own && depth.since <= newest => {
+                let early = self.named_rounds(client, address, start..=depth.since).await?;
+                Feed { basis: Basis::EveryRound, ..early }
+            }
+            Basis::EveryRound => {
+                let whole = self.every_round(client, address, start).await?;
+                let may_be_long = is_own || (depth.is_unlisted && !depth.is_forced);
+                Feed { is_far_behind: whole.is_far_behind && !may_be_long, ..whole }
+            }
+            basis => Feed { basis, ..self.named_rounds(client, address, start..=newest).await? },
+        };
+        feed.movements.retain(|it| it.cursor >= from);
+        self.require_all_saved(client, &feed.movements).await?;
+        feed.end = feed.end.filter(|end| Some(end) >= self.settled.get());
+        Ok(feed)
+    }
+
+    fn takes_over(&self, limit: Duration, rounds: u64) -> bool {
+        !self.reads_all && self.pace.time_for(rounds) > limit
+    }
+
+    async fn every_round(&self, client: &Client, address: Address, start: u64) -> Result<Feed> {
+        let barrier = timeout(BARRIER_TIMEOUT, client.barrier()).await.ok().and_then(Result::ok);
+        let end = match barrier {
+            Some(end) => end,
+            None => client.status().await?.member.saved,
+        };
+        let (began, mut found, mut next) = (Instant::now(), Vec::new(), start);
+        while next <= end && began.elapsed() <= PAGE_TIME {
+            match self.scans.read(address, next, || self.rounds(client, next..=end)).await {
+                Ok((more, last)) => (_, next) = (found.extend(more), last + 1),
+                // The next page gets that error, and what is read so far is not lost with it.
+                Err(error) if next > start && !error.is::<super::Lie>() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let is_far_behind = self.takes_over(LONGEST_READ, end.saturating_sub(next))
+            && self.takes_over(
+                LONGEST_READ,
+                self.newest_header(client).await?.number.saturating_sub(next),
+            );
+        let (through, end) = (next - 1, barrier.filter(|end| next > *end));
+        Ok(Feed { movements: found, through, end, basis: Basis::EveryRound, is_far_behind })
+    }
+
+    async fn named_rounds(
+        &self,
+        client: &Client,
+        address: Address,
+        wanted: RangeInclusive<u64>,
+    ) -> Result<Feed> {
+        let (began, start, last) = (Instant::now(), *wanted.start(), *wanted.end());
+        let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
+            rounds.iter().flat_map(|it| movements(&it.applied, Party::Address(address))).collect()
+        };
+        // A busy wallet has these already, from proving its answers.
+        let at_hand = self.recent.run(wanted);
+        let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
+        let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
+        let page = client.payments(&address, &PaymentsQuery { from, limit, wait_ms: None }).await?;
+        let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
+        let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
+        let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
+        let named = named.into_iter().filter(|it| (next..=last).contains(it));
+        let read = |wanted: RangeInclusive<u64>| async move {
+            let (mut found, (mut next, last)) = (Vec::new(), wanted.into_inner());
+            while next <= last {
+                let rounds = self.rounds(client, next..=last).await?;
+                found.extend(of_address(&rounds));
+                next += rounds.len() as u64;
+                if began.elapsed() > PAGE_TIME {
+                    return Ok((found, Some(next - 1)));
+                }
+            }
+            anyhow::Ok((found, None))
+        };
+        let mut reads = stream::iter(stretches(named.collect())).map(read).buffered(PARALLEL_READS);
+        let mut through = said.min(last).max(next - 1);
+        let mut end = (page.caught_up && said == through).then_some(said);
+        while let Some((more, cut_at)) = reads.try_next().await? {
+            found.extend(more);
+            if let Some(cut_at) = cut_at {
+                (through, end) = (cut_at, end.filter(|_| cut_at == through));
+                break;
+            }
+        }
+        Ok(Feed {
+            movements: found,
+            through,
+            end,
+            basis: Basis::AnyMembersWord,
+            is_far_behind: false,
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! What every address of the wallet did in runs of rounds, so that one read serves all their feeds.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use headwater_format::{Address, EventKind};
+use headwater_store::{Movement, MovementKind, Party, movements};
+use tokio::sync::OnceCell;
+
+use super::recent::Round;
+
+/// Some 30 MB.
+const MAX_SIZE: usize = 250_000;
+/// What a run with no movements counts as.
+const RUN_SIZE: usize = 10;
+
+type Addresses = Arc<HashSet<Address>>;
+/// Empty while its rounds are being read.
+type Slot = Arc<OnceCell<Run>>;
+
+struct Run {
+    last: u64,
+    watched: Addresses,
+    found: HashMap<Address, Vec<Movement>>,
+}
+
+#[derive(Default)]
+pub struct Scans(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    watched: Addresses,
+    /// By first snapshot.
+    runs: BTreeMap<u64, Slot>,
+    /// Each with its size, oldest first.
+    read: VecDeque<(u64, usize)>,
+    size: usize,
+}
+
+impl Scans {
+    /// What the address did from the snapshot `first` on, and through which. `fetch` gives some rounds
+    /// from there, if nobody has read or is reading those.
+    pub async fn read<Fetching: Future<Output = Result<Vec<Arc<Round>>>>>(
+        &self,
+        address: Address,
+        first: u64,
+        fetch: impl Fn() -> Fetching,
+    ) -> Result<(Vec<Movement>, u64)> {
+        loop {
+            let slot = self.slot(address, first);
+            let scan = || async { anyhow::Ok(self.keep(first, &fetch().await?)) };
+            let run = slot.get_or_try_init(scan).await?;
+            if run.watched.contains(&address) {
+                let all = run.found.get(&address).into_iter().flatten();
+                return Ok((
+                    all.filter(|it| it.cursor.snapshot >= first).cloned().collect(),
+                    run.last,
+                ));
+            }
+        }
+    }
+
+    fn slot(&self, address: Address, first: u64) -> Slot {
+        let mut kept = self.lock();
+        if !kept.watched.contains(&address) {
+            Arc::make_mut(&mut kept.watched).insert(address);
+        }
+        let serves = |(start, slot): &(&u64, &Slot)| match slot.get() {
+            Some(run) => run.last >= first && run.watched.contains(&address),
+            None => **start == first,
+        };
+        let found = kept.runs.range(..=first).next_back().filter(serves).map(|it| it.1.clone());
+        found.unwrap_or_else(|| {
+            let slot = Slot::default();
+            kept.runs.insert(first, slot.clone());
+            kept.count(first, RUN_SIZE);
+            slot
+        })
+    }
+
+    fn keep(&self, first: u64, rounds: &[Arc<Round>]) -> Run {
+        let (watched, mut found) = (self.lock().watched.clone(), HashMap::<_, Vec<_>>::new());
+        for round in rounds {
+            let touched: HashSet<_> = named_in(round).filter(|it| watched.contains(it)).collect();
+            for address in touched {
+                let own = movements(&round.applied, Party::Address(address));
+                found.entry(address).or_default().extend(own);
+            }
+        }
+        let size = |it: &Movement| match &it.kind {
+            MovementKind::Spent { inputs, outputs } => 2 + inputs.len() + outputs.len(),
+            _ => 2,
+        };
+        self.lock().count(first, found.values().flatten().map(size).sum());
+        Run { last: first + rounds.len() as u64 - 1, watched, found }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Kept> {
+        self.0.lock().expect("nothing panics under the lock")
+    }
+}
+
+impl Kept {
+    fn count(&mut self, first: u64, size: usize) {
+        if size > 0 {
+            self.read.push_back((first, size));
+            self.size += size;
+        }
+        while self.size > MAX_SIZE
+            && let Some((oldest, size)) = self.read.pop_front()
+        {
+            self.runs.remove(&oldest);
+            self.size -= size;
+        }
+    }
+}
+
+/// Every address that can have a movement in it.
+fn named_in(round: &Round) -> impl Iterator<Item = Address> {
+    let deposits = round.applied.events.iter().flat_map(|event| match &event.kind {
+        EventKind::Absorbed { entries, .. } => &entries[..],
+        _ => &[],
+    });
+    let transfers = round.applied.transfers.iter().flat_map(|it| {
+        let payees = it.transfer.body.outputs.iter().map(|output| output.address);
+        it.debits.iter().map(|debit| debit.address).chain(payees)
+    });
+    deposits.map(|entry| entry.address).chain(transfers)
+}

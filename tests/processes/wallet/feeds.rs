@@ -1,0 +1,193 @@
+//! An account's one feed, through changes of key and at members that lie about it.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::ensure;
+use axum::{Json, Router, routing::post};
+use futures_util::future::join_all;
+use headwater_devnet::wait_for;
+use headwater_files::{Readers, write_new};
+use headwater_format::{Address, Output};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use super::desk::Desk;
+use super::firm::{FUNDS, Firm, Service, init};
+use super::keys::{change_key, firm_with_keys};
+use super::liar::Lie;
+use super::lies::{firm_with_liar, newest, pay};
+use crate::support::*;
+
+/// Receives the firm's webhook.
+struct Shop(Arc<Mutex<Vec<Value>>>);
+
+impl Shop {
+    async fn of(firm: &mut Firm) -> Self {
+        let posts = Arc::new(Mutex::new(Vec::new()));
+        let seen = posts.clone();
+        let receive = async move |Json(body): Json<Value>| seen.lock().unwrap().push(body);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().route("/", post(receive))).into_future());
+        write_new(&firm.folder.path().join("secret"), "A".repeat(32), Readers::OwnerOnly).unwrap();
+        firm.config["webhook"] = json!({ "url": url, "secret_file": "../secret" });
+        Self(posts)
+    }
+
+    /// The posts so far, once one has this reference.
+    async fn until(&self, reference: &str) -> Vec<Value> {
+        let probe = || async {
+            let posts = self.0.lock().unwrap().clone();
+            ensure!(posts.iter().any(|it| it["data"]["reference"] == reference), "{posts:?}");
+            Ok(posts)
+        };
+        wait_for(None, probe).await.unwrap()
+    }
+}
+
+async fn pay_in(firm: &Firm, to: Address, reference: &str) -> u64 {
+    let output = Output { reference: reference.into(), ..Output::new(7, to) };
+    firm.net.pay(member(1), output).await.unwrap()
+}
+
+/// Each item's reference, or else its kind.
+fn names<'a>(items: impl IntoIterator<Item = &'a Value>) -> Vec<&'a str> {
+    items.into_iter().map(|it| it["reference"].as_str().unwrap_or(text(&it["kind"]))).collect()
+}
+
+/// In small pages. It moves the cursor on.
+async fn listed(wallet: &Service, cursor: &mut String) -> Vec<Value> {
+    let mut all = Vec::new();
+    loop {
+        let path = format!("/v1/incoming?limit=2&from={cursor}");
+        let page =
+            wallet.until(Method::GET, &path, &Value::Null, |it| it["next"].is_string()).await;
+        all.extend_from_slice(page["payments"].as_array().unwrap());
+        *cursor = text(&page["next"]).into();
+        if page["caught_up"] == true {
+            return all;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_former_address_is_in_the_feed_up_to_its_first_sweep_whatever_the_journal() {
+    let (mut firm, keys @ [old, new]) = firm_with_keys().await;
+    let shop = Shop::of(&mut firm).await;
+    pay_in(&firm, old, "before").await;
+    let config = change_key(&firm, keys);
+    pay_in(&firm, old, "thief").await;
+    pay_in(&firm, new, "between").await;
+    change_key(&firm, keys);
+    pay_in(&firm, new, "after").await;
+
+    let wallet = firm.serve("first", &config, init).await;
+    let expected = ["received", "before", "sweep", "sweep", "between", "sweep", "after"];
+    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), expected);
+    let posts = shop.until("after").await;
+    assert_eq!(names(posts.iter().map(|it| &it["data"])), expected);
+    for post in posts {
+        assert_eq!(post["type"] == "payment.incoming", post["data"]["kind"] == "received");
+    }
+
+    // A thief may have taken all that reached an address that was never swept.
+    let robbed = Desk::new(&firm.net, firm.folder.path()).account("robbed", 5).await;
+    let mut config = config.clone();
+    config["accounts"]["desk"]["former"] = json!([old, robbed]);
+    let wallet = firm.serve("second", &config, init).await;
+    assert_eq!(names(&listed(&wallet, &mut "0".into()).await), expected);
+    assert_eq!(
+        wallet.call(Method::GET, "/v1/incoming", &Value::Null).await["left_out"],
+        json!([robbed])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_member_can_hide_repeat_or_hold_back_an_incoming_payment() {
+    let (mut firm, liar) = firm_with_liar().await;
+    let shop = Shop::of(&mut firm).await;
+    let hidden = pay_in(&firm, firm.account, "hidden").await;
+    pay_in(&firm, firm.account, "shown").await;
+    liar.tell(Lie::Hides(hidden..hidden + 1));
+    let (firm, mut cursor) = (firm.started().await, "0".into());
+    assert_eq!(names(&listed(&firm, &mut cursor).await), ["received", "hidden", "shown"]);
+    assert_eq!(shop.until("shown").await.len(), 3);
+
+    liar.tell(Lie::Replays);
+    assert!(listed(&firm, &mut cursor).await.is_empty());
+
+    firm.status_when(|it| it["role"] == "paying").await;
+    liar.tell(Lie::StandsAt(newest(&firm).await));
+    pay_in(&firm, firm.account, "late").await;
+    assert_eq!(shop.until("late").await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_readers_are_told_of_history_that_is_gone() {
+    let (mut firm, liar) = firm_with_liar().await;
+    let shop = Shop::of(&mut firm).await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let first = pay_in(&firm, firm.account, "kept").await;
+    liar.tell(Lie::Pruned(first));
+    let firm = firm.started().await;
+    let posts = shop.until("kept").await;
+    assert_eq!((text(&posts[0]["type"]), text(&posts[0]["data"]["amount"])), ("history.gone", "0"));
+    let refused = firm.call(Method::GET, "/v1/incoming", &Value::Null).await;
+    assert_eq!(refused["error"]["history_from"], first);
+}
+
+#[tokio::test]
+async fn a_cursor_of_another_head_is_refused() {
+    let (firm, next) = (Firm::start(FUNDS).await, Firm::start(FUNDS).await);
+    for path in ["/v1/incoming", "/v1/payments"] {
+        let page = firm.call(Method::GET, path, &Value::Null).await;
+        let again = format!("{path}?from={}", text(&page["next"]));
+        assert!(firm.call(Method::GET, &again, &Value::Null).await["next"].is_string());
+        assert_eq!(next.call(Method::GET, &again, &Value::Null).await["error"]["code"], "conflict");
+    }
+    let is_refused = |it: &Value| it["error"]["code"] == "conflict";
+    next.until(Method::GET, "/v1/incoming?from=900000.0", &Value::Null, is_refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_that_would_take_long_is_refused_and_each_setting_that_it_names_helps() {
+    let (mut firm, liar) = firm_with_liar().await;
+    // At two seconds each, they take over five minutes.
+    while newest(&firm).await < 170 {
+        firm.net.send(1, 1, 1).await;
+    }
+    liar.tell(Lie::Dribbles);
+    let refused = pay(&firm, &liar, "rent", "").unwrap_err();
+    assert!(refused.contains("--own-member") && refused.contains("--since"), "{refused}");
+    let paid = pay(&firm, &liar, "rent", "--own-member").unwrap();
+    let since = format!("--journal new --since {}", newest(&firm).await);
+    assert_eq!(pay(&firm, &liar, "rent", &since).unwrap()["id"], paid["id"]);
+
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let wallet = firm.serve("slow", &firm.config, init).await;
+    wait_for_log(&wallet.process, "own = true").await;
+    let is_told = |it: &Value| it.to_string().contains("own = true");
+    wallet.until(Method::POST, "/v1/payments?wait_ms=0", &wallet.order("water", 1), is_told).await;
+    wallet.process.kill();
+    firm.config["members"][0]["own"] = json!(true);
+    assert_eq!(firm.started().await.pay("water", 1).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiting_readers_share_a_few_connections_to_the_member() {
+    let (firm, member) = firm_with_liar().await;
+    let (firm, mut cursor) = (firm.started().await, "0".into());
+    listed(&firm, &mut cursor).await;
+    let path = format!("/v1/incoming?from={cursor}&wait_ms=3000");
+    let readers = join_all((0..250).map(|_| firm.call(Method::GET, &path, &Value::Null)));
+    let counting = async {
+        while member.open_requests() < 200 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        pages = readers => assert!(pages.iter().all(|it| it["payments"] == json!([]))),
+        () = counting => panic!("each reader has a request of its own at the member"),
+    }
+}
