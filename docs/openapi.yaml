@@ -883,6 +883,9 @@ components:
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
+        close_held_by:
+          description: Why this member would start no close by itself just now.
+          enum: [replaced, unvouched, loading, postponed, null]
         closed_by:
           description: The members that say that they decided to close the head.
           type: array

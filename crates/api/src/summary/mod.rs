@@ -199,6 +199,8 @@ impl NodeStatus {
         let obstacle = status.obstacle.as_ref().filter(|_| !self.has_lost_ledger());
         let asides = [
             obstacle.map(|obstacle| format!("This member is held up: {obstacle}.")),
+            (status.close_held_by.filter(|hold| *hold != crate::CloseHold::Loading))
+                .map(|hold| format!("This member starts no close by itself: {hold}.")),
             (missing > 0)
                 .then(|| format!("History is being filled in: {missing} snapshots to go.")),
             (status.proposes_end && status.closed_by.is_empty() && !self.has_paid())
