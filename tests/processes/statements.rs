@@ -53,6 +53,9 @@ async fn a_statement_proves_its_own_part_and_shows_nobody_elses() {
     std::fs::write(at.join("made.json"), made.to_string()).unwrap();
     assert_fails(&at, verify, "do not add up");
     made["movements"][1]["amount"] = "56".into();
+    for line in &mut made["movements"].as_array_mut().unwrap()[1..] {
+        line["balance"] = (text(&line["balance"]).parse::<u64>().unwrap() + 1).to_string().into();
+    }
     std::fs::write(at.join("made.json"), made.to_string()).unwrap();
     assert_fails(&at, verify, "not the one that was signed");
 }
@@ -159,4 +162,33 @@ async fn statements_and_archives_ask_again_for_history_that_is_on_its_way() {
     assert_eq!(closing(customer(&net, 1).to_string())["balance"], "30");
     let firm = format!("--owner {}", net.address(member(0)).owner);
     assert_eq!(closing(firm)["balance"], (DEPOSIT + 85).to_string());
+}
+
+#[tokio::test]
+async fn a_statement_that_contradicts_itself_or_its_head_does_not_verify() {
+    let (net, node, _) = traded().await;
+    let (at, owner) = (net.folder(member(0)), net.address(member(0)).owner);
+    run(&at, &format!("statement --owner {owner} --out made.json {node}"));
+    let made: Value = headwater_files::read_json(&at.join("made.json")).unwrap();
+    let assert_refused = |why: &str, edit: &dyn Fn(&mut Value)| {
+        let mut edited = made.clone();
+        edit(&mut edited);
+        std::fs::write(at.join("edited.json"), edited.to_string()).unwrap();
+        assert_fails(&at, "statement --verify edited.json --manifest manifest.json", why);
+    };
+    assert_refused("another head", &|it| it["head"] = "00".repeat(32).into());
+    assert_refused("both", &|it| it["address"] = net.address(member(1)).to_string().into());
+    assert_refused("do not add up", &|it| it["movements"][0]["balance"] = "999".into());
+    assert_refused("out of order", &|it| it["movements"][0]["snapshot"] = 0.into());
+    assert_refused("has no time", &|it| {
+        (it["movements"], it["closing"]) = (Value::Array(Vec::new()), it["opening"].clone());
+        it["closing"]["time"] = "2030-02-01T00:00:00.000Z".into();
+    });
+    assert_refused("out of order", &|it| {
+        let mut line = it["movements"][0].clone();
+        line["amount"] = format!("-{}", text(&it["closing"]["balance"])).into();
+        line["balance"] = "0".into();
+        (it["opening"], it["closing"]) = (it["closing"].clone(), it["opening"].clone());
+        it["movements"] = vec![line].into();
+    });
 }

@@ -1,7 +1,7 @@
 //! A statement's opening or closing balance, and its proof.
 
 use anyhow::{Result, ensure};
-use headwater_format::{Header, HeaderProof, Manifest, PublicKey, TotalProof};
+use headwater_format::{HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,7 @@ impl Edge {
     fn verify(&self, manifest: &Manifest, member: Option<usize>) -> Result<Signed> {
         let Some(EdgeProof { header, total }) = &self.proof else {
             ensure!(self.snapshot > 0 || self.balance == 0, "a head starts empty");
+            ensure!(self.snapshot > 0 || self.time.is_none(), "a head's start has no time");
             ensure!(self.snapshot == 0 || member.is_none(), "it lacks a proof");
             return Ok(if self.snapshot == 0 { Signed::Balance } else { Signed::Nothing });
         };
@@ -84,24 +85,43 @@ pub enum Signed {
 /// A statement as it was written in JSON.
 #[derive(Deserialize)]
 pub struct Written {
+    head: HeadId,
     owner: Option<PublicKey>,
+    address: Option<String>,
     opening: Edge,
-    movements: Vec<Amount>,
+    movements: Vec<Movement>,
     closing: Edge,
 }
 
 #[serde_as]
 #[derive(Deserialize)]
-struct Amount {
+struct Movement {
+    snapshot: u64,
     #[serde_as(as = "DisplayFromStr")]
     amount: i128,
+    #[serde_as(as = "DisplayFromStr")]
+    balance: i128,
 }
 
 impl Written {
     /// Returns how much is signed of the end that has less.
     pub fn verify(&self, manifest: &Manifest) -> Result<Signed> {
-        let Self { owner, opening, movements, closing } = self;
-        let sum = movements.iter().try_fold(opening.balance, |sum, it| sum.checked_add(it.amount));
+        let Self { head, owner, address, opening, movements, closing } = self;
+        ensure!(*head == manifest.head_id(), "it is of another head than that manifest");
+        ensure!(owner.is_none() || address.is_none(), "it names both an owner and an address");
+        let snapshots = || movements.iter().map(|it| it.snapshot);
+        ensure!(
+            snapshots().all(|it| it > opening.snapshot)
+                && [opening.snapshot]
+                    .into_iter()
+                    .chain(snapshots())
+                    .chain([closing.snapshot])
+                    .is_sorted(),
+            "its snapshots are out of order"
+        );
+        let add =
+            |sum: i128, it: &Movement| sum.checked_add(it.amount).filter(|sum| *sum == it.balance);
+        let sum = movements.iter().try_fold(opening.balance, add);
         ensure!(sum == Some(closing.balance), "its movements do not add up");
         let member = owner.and_then(|owner| member_of(Party::Owner(owner), manifest));
         Ok(opening.verify(manifest, member)?.min(closing.verify(manifest, member)?))

@@ -115,25 +115,35 @@ impl Database {
         let holdings = history.holdings.lock();
         let (local_bytes, stored_bytes) = (holdings.local().bytes(), holdings.stored().bytes());
         let since_ms = holdings.parts_from(0).next().map(|part| part.first_ms());
-        // Up to the first part that is a day old, which a quiet head's newest may be.
-        let (mut recent_bytes, mut from_ms) = (0, now_ms);
-        for part in holdings.parts_from(0).rev() {
-            (recent_bytes, from_ms) = (recent_bytes + part.bytes(), from_ms.min(part.first_ms()));
-            if now_ms - from_ms >= DAY_MS {
-                break;
-            }
+        if !has_store {
+            let stored = holdings.stored().from(PartName::before(0));
+            let away = stored.filter(|part| !holdings.local().has(*part)).count();
+            let text = format!("{away} parts are only in an object store: set it under [history]");
+            troubles.extend((away > 0).then_some(text));
         }
+        // Over the whole limit, the rate would only ever forecast what is held already.
+        let window_ms = keep_ms.map_or(DAY_MS, |keep_ms| DAY_MS.min(keep_ms / 8));
+        let part_rate = bytes_per_ms(holdings.parts_from(0).rev(), now_ms, window_ms);
         let index_share = index_bytes as f64 / local_bytes.max(stored_bytes).max(1) as f64;
-        let bytes_per_ms =
-            recent_bytes as f64 * (part_share + index_share) / (now_ms - from_ms) as f64;
+        let bytes_per_ms = part_rate * (part_share + index_share);
         let full_in_ms = room as f64 / bytes_per_ms;
-        // History stops growing once it is as old as it may be.
-        let age_ms = now_ms.saturating_sub(since_ms.unwrap_or(now_ms));
-        let grows_for_ms = keep_ms.map_or(u64::MAX, |keep_ms| keep_ms.saturating_sub(age_ms));
-        let will_fill = now_ms > from_ms && full_in_ms < grows_for_ms as f64;
+        let (written_through, oldest) = (
+            holdings.held().last().map_or(0, |newest| newest.end - 1),
+            holdings.parts_from(0).next(),
+        );
+        drop(holdings);
+        // Under a limit, nothing goes until the oldest part's file is that old. History then settles
+        // at what this rate writes in that time.
+        let is_bounded = keep_ms.is_some_and(|keep_ms| {
+            let written_ms = oldest.and_then(|it| history.disk.written_ms(&it.to_string()).ok());
+            let first_goes_ms = written_ms.max(since_ms).unwrap_or(now_ms).saturating_add(keep_ms);
+            full_in_ms >= first_goes_ms.saturating_sub(now_ms) as f64
+                && bytes_per_ms * keep_ms as f64 <= (room + local_bytes + index_bytes) as f64
+        });
+        let will_fill = full_in_ms.is_finite() && !is_bounded;
         Ok(HistoryStatus {
             since_ms,
-            written_through: holdings.held().last().map_or(0, |newest| newest.end - 1),
+            written_through,
             missing_snapshots,
             bytes: local_bytes + index_bytes,
             stored_bytes: has_store.then_some(stored_bytes),
@@ -142,4 +152,19 @@ impl Database {
             may_have_lost_records,
         })
     }
+}
+
+/// How fast parts have lately been written. They are given newest first.
+fn bytes_per_ms(parts: impl Iterator<Item = PartName>, now_ms: u64, window_ms: u64) -> f64 {
+    let (mut bytes, mut age_ms) = (0.0, 0);
+    for part in parts {
+        let within = bytes / window_ms.max(1) as f64;
+        (bytes, age_ms) =
+            (bytes + part.bytes() as f64, age_ms.max(now_ms.saturating_sub(part.first_ms())));
+        // A quiet head's newest part may be this old. But one from a quiet spell must not hide a rise.
+        if age_ms >= window_ms.max(1) {
+            return within.max(bytes / age_ms as f64);
+        }
+    }
+    if age_ms == 0 { 0.0 } else { bytes / age_ms as f64 }
 }

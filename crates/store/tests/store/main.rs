@@ -6,6 +6,7 @@ mod damage;
 mod disks;
 mod ends;
 mod faults;
+mod forecasts;
 mod head;
 mod history;
 mod model;
