@@ -99,6 +99,10 @@ pub enum NodeTrouble {
     Twin,
     #[error("it has no link to one of the two others")]
     NoLink,
+    #[error("it has no path to a peer that only its leader reaches")]
+    NoPeer,
+    #[error("it is filling in history that only one other node has")]
+    FillingIn,
 }
 
 impl NodeTrouble {

@@ -11,10 +11,15 @@ use crate::calls::Calling;
 /// The link to the node that took the call, or None for this one.
 pub(crate) type Origin = Option<LinkId>;
 
+/// For a request whose reply is dropped.
+pub(crate) const NOBODY: Ticket = 0;
+
 #[derive(Default)]
 pub(crate) struct Callers {
     next: Ticket,
     open: BTreeMap<Ticket, (Origin, Ticket)>,
+    /// Those that only ask this node's own history.
+    recalls: BTreeMap<Ticket, (Origin, Ticket)>,
 }
 
 impl Callers {
@@ -32,6 +37,16 @@ impl Callers {
             }
             Calling::Request(ticket, request) => Event::Request { ticket: own(ticket), request },
         }
+    }
+
+    pub fn admit_recall(&mut self, origin: Origin, ticket: Ticket) -> Ticket {
+        self.next += 1;
+        self.recalls.insert(self.next, (origin, ticket));
+        self.next
+    }
+
+    pub fn take_recall(&mut self, own: Ticket) -> Option<(Origin, Ticket)> {
+        self.recalls.remove(&own)
     }
 
     pub fn sort(
@@ -58,5 +73,6 @@ impl Callers {
     /// The member has changed its role, and dropped them.
     pub fn forget_all(&mut self) {
         self.open.clear();
+        self.recalls.clear();
     }
 }

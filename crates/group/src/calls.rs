@@ -14,6 +14,7 @@ use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::dispatch::Dispatch;
+use crate::recalls::Recalls;
 use crate::timing::{LAST_TRY_US, LONGEST_ALONE_US, WORKING_US};
 
 const MAX_OPEN_BYTES: usize = 64 << 20;
@@ -74,6 +75,7 @@ pub(crate) struct Calls {
     read_deadlines: [Deadlines; 2],
     /// No leader will ever tell this node how a transfer ended.
     is_hopeless: bool,
+    pub recalls: Recalls,
 }
 
 impl Calls {
@@ -96,11 +98,16 @@ impl Calls {
             close_deadlines: Deadlines::default(),
             read_deadlines: Default::default(),
             is_hopeless: false,
+            recalls: Recalls::default(),
         }
     }
 
     pub fn open_transfers(&self) -> usize {
         self.open.values().filter(|open| matches!(open, Open::Transfer { .. })).count()
+    }
+
+    pub fn has_transfers(&self) -> bool {
+        self.open.values().any(|open| matches!(open, Open::Transfer { .. }))
     }
 
     pub fn submit(&mut self, transfers: Vec<(Ticket, Bytes)>, sender: Sender, out: &mut Dispatch) {
@@ -301,16 +308,17 @@ impl Calls {
                 return false;
             }
             self.open_bytes -= bytes.len();
-            self.open.remove(&ticket).is_some()
+            let is_kept = self.recalls.keep_answer(ticket, bytes, *told);
+            self.open.remove(&ticket);
+            !is_kept
         });
         tell(answers, out);
     }
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Reply, out: &mut Dispatch) {
-        if self.open.remove(&ticket).is_none() {
-            return;
-        }
+        let Some(Open::Request(request)) = self.open.remove(&ticket) else { return };
         match reply {
+            reply if self.recalls.keep_reply(ticket, &request, &reply) => {}
             // Whoever asks for a barrier goes on to read this node's own history.
             Reply::Read { snapshot, value: ReadValue::Barrier } if snapshot > self.saved => {
                 let until_us = out.now_us().saturating_add(self.patience_us());

@@ -118,6 +118,11 @@ impl Content {
         Target { number: self.certified, checkpoint: own.or(named).unwrap_or_default() }
     }
 
+    /// The log on disk has no round up to this one.
+    pub fn starts_after(&self) -> u64 {
+        self.starts_after
+    }
+
     pub fn is_empty(&self) -> bool {
         self.last_round() == 0 && self.facts.best.is_none() && self.facts.pending.is_empty()
     }
@@ -189,6 +194,7 @@ impl Content {
             postponed,
             vouched,
             stall,
+            retirements,
             group: _,
             is_damaged: _,
             repairs: _,
@@ -205,6 +211,7 @@ impl Content {
         records.extend(marks.map(Record::Marks));
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
         records.push(Record::Stall(stall));
+        records.extend(retirements.map(Record::Retirements));
         Some(records)
     }
 
@@ -238,6 +245,7 @@ impl Content {
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
+            Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),
             _ => Admitted::New,
         };

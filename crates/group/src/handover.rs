@@ -1,14 +1,15 @@
 //! When a leader should let another node lead, and which.
 
-use headwater_head::{NodeRole, NodeTrouble};
+use headwater_head::{NodeRole, NodeTrouble, Outlook, backed_off_us};
 use headwater_mutants::mutant;
 
 use crate::consensus::{Consensus, Seat};
 use crate::dispatch::Dispatch;
 use crate::mates::Mates;
+use crate::pair::NodeId;
 use crate::timing::{
-    LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_MEMORY_US, SLOW_DISK_US,
-    SLOW_WRITE_US,
+    IDLE_TURN_US, LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_MEMORY_US,
+    SLOW_DISK_US, SLOW_WRITE_US, TURN_LENGTH_US,
 };
 
 /// On starved machines any thread can seem to have failed, and each hand-over adds to the load. So
@@ -19,6 +20,21 @@ const LATE_PONG_PACES: u64 = 16;
 /// A peer that was slow to answer the follower is in trouble itself. The leader gets this many times
 /// as long, up to a limit.
 const LATE_PONG_PROBES: u64 = 4;
+
+/// The last two turns each get this fraction of the stall limit.
+const TURNS_IN_LIMIT: u64 = 8;
+
+/// Whether a mate should try its own paths to the peers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turn {
+    None,
+    /// One is about to, or this node's has only just begun.
+    Soon,
+    /// It reaches the peers that this node does not.
+    ForPath(Seat),
+    /// Every peer answers, and yet the head will soon be closed. The fault may be this machine's.
+    BeforeClose(Seat),
+}
 
 /// How long the faster follower has lately taken to acknowledge an entry.
 #[derive(Default, Clone, Copy)]
@@ -52,18 +68,33 @@ pub(crate) struct Handover {
     silent: u16,
     silent_since_us: u64,
     reached_since_us: Option<u64>,
-    /// The certified round at the last look, and when this node last handed over for a peer. Once
-    /// in a stall is enough: a peer that answers only followers could else put off a close for ever.
+    limit_blocks: u64,
+    leads_since_us: u64,
+    /// Since when it has led with no peer silent.
+    answered_since_us: u64,
+    idle_turns: IdleTurns,
+}
+
+/// The hand-overs for a peer since the last certified round, while no work waited. They cannot put
+/// off a close, but a peer that answers only followers must not keep the group electing.
+#[derive(Default, Clone, Copy)]
+struct IdleTurns {
     certified: u64,
-    handed_over_at: Option<u64>,
+    count: usize,
+    next_us: u64,
 }
 
 impl Handover {
+    pub fn new(limit_blocks: u64) -> Self {
+        Self { limit_blocks, ..Self::default() }
+    }
+
     /// For a new term.
-    pub fn reset(&mut self) {
-        let Self { slow_until_us, handed_over_at, .. } = *self;
+    pub fn reset(&mut self, leads_since_us: u64) {
+        let Self { slow_until_us, idle_turns, limit_blocks, .. } = *self;
         let pace = Pace { timed: None, ..self.pace };
-        *self = Self { pace, slow_until_us, handed_over_at, ..Self::default() };
+        *self = Self { pace, slow_until_us, idle_turns, leads_since_us, ..Self::new(limit_blocks) };
+        self.answered_since_us = leads_since_us;
     }
 
     pub fn is_disk_slow(&self, now_us: u64) -> bool {
@@ -77,10 +108,71 @@ impl Handover {
     pub fn watch_paths(&mut self, silent: u16, certified: u64, now_us: u64) {
         if self.silent == 0 {
             self.silent_since_us = now_us;
+        } else {
+            self.answered_since_us = now_us;
         }
-        let has_tried = self.handed_over_at == Some(certified) && !mutant("hand-over-for-ever");
-        self.silent = if has_tried { 0 } else { silent };
-        self.certified = certified;
+        self.silent = silent;
+        if self.idle_turns.certified != certified {
+            self.idle_turns = IdleTurns { certified, ..IdleTurns::default() };
+        }
+    }
+
+    /// While the same work waits, each node gets one turn at most.
+    pub fn next_turn(
+        &mut self,
+        outlook: &Outlook,
+        consensus: &Consensus,
+        mates: &Mates,
+        out: &mut Dispatch,
+    ) -> Turn {
+        if outlook.is_closing || mutant("never-hand-over") {
+            return Turn::None;
+        }
+        let had_turn =
+            |node: NodeId| outlook.turns.contains(&node.0) && !mutant("hand-over-for-ever");
+        let may_try = |seat, trouble: Option<NodeTrouble>| {
+            trouble.is_none_or(|it| it == NodeTrouble::SlowDisk)
+                && mates.id(seat).is_some_and(|it| !had_turn(it))
+                && mates.health(seat).is_some_and(|it| it.peers & self.silent == self.silent)
+        };
+        let heir = best(consensus, mates, may_try);
+        let reached_since_us = self.reached_since_us.unwrap_or(out.now_us());
+        self.reached_since_us = heir.and(Some(reached_since_us)).filter(|_| self.silent != 0);
+        match (heir, outlook.stall_blocks_left) {
+            (Some(seat), _) if self.silent != 0 => self.turn_for_path(seat, outlook, out),
+            (_, Some(_))
+                if had_turn(mates.my_id()) && !out.is_due(self.leads_since_us + TURN_LENGTH_US) =>
+            {
+                Turn::Soon
+            }
+            (Some(seat), Some(left)) if !mutant("close-without-turns") => {
+                let waiting = Seat::BOTH.into_iter().filter_map(|it| mates.id(it));
+                let turns = waiting.filter(|&it| !had_turn(it)).count() as u64;
+                let is_due = left <= turns * self.limit_blocks / TURNS_IN_LIMIT
+                    && out.is_due(self.answered_since_us + TURN_LENGTH_US);
+                if is_due { Turn::BeforeClose(seat) } else { Turn::None }
+            }
+            _ => Turn::None,
+        }
+    }
+
+    fn turn_for_path(&mut self, seat: Seat, outlook: &Outlook, out: &mut Dispatch) -> Turn {
+        let reached_us = self.reached_since_us.unwrap_or(out.now_us());
+        let probe_us = reached_us.saturating_sub(self.silent_since_us).min(LONGEST_PROBE_US);
+        let due_us = reached_us
+            + LATE_PONG_US
+            + LATE_PONG_PACES * self.pace.usual_us
+            + LATE_PONG_PROBES * probe_us;
+        let (is_idle, turns) = (outlook.stall_blocks_left.is_none(), &mut self.idle_turns);
+        let is_spent = turns.count > 0 && mutant("hand-over-once-for-each-round");
+        if is_spent || !out.is_due(if is_idle { due_us.max(turns.next_us) } else { due_us }) {
+            return Turn::Soon;
+        }
+        if is_idle {
+            turns.next_us = out.now_us() + backed_off_us(IDLE_TURN_US, turns.count);
+            turns.count += 1;
+        }
+        Turn::ForPath(seat)
     }
 
     /// A disk is slow only beside a follower's: when all are slow, no node can do better.
@@ -104,10 +196,10 @@ impl Handover {
         }
     }
 
-    /// The follower that can do better, and why.
+    /// The follower that can do better than a leader with this trouble and these paths, and why.
     pub fn choose(
         &mut self,
-        trouble: Option<NodeTrouble>,
+        (trouble, paths): (Option<NodeTrouble>, u16),
         consensus: &Consensus,
         mates: &Mates,
         out: &mut Dispatch,
@@ -117,20 +209,7 @@ impl Handover {
         }
         let Some(trouble) = trouble else {
             self.troubled_since_us = None;
-            let all = self.silent;
-            let reaches_all =
-                |seat| all != 0 && mates.health(seat).is_some_and(|it| it.peers == all);
-            let heir = best(consensus, mates, |seat, it| it.is_none() && reaches_all(seat));
-            self.reached_since_us = heir.map(|_| self.reached_since_us.unwrap_or(out.now_us()));
-            let reached_us = self.reached_since_us?;
-            let probe_us = reached_us.saturating_sub(self.silent_since_us).min(LONGEST_PROBE_US);
-            let due_us = reached_us
-                + LATE_PONG_US
-                + LATE_PONG_PACES * self.pace.usual_us
-                + LATE_PONG_PROBES * probe_us;
-            let seat = heir.filter(|_| out.is_due(due_us))?;
-            self.handed_over_at = Some(self.certified);
-            return Some((seat, "it has no path to a peer".to_owned()));
+            return None;
         };
         let since_us = *self.troubled_since_us.get_or_insert(out.now_us());
         let may_pass = matches!(trouble, NodeTrouble::NoLedger | NodeTrouble::CatchingUp);
@@ -138,9 +217,13 @@ impl Handover {
             return None;
         }
         let cannot_go_on = matches!(trouble, NodeTrouble::Stopping | NodeTrouble::Halted);
-        let will_do =
-            |theirs: Option<NodeTrouble>| theirs.is_none_or(|it| cannot_go_on && it.can_lead());
-        Some((best(consensus, mates, |_, theirs| will_do(theirs))?, trouble.to_string()))
+        // A slow leader is better than one that is cut off.
+        let has_paths = |seat| mates.health(seat).is_some_and(|it| it.paths & paths == paths);
+        let will_do = |seat, theirs: Option<NodeTrouble>| {
+            theirs.is_none_or(|it| cannot_go_on && it.can_lead())
+                && (trouble != NodeTrouble::SlowDisk || has_paths(seat))
+        };
+        Some((best(consensus, mates, will_do)?, trouble.to_string()))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What each node tells the others about itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_head::{NodeRole, NodeTrouble};
+use headwater_head::{CloseHold, NodeRole, NodeTrouble};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Health {
@@ -10,11 +10,20 @@ pub(crate) struct Health {
     /// Why it would make a poor leader.
     pub trouble: Option<NodeTrouble>,
     /// By bit. A leader's: the peers that it may have no path to. A follower's: those of them
-    /// that it has reached.
+    /// that it has reached since.
     pub peers: u16,
+    /// By bit: all peers that have answered it lately.
+    pub paths: u16,
     /// The newest certified round that its state has run, and the newest on its disk.
     pub certified: u64,
     pub synced: u64,
+    /// Of the certificate that it would contest with, which may be ahead of its log.
+    pub best: Option<u64>,
+    /// It has for a while been able to take no entries, and with them no certificates.
+    pub is_adrift: bool,
+    /// It has all history from this round on, and whether it may yet get more.
+    pub history_from: u64,
+    pub is_filling_in: bool,
     /// Its disk has long synced nothing, so it cannot greet a node that starts.
     pub is_disk_hung: bool,
     /// Whether it has links to both others, and both have started.
@@ -22,12 +31,22 @@ pub(crate) struct Health {
     pub is_tower_out: bool,
     /// By bit, in the order of the roster: the names under which it has met two nodes.
     pub twins: u8,
+    /// What it has counted, while transfers want a leader and it has none.
+    pub waited_us: Option<u64>,
+    pub close_hold: Option<CloseHold>,
 }
 
 impl Health {
-    /// Whether it differs in more than the numbers that move with every round.
+    /// Whether it differs in more than the numbers that move all the time.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
-        *self != Self { certified: self.certified, synced: self.synced, ..*earlier }
+        let Self { certified, synced, best, history_from, .. } = *self;
+        let waited_us = earlier.waited_us.map(|it| self.waited_us.unwrap_or(it));
+        *self != Self { certified, synced, best, history_from, waited_us, ..*earlier }
+    }
+
+    /// Whether it leads, or gets its leader's entries.
+    pub fn has_leader(&self) -> bool {
+        matches!(self.role, NodeRole::Leader | NodeRole::Follower)
     }
 
     /// The term in which it takes clients' calls. One that has halted is about to hand over.

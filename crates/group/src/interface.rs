@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Answer, Certificate, Hash};
-use headwater_head::{self as head, Incarnation, LinkId, Reply, Status, Target, Ticket};
+use headwater_head::{self as head, Incarnation, LinkId, Reply, Request, Status, Target, Ticket};
 use headwater_store::Record;
 
 use crate::calls::Calling;
@@ -47,9 +47,10 @@ pub enum Event {
     },
     /// The operator's list of nodes has changed.
     Listed(BTreeSet<String>),
-    /// This peer has answered the handshake that [`Effect::Probe`] asked for, and hung up.
-    Reached {
+    /// What this peer has said in an [`Effect::Call`].
+    Called {
         peer: usize,
+        message: head::Message,
     },
     /// Someone has called at the peer port, which this node does not serve.
     Knocked,
@@ -75,10 +76,12 @@ pub enum Effect {
     /// What each [`Pulse`](crate::Pulse) is to be given from now on.
     Beat(Option<Lead>),
     Notice(Notice),
-    /// Shake hands with this peer as this incarnation, which it will refuse.
-    Probe {
+    /// Shake hands with this peer as this incarnation, and read its welcome. Then send the message,
+    /// if there is one, read the reply, and hang up.
+    Call {
         peer: usize,
         incarnation: Incarnation,
+        message: Option<head::Message>,
     },
 }
 
@@ -99,10 +102,8 @@ pub(crate) enum Body {
     Health(Health),
     /// The leader's, as only it knows how the head is doing.
     Status(Box<Status>),
-    /// The operator has put off the close after a stall. A later leader must know that too.
-    Postponed {
-        blocks: u64,
-    },
+    /// A better one than the receiver has reported.
+    Certificate(Arc<Certificate>),
     /// A peer may be waiting for the leader in vain.
     Knocked,
     Raft(RaftMessage),
@@ -139,8 +140,17 @@ pub(crate) enum Body {
         term: u64,
         calling: Calling,
     },
+    /// A look-up or a receipt, for any node to answer from its own history.
+    Recall {
+        ticket: Ticket,
+        request: Request,
+    },
     Answers(Vec<(Ticket, Answer)>),
     Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    Recalled {
         ticket: Ticket,
         reply: Reply,
     },

@@ -10,6 +10,7 @@ use headwater_store::Record;
 use crate::consensus::Consensus;
 use crate::content::{Admitted, Batch, Content};
 use crate::dispatch::Dispatch;
+use crate::leaderless::Waited;
 use crate::pair::Pair;
 use crate::roster::Roster;
 use crate::start::Standing;
@@ -128,10 +129,21 @@ impl Log {
         }
     }
 
+    /// It is written once a block.
+    pub fn set_waited(&mut self, waited: Option<Waited>) {
+        if self.trailer.waited.map(|it| it.blocks) != waited.map(|it| it.blocks) {
+            (self.trailer.waited, self.is_trailer_due) = (waited, true);
+        }
+    }
+
     /// The log may lack what this node has acknowledged.
     pub fn disown(&mut self) {
         self.trailer.disown(&self.content);
         self.is_trailer_due = true;
+    }
+
+    /// The consensus that asked for them is no more.
+    pub fn forget_writes(&mut self) {
         self.writes.clear();
     }
 

@@ -49,6 +49,13 @@ pub const LONGEST_PROBE_US: u64 = 1_000_000;
 pub const PROBE_AGAIN_US: u64 = 2_000_000;
 /// A peer counts as reached for this long, so that no gap opens between two probes.
 pub const REACHED_US: u64 = 2 * PROBE_AGAIN_US;
+/// While its leader has lost no peer, a follower tries its paths this often, and trusts one so long.
+pub const ROUTINE_PROBE_US: u64 = 8_000_000;
+pub const PATH_US: u64 = 15_000_000;
+/// While no work waits, a node hands over for a peer again only after this long, and then twice that.
+pub const IDLE_TURN_US: u64 = 1_000_000;
+/// In a stall, a new leader gets this long to find out whether it does better.
+pub const TURN_LENGTH_US: u64 = 3_000_000;
 
 // Mates
 
@@ -62,6 +69,10 @@ pub const RETIRING_US: u64 = 5_000_000;
 pub const HEALTH_US: u64 = 500_000;
 /// Two nodes under one name take each other's link several times a second.
 pub const TWIN_MEMORY_US: u64 = 10_000_000;
+/// A node looks at least as often as it reports. After a longer gap it was held up itself.
+pub const UNCOUNTED_GAP_US: u64 = 4 * HEALTH_US;
+/// A node that gets no entries for this long is sent its mates' certificates.
+pub const ADRIFT_US: u64 = 1_000_000;
 pub const STATUS_US: u64 = 500_000;
 /// A node trails if it lacks what another had this long ago. Its report may be 500 ms old.
 pub const TRAILING_US: u64 = 1_500_000;
@@ -74,6 +85,8 @@ pub const TOWER_SILENCE_US: u64 = 5_000_000;
 pub const WORKING_US: u64 = 1_500_000;
 /// After a read's time is up, this node's own history gets this long to answer it.
 pub const LAST_TRY_US: u64 = 500_000;
+/// How long a node with more history than the leader's gets to look in it.
+pub const RECALL_US: u64 = 2_000_000;
 /// A node that was retired in its absence hears of no leader, nor of that until it reaches a mate.
 pub const LONGEST_ALONE_US: u64 = 30_000_000;
 

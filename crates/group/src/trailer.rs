@@ -7,6 +7,7 @@ use headwater_store::Record;
 
 use crate::consensus::Position;
 use crate::content::Content;
+use crate::leaderless::Waited;
 use crate::roster::Roster;
 use crate::start::Standing;
 
@@ -20,6 +21,7 @@ pub(crate) struct Trailer {
     pub last_round: u64,
     pub proposes_close: bool,
     pub roster: Roster,
+    pub waited: Option<Waited>,
 }
 
 impl Trailer {
@@ -49,28 +51,31 @@ impl Trailer {
         };
     }
 
-    /// A pair comes last, and only if there is one: release 0.5 wrote none.
     pub fn record(&self) -> Record {
         let Self {
             standing: Standing { term, position, pair },
             last_round,
             proposes_close,
             roster,
+            waited,
         } = self;
-        let mut bytes = encode(&(term, position, last_round, proposes_close, roster));
-        bytes.extend(pair.iter().flat_map(encode));
-        Record::Group(bytes)
+        Record::Group(encode(&(term, position, last_round, proposes_close, roster, pair, waited)))
     }
 
     fn read(mut bytes: &[u8]) -> Option<Self> {
         let (term, position, last_round, proposes_close, roster) =
             BorshDeserialize::deserialize(&mut bytes).ok()?;
-        let pair = (!bytes.is_empty()).then(|| decode(bytes)).transpose().ok()?;
+        // Release 0.5 ended here, and 0.6 with a bare pair if it had one. No two lengths are equal.
+        let (pair, waited) = match bytes {
+            [] => (None, None),
+            _ => decode(bytes).or_else(|_| decode(bytes).map(|pair| (Some(pair), None))).ok()?,
+        };
         Some(Self {
             standing: Standing { term, position, pair },
             last_round,
             proposes_close,
             roster,
+            waited,
         })
     }
 }
@@ -81,7 +86,7 @@ mod tests {
     use crate::pair::{NodeId, Pair, Step};
 
     #[test]
-    fn a_mark_of_release_0_5_is_read_whole_and_so_is_one_with_a_pair() {
+    fn the_marks_of_every_release_are_read_whole() {
         let numbers = [9_u64, 8, 40, 700].map(u64::to_le_bytes).concat();
         let stored = [&numbers[..], &[1], &[1, 0, 0, 0, 1, 0, 0, 0, b'a'], &[0; 4]].concat();
         let mut trailer = Trailer::read(&stored).unwrap();
@@ -95,7 +100,15 @@ mod tests {
 
         trailer.standing.pair =
             Some(Pair { nodes: ["a", "b"].map(NodeId::of), step: Step::Formed });
-        let Record::Group(bytes) = trailer.record() else { unreachable!() };
-        assert_eq!(Trailer::read(&bytes), Some(trailer));
+        let of_0_6 = [stored, encode(&trailer.standing.pair.unwrap())].concat();
+        assert_eq!(Trailer::read(&of_0_6).as_ref(), Some(&trailer));
+
+        for pair in [trailer.standing.pair, None] {
+            for waited in [Some(Waited { blocks: 3, time_us: 4 }), None] {
+                (trailer.standing.pair, trailer.waited) = (pair, waited);
+                let Record::Group(bytes) = trailer.record() else { unreachable!() };
+                assert_eq!(Trailer::read(&bytes).as_ref(), Some(&trailer));
+            }
+        }
     }
 }

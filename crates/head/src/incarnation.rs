@@ -18,8 +18,8 @@ pub struct Incarnation {
     pub started_ms: u64,
     /// Random. It also keys the member's hash tables.
     pub nonce: u64,
-    /// A group's leader has one. Between two that do, the higher wins. A follower that only tries
-    /// a path says 0, and gets no link.
+    /// A group's leader has one. Between two that do, the higher wins. A node that only calls
+    /// says 0, and is a guest.
     pub term: Option<u64>,
     signature: Signature,
 }

@@ -38,6 +38,7 @@ mod lanes;
 
 mod intake;
 mod reads;
+mod retirements;
 mod stall;
 mod sync;
 
@@ -55,9 +56,10 @@ pub use incarnation::{Incarnation, Succession};
 pub use interface::*;
 pub use jobs::load::load_state;
 pub use jobs::{Done, Job, JobKind};
-pub use member::{GroupLog, GroupNews, Logged, Member, Outlook};
+pub use member::{GroupLog, GroupNews, Logged, Member, Outlook, Tip};
 pub use message::*;
 pub use notice::*;
 pub use request::*;
-pub use sync::{Mate, Target};
-pub use timing::{STUCK_US, backed_off_us};
+pub use retirements::Retirement;
+pub use sync::{Held, Mate, Target, called_on};
+pub use timing::{CALL_US, STUCK_US, backed_off_us};

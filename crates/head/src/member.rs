@@ -6,7 +6,7 @@
 use headwater_store::Summary;
 
 use self::follower::Follower;
-pub use self::grouped::{GroupLog, GroupNews, Logged, Outlook};
+pub use self::grouped::{GroupLog, GroupNews, Logged, Outlook, Tip};
 use self::keeper::Keeper;
 use self::voter::Voter;
 use crate::config::{Config, Now};

@@ -11,6 +11,7 @@ use headwater_format::{
 use headwater_store::{Offer, SkippedTransfer};
 
 use crate::incarnation::{Incarnation, Succession};
+use crate::retirements::Retirement;
 
 /// Room for a fetched round in which every member's parcel is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
@@ -79,6 +80,15 @@ pub enum Message {
     Seals(Vec<(Seal, Signature)>),
     /// The reply to `Supersedes`: the process that it names gets no more links.
     Fenced,
+    /// The nodes that the sender's group has retired, for the receiver to keep.
+    Retires(Vec<Retirement>),
+    /// Those of the receiver's group. It opens each greeting, and each call.
+    Retired(Vec<Retirement>),
+    /// As `Fetched`, but in a call, which has no connection for bulk data.
+    Served {
+        asked: Fetch,
+        found: Found,
+    },
 }
 
 impl Message {

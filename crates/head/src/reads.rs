@@ -161,7 +161,15 @@ impl Reads {
         self.acceptances.push((ticket, out.appended()));
     }
 
-    pub fn on_read(&mut self, ticket: Ticket, request: Request, from: Sources, out: &mut Outbox) {
+    /// A look-up that `has_passed_barrier` at another node gets whatever history says.
+    pub fn on_read(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        has_passed_barrier: bool,
+        from: Sources,
+        out: &mut Outbox,
+    ) {
         if self.waiting.len() + self.looking_up.len() >= MAX_WAITING_READS {
             return out.reply(ticket, Reply::Failed(Failure::Busy));
         }
@@ -171,7 +179,7 @@ impl Reads {
             request,
             arrived_us,
             value,
-            has_passed_barrier: false,
+            has_passed_barrier,
             may_lack_skipped: false,
         };
         // A final answer needs no barrier, so history is asked first.

@@ -52,6 +52,8 @@ pub const QUIET_US: u64 = 200_000;
 pub const PONG_US: u64 = 200_000;
 /// Longer than the waits between two dials.
 pub const UNLINKED_US: u64 = 2_000_000;
+/// How long a call from a node that does not lead may last.
+pub const CALL_US: u64 = OFFER_TIMEOUT_US;
 pub const KNOCK_GAP_US: u64 = 1_000_000;
 
 // Stalls and closes

@@ -13,8 +13,6 @@ use crate::{Fault, Verdict};
 const PAGE_ENTRIES: usize = 100;
 /// A group's node may say `unknown` for a transfer that has waited this long.
 const DEADLINE_US: u64 = 2_500_000;
-/// A group's node follows up on `pending` for this long with no leader.
-const LONGEST_ALONE_US: u64 = 30_000_000;
 
 impl World {
     pub fn wallets(&mut self, head: usize) -> Wallets<'_> {
@@ -203,10 +201,8 @@ impl World {
     fn check_may_give_up(&self, node: usize, ticket: Ticket) -> Verdict {
         let head = &self.heads[self.nodes[node].head];
         let sent = &head.history.submissions[&ticket];
-        let is_long_ago = sent.sent_us + LONGEST_ALONE_US <= self.now_us();
-        let is_alone =
-            self.group_of(node).is_some_and(|it| is_long_ago || !it.nodes.contains(&node));
-        let may_give_up = !sent.was_pending || is_alone || head.books.settled.is_some();
+        let may_give_up =
+            !sent.was_pending || self.is_left_alone(node) || head.books.settled.is_some();
         require!(P4, may_give_up, "ticket {ticket} was pending, and node {node} gave up on it");
         Ok(())
     }

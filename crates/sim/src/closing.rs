@@ -39,7 +39,8 @@ impl World {
         let (blocks, height) = (self.dice.within(10..=60), self.ledger.tip().height);
         self.nodes[node].postponed_to = 0;
         let is_misled =
-            self.nodes[node].troubled_until_us + 8 * self.setup.block_us() > self.now_us();
+            self.nodes[node].troubled_until_us.saturating_add(8 * self.setup.block_us())
+                > self.now_us();
         let reply = self.reply_to(node, Request::Postpone { blocks })?;
         if reply == Some(Reply::Accepted) && !is_misled && !self.nodes[node].has_lost_data {
             self.paths.reach("a close was postponed");

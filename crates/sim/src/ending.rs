@@ -307,7 +307,7 @@ impl World {
             }
         }
         let member = self.nodes[survivor].member;
-        self.spare_survivors(&survivors)?;
+        self.spare(survivors[0])?;
         // That may have put another machine in its place.
         let survivor = self.heads[0].seats[member];
         let waits_for_stall = self.begin_lone_exit(survivor)?;

@@ -14,7 +14,7 @@ use crate::chain::Depositor;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::findings::Fingerprint;
-use crate::group::Group;
+use crate::group::{Calls, Group};
 use crate::history::History;
 use crate::liar::Plot;
 use crate::model::Model;
@@ -80,6 +80,7 @@ pub struct World {
     pub censor: fn(&Operation) -> bool,
     pub(crate) agenda: Agenda<Action>,
     pub(crate) network: Network,
+    pub(crate) calls: Calls,
     pub(crate) faults: Vec<Fault>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) stranger: SecretKey,
@@ -105,6 +106,7 @@ impl World {
             censor: |_| false,
             agenda: Agenda::new(),
             network: Network::default(),
+            calls: Calls::default(),
             faults: Vec::new(),
             fingerprint: Fingerprint::default(),
             stranger: cast::key("stranger", 0),

@@ -52,6 +52,8 @@ pub enum Record {
     Vouched(Vouched),
     /// How far the countdown to a close has got. None once the work that began it is done.
     Stall(Option<Stall>),
+    /// The nodes that peers' groups have retired. Replaces the last.
+    Retirements(Vec<u8>),
 }
 
 /// An operator's order that the member start no close.
@@ -123,6 +125,8 @@ pub struct Summary {
     pub vouched: Vouched,
     #[borsh(skip)]
     pub stall: Option<Stall>,
+    #[borsh(skip)]
+    pub retirements: Option<Vec<u8>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -169,6 +173,7 @@ impl Summary {
                     self.best = Some(certificate.clone());
                 }
             }
+            Record::Retirements(all) => self.retirements = Some(all.clone()),
             Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Postponed(postponed) => self.postponed = *postponed,

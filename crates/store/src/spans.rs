@@ -24,7 +24,8 @@ impl BorshSerialize for Opening {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
         let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
         (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
-        (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)
+        (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
+        self.facts.retirements.serialize(writer)
     }
 }
 
@@ -39,7 +40,7 @@ impl BorshDeserialize for Opening {
         let close_reason = added_later(rest)?;
         let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
         let (postponed, vouched, stall) = added_later(rest)?;
-        let facts = Summary { postponed, vouched, stall, ..facts };
+        let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged }),
             false => Err(crate::damaged("it has facts that this release does not know")),

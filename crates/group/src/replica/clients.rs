@@ -2,13 +2,17 @@
 
 use headwater_format::Answer;
 use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Status, Ticket};
+use headwater_mutants::mutant;
 
 use super::Replica;
-use crate::callers::Origin;
+use crate::callers::{NOBODY, Origin};
 use crate::calls::{Calling, Route};
 use crate::consensus::Seat;
 use crate::handover::best;
 use crate::interface::Body;
+
+const POSTPONED_ALONE: &str = "this node has no leader, so the order binds only itself, and only \
+    until it has one: give it again then, or now at another node";
 
 impl Replica {
     pub(super) fn on_request(&mut self, ticket: Ticket, request: Request) {
@@ -18,13 +22,6 @@ impl Replica {
                 self.member.outlook().best.map(|best| Box::new((**best).clone())),
             ),
             Request::Retire { node } => return self.retire(ticket, node),
-            Request::Postpone { blocks } => {
-                self.tell(GroupNews::Postponed { blocks });
-                for seat in Seat::BOTH {
-                    self.mates.send(seat, Body::Postponed { blocks }, &mut self.out);
-                }
-                Reply::Accepted
-            }
             request => return self.calls.request(ticket, request, &self.out),
         };
         self.out.pass_on(head::Effect::Reply { ticket, reply });
@@ -95,6 +92,12 @@ impl Replica {
             {
                 (ticket, Some("the group has no leader"))
             }
+            Calling::Request(ticket, request @ Request::Postpone { .. })
+                if !self.stage.is_leading() =>
+            {
+                self.give_member(head::Event::Request { ticket: NOBODY, request });
+                (ticket, Some(POSTPONED_ALONE))
+            }
             Calling::Request(ticket, Request::HandOver) => {
                 let is_sound = |_, trouble: Option<_>| trouble.is_none();
                 let heir = self.consensus.as_ref().and_then(|it| best(it, &self.mates, is_sound));
@@ -110,6 +113,37 @@ impl Replica {
         self.reply(origin, ticket, refusal.map_or(Reply::Accepted, failed));
     }
 
+    /// Asks the node whose history goes furthest back, unless the answer has come from one as good.
+    pub(super) fn recall_if_unsure(&mut self) {
+        if self.calls.recalls.has_unasked() {
+            let own = (None, self.health());
+            let mate = |seat| Some((Some(self.mates.link(seat)?), self.mates.health(seat)?));
+            let nodes = || [own].into_iter().chain(Seat::BOTH.into_iter().filter_map(mate));
+            let answerer = match self.leader_route() {
+                Some(Route::Mate { link, .. }) => nodes().find(|it| it.0 == Some(link)),
+                _ => None,
+            };
+            let from = answerer.unwrap_or(own).1.history_from;
+            let keeper = nodes().min_by_key(|(_, it)| it.history_from);
+            let keeper =
+                keeper.filter(|(_, it)| it.history_from < from && !mutant("ask-one-history"));
+            for (ticket, request) in self.calls.recalls.take_unasked(self.now.mono_us) {
+                match keeper {
+                    Some((Some(link), _)) => self.out.send(link, Body::Recall { ticket, request }),
+                    Some((None, _)) => self.recall(None, ticket, request),
+                    None => self.calls.recalls.end(ticket, None, &mut self.out),
+                }
+            }
+        }
+        self.calls.recalls.end_overdue(&mut self.out);
+    }
+
+    pub(super) fn recall(&mut self, origin: Origin, ticket: Ticket, request: Request) {
+        let ticket = self.callers.admit_recall(origin, ticket);
+        self.tell(GroupNews::Recall { ticket, request });
+        self.out.wake_by(0);
+    }
+
     pub(super) fn on_member_answers(&mut self, answers: Vec<(Ticket, Answer)>) {
         for (origin, answers) in self.callers.sort(answers) {
             match origin {
@@ -120,6 +154,15 @@ impl Replica {
     }
 
     pub(super) fn on_member_reply(&mut self, own: Ticket, reply: Reply) {
+        match self.callers.take_recall(own) {
+            Some((Some(link), ticket)) => {
+                return self.out.send(link, Body::Recalled { ticket, reply });
+            }
+            Some((None, ticket)) => {
+                return self.calls.recalls.end(ticket, Some(reply), &mut self.out);
+            }
+            None => {}
+        }
         let reply = match reply {
             Reply::Failed(Failure::Stalled { .. }) if !self.stage.is_leading() => {
                 self.stalled_read()

@@ -223,7 +223,7 @@ impl Replica {
                 Admitted::GoesBackTo(last) => self.tell(GroupNews::Rewound { last }),
                 // It has fetched certified rounds that its leader lacks, so both have lost data.
                 Admitted::Stray => {
-                    self.start_again();
+                    self.on_log_lost();
                     return false;
                 }
                 Admitted::New | Admitted::Known => {}
@@ -238,6 +238,7 @@ impl Replica {
         if self.stage.is_leading() {
             return;
         }
+        self.tell(GroupNews::Paths(self.probes.paths(self.now.mono_us)));
         self.log_known_certificate();
         // With no leader, no other node may have what the disk cannot give round by round.
         let may_load = self.mates.leader().is_none() && self.out.durable() == self.out.appended();

@@ -3,14 +3,16 @@
 mod beating;
 mod clients;
 mod copying;
+mod exiting;
 mod pairing;
 mod probes;
 mod report;
 mod retiring;
 mod roles;
 mod rules;
+mod slack;
 
-use headwater_head::{self as head, GroupNews, LinkId, Member, Now, Status};
+use headwater_head::{self as head, GroupNews, LinkId, Member, Now, Status, called_on};
 use headwater_mutants::mutant;
 use headwater_store::{Database, Record, Summary};
 
@@ -22,9 +24,11 @@ use crate::content::{Admitted, Content};
 use crate::dispatch::Dispatch;
 use crate::handover::Handover;
 use crate::interface::{Body, Config, Effect, Event};
+use crate::leaderless::Leaderless;
 use crate::log::Log;
 use crate::mates::Mates;
 use crate::notice::Notice;
+use crate::pair::NodeId;
 use crate::start::Standing;
 use crate::trailer::Trailer;
 
@@ -36,8 +40,11 @@ pub struct Replica {
     mates: Mates,
     /// None until both other nodes have been heard, and again once this one can take no part.
     consensus: Option<Consensus>,
+    /// The partner on whose word alone it started, while they are a pair.
+    voucher: Option<NodeId>,
     stage: Stage,
     handover: Handover,
+    leaderless: Leaderless,
     beating: beating::Beating,
     calls: Calls,
     callers: Callers,
@@ -71,7 +78,13 @@ impl Replica {
             out.notify(Notice::LogUnreadable(error.to_string()));
         }
         let trailer = Trailer::of(&content);
+        let (limit_blocks, key) =
+            (member.manifest.terms.stall_limit_blocks, member.head_key.public());
+        let cards = member.manifest.members.iter().enumerate();
         Self {
+            probes: probes::Probes::new(cards.filter(|(_, it)| it.keys.head != key).map(|it| it.0)),
+            handover: Handover::new(limit_blocks),
+            leaderless: Leaderless::new(limit_blocks, trailer.waited),
             mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
             log: Log::new(content, trailer),
             calls: Calls::new(member.tuning),
@@ -80,13 +93,12 @@ impl Replica {
             now,
             out,
             consensus: None,
+            voucher: None,
             stage: Stage::Following,
-            handover: Handover::default(),
             beating: Default::default(),
             callers: Callers::default(),
             copying: Default::default(),
             pairing: Default::default(),
-            probes: Default::default(),
             retiring: Vec::new(),
             leader_status: None,
             is_stopping: false,
@@ -112,7 +124,7 @@ impl Replica {
             },
             Event::Pulse { link, beat } => self.on_pulse(link, beat),
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
-            Event::Reached { peer } => self.probes.on_reached(peer, now.mono_us),
+            Event::Called { peer, message } => self.on_called(peer, message),
             Event::Knocked => self.pass_on_knock(),
             Event::Stopping => self.is_stopping = true,
         }
@@ -130,14 +142,13 @@ impl Replica {
         self.note_deposed();
         self.feed_member();
         self.promote_if_ready();
+        self.close_if_long_leaderless();
         self.send_calls();
         self.open_gate();
-        self.tell(GroupNews::HandingOver(self.is_handing_over()));
-        let effects = self.member.poll(now);
-        self.assert_rules(&effects);
-        effects.into_iter().for_each(|effect| self.on_member_effect(effect));
-        self.out.wake_by(self.member.wake_at_us());
+        self.exchange_retirements();
+        self.poll_member();
         self.hand_over_if_better();
+        self.recall_if_unsure();
         self.write_and_send();
         self.answer_retirements();
         self.renew_lead();
@@ -156,6 +167,14 @@ impl Replica {
     /// Another process has taken this member's place, so this one must make no more links.
     pub fn is_fenced(&self) -> bool {
         self.member.is_fenced()
+    }
+
+    fn poll_member(&mut self) {
+        self.tell(GroupNews::HandingOver(self.is_handing_over()));
+        let effects = self.member.poll(self.now);
+        self.assert_rules(&effects);
+        effects.into_iter().for_each(|effect| self.on_member_effect(effect));
+        self.out.wake_by(self.member.wake_at_us());
     }
 
     fn set_time(&mut self, now: Now) {
@@ -228,11 +247,15 @@ impl Replica {
                 }
                 self.mates.on_run(seat, run, &mut self.out);
                 self.mates.on_hello(seat, roster, standing, &mut self.out);
+                self.doubt_retired_voucher();
             }
-            Body::Health(health) => self.mates.on_health(seat, health),
+            Body::Health(health) => {
+                self.mates.on_health(seat, health);
+                self.share_certificate(seat, health);
+            }
             Body::Status(status) => self.leader_status = Some((seat, status)),
             Body::Knocked => self.tell(GroupNews::Knocked),
-            Body::Postponed { blocks } => self.tell(GroupNews::Postponed { blocks }),
+            Body::Certificate(own) => self.tell(GroupNews::OwnCertificate(own)),
             // If it leads in a later term, then the pair never formed, or has ended.
             Body::Raft(message) if !message.is_from_leader() && self.shuts_out(seat) => {}
             Body::Raft(message) => {
@@ -250,8 +273,12 @@ impl Replica {
                 self.on_sign_of_life(seat);
                 self.on_forwarded(link, term, calling);
             }
+            Body::Recall { ticket, request } => self.recall(Some(link), ticket, request),
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
+            Body::Recalled { ticket, reply } => {
+                self.calls.recalls.end(ticket, Some(reply), &mut self.out);
+            }
             Body::Member(message) => self.tell(GroupNews::FromMate { link, message }),
         }
     }
@@ -270,6 +297,9 @@ impl Replica {
             head::Effect::Reply { ticket, reply } => self.on_member_reply(ticket, reply),
             head::Effect::Send { links, message } if self.mates.seat_on(links[0]).is_some() => {
                 self.out.send(links[0], Body::Member(message));
+            }
+            head::Effect::Send { links, message } if let Some(peer) = called_on(links[0]) => {
+                self.call(peer, Some(message));
             }
             effect @ head::Effect::Saved(saved) => {
                 self.out.pass_on(effect);
@@ -291,7 +321,7 @@ impl Replica {
             record => self.log.add(record, &mut self.out),
         };
         match admitted {
-            Admitted::GoesBackTo(_) if is_rebase => self.start_again(),
+            Admitted::GoesBackTo(_) if is_rebase => self.on_log_lost(),
             _ if is_rebase => self.close_streams(),
             _ => {}
         }

@@ -1,34 +1,54 @@
-//! A follower's part in replacing a leader that is cut off from a peer.
+//! A node that does not lead has no links to peers, and calls them instead.
+//!
+//! That shows whether it could take over, lets a peer tell it of a retirement, and gets it what no
+//! mate has.
 
+use headwater_head::{self as head, GroupNews};
 use headwater_mutants::mutant;
 
 use super::Replica;
 use crate::Effect;
 use crate::interface::Body;
-use crate::timing::{PROBE_AGAIN_US, REACHED_US};
-
-const PEERS: usize = u16::BITS as usize;
+use crate::timing::{PATH_US, PROBE_AGAIN_US, REACHED_US, ROUTINE_PROBE_US};
 
 #[derive(Default)]
-pub(super) struct Probes {
-    /// By bit, the peers that the leader may have no path to.
-    tried: u16,
-    /// By peer, for those.
-    reached_until_us: [u64; PEERS],
-    again_at_us: u64,
+struct Path {
+    peer: usize,
+    probed_us: Option<u64>,
+    reached_us: Option<u64>,
+    /// While the leader may have no path to that peer.
+    lost_since_us: Option<u64>,
 }
 
+pub(super) struct Probes(Vec<Path>);
+
 impl Probes {
-    pub fn on_reached(&mut self, peer: usize, now_us: u64) {
-        let until_us = now_us + REACHED_US;
-        self.reached_until_us[peer] =
-            if mutant("forget-each-probe") { self.again_at_us } else { until_us };
+    pub fn new(peers: impl Iterator<Item = usize>) -> Self {
+        Self(peers.map(|peer| Path { peer, ..Path::default() }).collect())
     }
 
-    /// By bit.
+    /// By bit: those that have answered since the leader lost them.
     pub fn reached(&self, now_us: u64) -> u16 {
-        let peers = peers_in(self.tried).filter(|&peer| now_us < self.reached_until_us[peer]);
-        peers.fold(0, |all, peer| all | 1 << peer)
+        self.bits(|path| {
+            let is_new = path.lost_since_us.is_some() && path.reached_us >= path.lost_since_us;
+            let is_forgotten = path.reached_us < path.probed_us && mutant("forget-each-probe");
+            is_new && path.was_reached(REACHED_US, now_us) && !is_forgotten
+        })
+    }
+
+    /// By bit: all that have answered lately.
+    pub fn paths(&self, now_us: u64) -> u16 {
+        self.bits(|path| path.was_reached(PATH_US, now_us))
+    }
+
+    fn bits(&self, applies: impl Fn(&Path) -> bool) -> u16 {
+        self.0.iter().filter(|it| applies(it)).fold(0, |all, it| all | 1 << it.peer)
+    }
+}
+
+impl Path {
+    fn was_reached(&self, within_us: u64, now_us: u64) -> bool {
+        self.reached_us.is_some_and(|at_us| now_us < at_us + within_us)
     }
 }
 
@@ -40,23 +60,38 @@ impl Replica {
         }
     }
 
-    /// Finds out whether this node has a path to the peers that its leader has lost.
     pub(super) fn probe_peers(&mut self) {
+        if self.stage.is_leading() || self.mates.is_retired() {
+            return;
+        }
         let leader = self.mates.leader().and_then(|(_, seat)| self.mates.health(seat));
-        let (lost, probes) = (leader.map_or(0, |health| health.peers), &mut self.probes);
-        let is_due = probes.tried & lost != 0 && self.out.is_due(probes.again_at_us);
-        let kept = if is_due { 0 } else { probes.tried & lost };
-        if kept == 0 {
-            probes.again_at_us = self.now.mono_us + PROBE_AGAIN_US;
+        let (lost, leaders_paths) = leader.map_or((0, 0), |it| (it.peers, it.paths));
+        let (now_us, mut due) = (self.now.mono_us, Vec::new());
+        for path in &mut self.probes.0 {
+            let (is_lost, is_up) =
+                (lost >> path.peer & 1 == 1, leaders_paths >> path.peer & 1 == 1);
+            if is_lost && path.lost_since_us.is_none() {
+                path.probed_us = None;
+            }
+            path.lost_since_us = is_lost.then(|| path.lost_since_us.unwrap_or(now_us));
+            let is_in_doubt =
+                path.reached_us < path.probed_us && (is_up || path.was_reached(PATH_US, now_us));
+            let gap_us = if is_lost || is_in_doubt { PROBE_AGAIN_US } else { ROUTINE_PROBE_US };
+            if path.probed_us.is_none_or(|at_us| self.out.is_due(at_us + gap_us)) {
+                path.probed_us = Some(now_us);
+                due.push(path.peer);
+            }
         }
-        peers_in(lost & !probes.tried).for_each(|peer| probes.reached_until_us[peer] = 0);
-        probes.tried = lost;
-        for peer in peers_in(lost & !kept) {
-            self.out.push(Effect::Probe { peer, incarnation: self.member.incarnation_in(0) });
-        }
+        due.into_iter().for_each(|peer| self.call(peer, None));
     }
-}
 
-fn peers_in(bits: u16) -> impl Iterator<Item = usize> {
-    (0..PEERS).filter(move |peer| bits & (1 << peer) != 0)
+    pub(super) fn call(&mut self, peer: usize, message: Option<head::Message>) {
+        self.out.push(Effect::Call { peer, incarnation: self.member.incarnation_in(0), message });
+    }
+
+    pub(super) fn on_called(&mut self, peer: usize, message: head::Message) {
+        let paths = self.probes.0.iter_mut().filter(|path| path.peer == peer);
+        paths.for_each(|path| path.reached_us = Some(self.now.mono_us));
+        self.tell(GroupNews::FromPeer { peer, message });
+    }
 }

@@ -3,17 +3,14 @@
 use std::collections::VecDeque;
 
 use headwater_head::{
-    self as head, Condition, GroupLog, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble,
-    Status,
+    self as head, Condition, GroupLog, LedgerStatus, NodeRole, NodeTrouble, Status,
 };
-use headwater_mutants::mutant;
 
 use super::Replica;
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
-use crate::pair::{NodeId, Step};
-use crate::timing::{HUNG_DISK_US, STATUS_US, TOWER_SILENCE_US, TRAILING_US};
+use crate::timing::{ADRIFT_US, HUNG_DISK_US, STATUS_US, TOWER_SILENCE_US, TRAILING_US};
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -27,11 +24,15 @@ pub(super) struct Reports {
     looks: VecDeque<(u64, u64)>,
     /// The round that every node should have by now.
     due: u64,
+    /// When its log last began above round 1 and had no certified round on disk.
+    bare_us: u64,
+    /// When it last led, or heard a leader and could have joined it.
+    led_us: u64,
 }
 
 impl Reports {
     pub fn new(has_tower: bool, now_us: u64) -> Self {
-        Self { tower_ready_us: has_tower.then_some(now_us), ..Self::default() }
+        Self { tower_ready_us: has_tower.then_some(now_us), led_us: now_us, ..Self::default() }
     }
 
     pub fn on_tower_ready(&mut self, now_us: u64) {
@@ -48,8 +49,8 @@ impl Reports {
     }
 
     /// Why the head would wait, if it came to depend on a node that finds nothing wrong with itself.
-    fn trailing(&self, health: &Health) -> Option<NodeTrouble> {
-        let takes_part = matches!(health.role, NodeRole::Leader | NodeRole::Follower);
+    pub fn trailing(&self, health: &Health) -> Option<NodeTrouble> {
+        let takes_part = health.has_leader();
         let troubles =
             [(health.certified, NodeTrouble::CatchingUp), (health.synced, NodeTrouble::SlowDisk)];
         let trails = troubles.into_iter().find(|(has, _)| takes_part && *has < self.due);
@@ -68,8 +69,13 @@ impl Replica {
         }
     }
 
+    pub fn takes_calls(&self) -> bool {
+        self.health().leads().is_some()
+    }
+
     pub(super) fn health(&self) -> Health {
-        let is_leading = self.stage.is_leading();
+        let (is_leading, outlook) = (self.stage.is_leading(), self.member.outlook());
+        let (history_from, is_filling_in) = self.history();
         Health {
             role: self.role(),
             term: self.standing().term,
@@ -79,7 +85,14 @@ impl Replica {
             } else {
                 self.probes.reached(self.now.mono_us)
             },
-            certified: self.member.outlook().certified.unwrap_or(0),
+            paths: self.paths(),
+            certified: outlook.certified.unwrap_or(0),
+            best: outlook.own.map(|it| it.number()),
+            is_adrift: self.reports.led_us + ADRIFT_US <= self.now.mono_us,
+            history_from,
+            is_filling_in,
+            waited_us: self.leaderless.waited().map(|it| it.time_us),
+            close_hold: outlook.close_hold,
             synced: self.log.synced(),
             is_disk_hung: self.out.disk_wait_us() >= HUNG_DISK_US && !self.has_log_failed,
             has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),
@@ -89,7 +102,28 @@ impl Replica {
         }
     }
 
+    pub(super) fn paths(&self) -> u16 {
+        match self.stage.is_leading() {
+            true => self.member.outlook().linked_peers & !self.handover.silent_peers(),
+            false => self.probes.paths(self.now.mono_us),
+        }
+    }
+
+    /// A log that has started afresh shows its hole only to a look after it has a certified round.
+    fn history(&self) -> (u64, bool) {
+        let known = self.member.outlook().history.filter(|it| it.seen_us > self.reports.bare_us);
+        known
+            .map_or((self.log.content().starts_after() + 1, true), |it| (it.from, it.is_filling_in))
+    }
+
     pub(super) fn report(&mut self) {
+        if (1..=self.log.content().starts_after()).contains(&self.log.synced().max(1)) {
+            self.reports.bare_us = self.now.mono_us;
+        }
+        let hears_leader = self.consensus.as_ref().is_some_and(|it| it.leader().is_some());
+        if self.stage.is_leading() || (hears_leader && self.out.disk_wait_us() < ADRIFT_US) {
+            self.reports.led_us = self.now.mono_us;
+        }
         self.tell_status();
         let (standing, health) = (self.standing(), self.health());
         let others = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
@@ -131,7 +165,19 @@ impl Replica {
             let obstacle =
                 Some(self.why_leaderless()).filter(|_| !self.member.outlook().is_settled);
             let (waiting_for, owed, unreachable) = Default::default();
-            return Status { obstacle, waiting_for, owed, unreachable, ..own };
+            let hold = self.member.outlook().close_hold.or(self.mates_close_hold());
+            let close_held_by = own.close_held_by.or(self.leaderless.waited().and(hold));
+            let closes_in_blocks = self.blocks_until_leaderless_close().filter(|_| hold.is_none());
+            let ledger = own.ledger.clone().map(|it| LedgerStatus { closes_in_blocks, ..it });
+            return Status {
+                obstacle,
+                waiting_for,
+                owed,
+                unreachable,
+                ledger,
+                close_held_by,
+                ..own
+            };
         };
         let is_current =
             self.role() == NodeRole::Follower && self.trouble() != Some(NodeTrouble::CatchingUp);
@@ -149,6 +195,7 @@ impl Replica {
             owed: said.owed.clone(),
             peer_reports: said.peer_reports.clone(),
             closed_by: said.closed_by.clone(),
+            close_held_by: said.close_held_by,
             stall_ms: said.stall_ms,
             signed: said.signed.max(own.signed),
             ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),
@@ -170,56 +217,5 @@ impl Replica {
             _ => "its group has no leader",
         }
         .to_owned()
-    }
-
-    fn group_status(&self) -> GroupStatus {
-        let own = self.health();
-        let health_of = |name: &str| {
-            let seat = Seat::BOTH.into_iter().find(|&seat| self.mates.name(seat) == Some(name));
-            seat.map_or(Some(own), |seat| self.mates.health(seat))
-        };
-        let seated = self.mates.roster().seated().iter().filter(|_| !self.mates.is_retired());
-        let healths: Vec<_> = seated.map(|name| (name, health_of(name))).collect();
-        let heard = || healths.iter().filter_map(|(_, health)| *health);
-        let best = heard().map(|health| health.certified).max().unwrap_or(0);
-        let twins = heard().fold(0, |all, health| all | health.twins);
-        let node = |(place, (name, health)): (usize, &(&String, Option<Health>))| {
-            let trouble = health.and_then(|it| it.trouble.or(self.reports.trailing(&it)));
-            // With one node away, the two others' lack of a link to it is no news.
-            let lacks_link = own.has_both_mates
-                && health.is_some_and(|it| !it.has_both_mates)
-                && !mutant("slack-with-a-link-missing");
-            let risks = [(lacks_link, NodeTrouble::NoLink)];
-            let risk = risks.into_iter().find_map(|(applies, it)| applies.then_some(it));
-            GroupNode {
-                name: (*name).clone(),
-                role: health.map_or(NodeRole::Unreachable, |health| health.role),
-                lag_rounds: health.map(|health| match health.role {
-                    // Reports are too old to measure one that keeps up.
-                    NodeRole::Leader | NodeRole::Follower if trouble.is_none() => 0,
-                    _ => best - health.certified.min(health.synced),
-                }),
-                trouble: (twins & 1 << place != 0)
-                    .then_some(NodeTrouble::Twin)
-                    .or(trouble)
-                    .or(risk),
-            }
-        };
-        let nodes: Vec<_> = healths.iter().enumerate().map(node).collect();
-        let is_sound = |node: &&GroupNode| {
-            matches!(node.role, NodeRole::Leader | NodeRole::Follower) && node.trouble.is_none()
-        };
-        let pair = self.pair().filter(|pair| pair.step == Step::Formed);
-        let is_paired = |name: &String| pair.is_some_and(|it| it.nodes.contains(&NodeId::of(name)));
-        GroupStatus {
-            node: self.mates.me().to_owned(),
-            role: own.role,
-            term: own.term,
-            has_slack: nodes.iter().filter(is_sound).count() == crate::GROUP_SIZE,
-            is_tower_out: heard().any(|it| it.is_tower_out) && !mutant("hide-a-dead-tower"),
-            pair: nodes.iter().map(|it| it.name.clone()).filter(is_paired).collect(),
-            nodes,
-            retired: self.mates.roster().retired().iter().cloned().collect(),
-        }
     }
 }

@@ -1,6 +1,6 @@
-//! An operator's order to retire a node. It is confirmed once two disks have it.
+//! An operator's order to retire a node. It is confirmed once two disks have it, and peers keep it too.
 
-use headwater_head::{self as head, Failure, Reply, Ticket};
+use headwater_head::{self as head, Failure, GroupNews, Reply, Ticket};
 use headwater_mutants::mutant;
 
 use super::Replica;
@@ -42,6 +42,20 @@ impl Replica {
             }
             Some(_) => return None,
         })
+    }
+
+    /// Call it before the member's poll, which could act on the greeting that brought the news.
+    pub(super) fn exchange_retirements(&mut self) {
+        let told = self.member.outlook().retired.difference(self.mates.roster().retired());
+        for node in told.cloned().collect::<Vec<_>>() {
+            self.mates.retire(&node, &mut self.out);
+            self.start_if_heard();
+            self.note_deposed();
+        }
+        let retired = self.mates.roster().retired();
+        if retired.len() > self.member.outlook().retired.len() {
+            self.tell(GroupNews::Retired(retired.clone()));
+        }
     }
 
     /// Call it after the roster was handed to the log.

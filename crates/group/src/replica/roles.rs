@@ -1,6 +1,6 @@
 //! From starting to following to leading, and back.
 
-use headwater_head::{GroupLog, NodeTrouble};
+use headwater_head::{GroupLog, GroupNews, NodeTrouble};
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
@@ -8,6 +8,8 @@ use super::Replica;
 use super::rules::Rules;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
+use crate::handover::Turn;
+use crate::pair::NodeId;
 use crate::start::terms_of_entry;
 use crate::{Effect, Notice};
 
@@ -49,6 +51,7 @@ impl Replica {
             self.consensus = None;
             return;
         }
+        self.doubt_retired_voucher();
         let (own, others) = (self.standing(), self.mates.standings());
         let Some((term, floor)) = terms_of_entry((self.mates.my_id(), own), &others) else {
             return;
@@ -56,17 +59,36 @@ impl Replica {
         match &mut self.consensus {
             Some(consensus) => consensus.set_floor(floor),
             None => {
+                let is_on_one_word = others.iter().any(|(_, standing)| standing.is_none());
+                let heard = others.iter().find(|(_, standing)| standing.is_some());
+                self.voucher = heard.map(|(node, _)| *node).filter(|_| is_on_one_word);
                 self.out.notify(Notice::Started { term });
                 self.consensus = Some(Consensus::new(term, own.position, floor, self.now.mono_us));
             }
         }
     }
 
+    /// A partner that was retired in its absence may have vouched for a pair that had long ended.
+    pub(super) fn doubt_retired_voucher(&mut self) {
+        let has_leaders_log = self.consensus.as_ref().is_some_and(|it| it.floor().is_none());
+        self.voucher.take_if(|_| has_leaders_log && self.log.standing().pair.is_none());
+        let mut retired = self.mates.roster().retired().iter();
+        if self.voucher.take_if(|node| retired.any(|name| NodeId::of(name) == *node)).is_some() {
+            self.start_again();
+        }
+    }
+
     /// Its log may now lack what it has acknowledged, as after a restart on an old disk.
-    pub(super) fn start_again(&mut self) {
+    pub(super) fn on_log_lost(&mut self) {
         self.out.notify(Notice::LogLost);
-        self.consensus = None;
         self.log.disown();
+        self.start_again();
+    }
+
+    /// As a restart would.
+    pub(super) fn start_again(&mut self) {
+        self.consensus = None;
+        self.log.forget_writes();
         self.mates.start_again(&mut self.out);
         self.note_deposed();
     }
@@ -120,11 +142,11 @@ impl Replica {
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();
-        self.handover.reset();
+        self.handover.reset(self.now.mono_us);
     }
 
     pub(super) fn hand_over_if_better(&mut self) {
-        let (trouble, now_us) = (self.trouble(), self.now.mono_us);
+        let (trouble, paths, now_us) = (self.trouble(), self.paths(), self.now.mono_us);
         let Some(consensus) = self.consensus.as_mut().filter(|it| it.is_leader()) else { return };
         if let Stage::Leading { outranked, .. } = &mut self.stage {
             let outlook = self.member.outlook();
@@ -137,19 +159,39 @@ impl Replica {
                 self.out.notify(Notice::Outranked { term });
                 return consensus.step_down(term, now_us);
             }
-            let certified = self.log.content().certified();
-            self.handover.watch_paths(outlook.silent_peers, certified, now_us);
+            self.handover.watch_paths(outlook.silent_peers, self.log.content().certified(), now_us);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {
             return;
         }
-        match self.handover.choose(trouble, consensus, &self.mates, &mut self.out) {
+        match self.handover.choose((trouble, paths), consensus, &self.mates, &mut self.out) {
             Some((seat, why)) => self.hand_over(seat, &why),
             // The two others may be able to elect one of themselves.
             None if self.has_log_failed => consensus.step_down(0, now_us),
+            None if self.stage.is_leading() => self.give_turn(),
             None => {}
         }
+    }
+
+    /// Lets a mate try whether the head does better with it.
+    fn give_turn(&mut self) {
+        let Some(consensus) = &self.consensus else { return };
+        let outlook = self.member.outlook();
+        let turn = self.handover.next_turn(&outlook, consensus, &self.mates, &mut self.out);
+        self.tell(GroupNews::MateHasTurn(matches!(turn, Turn::Soon | Turn::ForPath(_))));
+        let (seat, why) = match turn {
+            Turn::None | Turn::Soon => return,
+            Turn::ForPath(seat) => (seat, "it has no path to a peer"),
+            Turn::BeforeClose(seat) => {
+                self.tell(GroupNews::TurnTaken(self.mates.my_id().0));
+                (seat, "the head is about to close")
+            }
+        };
+        self.mates.id(seat).into_iter().for_each(|heir| self.tell(GroupNews::TurnTaken(heir.0)));
+        self.hand_over(seat, why);
+        // The heir must get the record of its turn, and no entry follows the word to take over.
+        self.poll_member();
     }
 
     pub(super) fn hand_over(&mut self, seat: Seat, why: &str) {

@@ -24,7 +24,7 @@ impl Rules {
 }
 
 impl Replica {
-    /// Call it once in each poll, before its entry is proposed.
+    /// Call it after each of the member's polls, before its records are taken.
     pub(super) fn assert_rules(&mut self, effects: &[Effect]) {
         let Stage::Leading { term, rules, .. } = &mut self.stage else { return };
         let leader = self.consensus.as_ref().filter(|it| it.is_leader() && it.term() == *term);

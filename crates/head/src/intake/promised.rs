@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Invalid, TransferId};
+use headwater_format::{Chunk, Invalid, Transfer, TransferId};
 use headwater_store::Skipped;
 use parking_lot::Mutex;
 
@@ -31,6 +31,13 @@ impl Promised {
         let known = self.0.lock();
         let skipped = || known.skipped.get(id).map(|it| (it.bytes.clone().into(), Some(it.reason)));
         known.open.get(id).map(|(_, bytes)| (bytes.clone(), None)).or_else(skipped)
+    }
+
+    /// For a member that has no intake of its own to open them.
+    pub fn set_pending(&self, chunks: &[Chunk]) {
+        self.0.lock().open.clear();
+        let with_id = |bytes| Some((Transfer::decode_with_id(bytes).ok()?.0, bytes));
+        self.open(chunks.iter().flat_map(Chunk::transfers).filter_map(with_id));
     }
 
     pub fn skipped(&self) -> Skipped {

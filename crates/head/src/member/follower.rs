@@ -1,5 +1,5 @@
-//! A member whose node does not lead its group. It never hears from a peer, and so never votes. It
-//! runs the certified rounds of its node's log, fetches from a mate what that lacks, and guards.
+//! A member whose node does not lead its group. It has no link to a peer, and so never votes. It
+//! runs the certified rounds of its node's log, fetches what that lacks, and guards.
 
 use std::io;
 use std::sync::Arc;
@@ -30,6 +30,7 @@ const INLINE_SHARE: usize = 32;
 pub(super) struct Follower {
     log_reading: LogReading,
     pub has_new_facts: bool,
+    knows_pending: bool,
 }
 
 /// How it goes with reading back rounds that the group no longer has in memory.
@@ -54,7 +55,9 @@ impl Follower {
         keeper.answer_reads(None);
         keeper.write_in_background();
         // Routine work is the leader's: three guards would only outbid each other.
-        if keeper.life.is_closing() && !mutant("only-the-leader-guards") {
+        let has_ended = keeper.votes.certificates().best().is_some_and(|best| best.header.last)
+            && !mutant("leave-the-end-to-the-leader");
+        if (keeper.life.is_closing() || has_ended) && !mutant("only-the-leader-guards") {
             keeper.guard();
         }
     }
@@ -99,10 +102,17 @@ impl Member {
                 None => {}
             }
         }
-        if let Role::Follower(follower) = &mut self.role
-            && std::mem::take(&mut follower.has_new_facts)
-        {
+        let Role::Follower(follower) = &mut self.role else { return false };
+        if std::mem::take(&mut follower.has_new_facts) {
             self.keeper.take_facts(log.facts());
+            follower.knows_pending = false;
+        }
+        // Until then only a leader can say what is `pending`. From then on the bytes prove it left out.
+        if self.keeper.life.is_settled()
+            && !std::mem::replace(&mut follower.knows_pending, true)
+            && !mutant("follow-without-the-pending")
+        {
+            self.keeper.intake.promised().set_pending(&log.facts().pending);
         }
         self.keeper.take_best(log.facts());
         false
@@ -193,6 +203,7 @@ impl Keeper {
         }
         self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
+        self.retirements.copy(facts);
         self.countdown.copy(facts, &self.ledger, self.out.now_us());
         if facts.closing {
             self.close(CloseReason::Group);

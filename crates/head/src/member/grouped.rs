@@ -1,6 +1,7 @@
 //! All through which a group reaches its node's member. `headwater-group` decides which role that
 //! has, and when. It tells it [`GroupNews`], lends it a [`GroupLog`], and reads its [`Outlook`].
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use crate::intake::IntakeStage;
 use crate::links::Links;
 use crate::message::Message;
 use crate::reads::Reads;
-use crate::sync::{Mate, Target};
+use crate::request::{Request, Ticket};
+use crate::sync::{Held, Mate, Target, call_link};
 
 /// A round, and its own certificate if the log has that.
 pub type Logged = (Arc<Round>, Option<Arc<Certificate>>);
@@ -38,14 +40,11 @@ pub trait GroupLog {
     fn rounds(&self, numbers: RangeInclusive<u64>) -> Option<Vec<Logged>>;
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is never stored")]
 pub enum GroupNews {
     /// The log has taken in an entry.
     Logged,
     /// The log has dropped its rounds above `last`, which this member may have run as the leader.
-    Rewound {
-        last: u64,
-    },
+    Rewound { last: u64 },
     /// Another node of the group has it.
     Certificate(Arc<Certificate>),
     /// A follower must fetch up to its leader's newest certified round.
@@ -53,13 +52,17 @@ pub enum GroupNews {
     /// The other nodes of its group, which may have what this one lacks.
     Mates(Vec<Mate>),
     /// A fetch, or its reply.
-    FromMate {
-        link: LinkId,
-        message: Message,
-    },
-    Postponed {
-        blocks: u64,
-    },
+    FromMate { link: LinkId, message: Message },
+    /// As `Certificate`, and that node had it before any close.
+    OwnCertificate(Arc<Certificate>),
+    /// By bit: the peers that a follower's node could call.
+    Paths(u16),
+    /// What a peer has said in such a call.
+    FromPeer { peer: usize, message: Message },
+    /// The nodes that its group has retired.
+    Retired(BTreeSet<String>),
+    /// A look-up or a receipt that another node's history could not settle.
+    Recall { ticket: Ticket, request: Request },
     /// Some peer may be waiting for this leader in vain.
     Knocked,
     /// While its node is, a leader neither seals nor starts a round.
@@ -70,11 +73,27 @@ pub enum GroupNews {
     MateHasTurn(bool),
 }
 
+/// The main ledger's newest block.
+#[derive(Clone, Copy)]
+pub struct Tip {
+    pub height: u64,
+    pub block_us: u64,
+}
+
 /// How a member stands, as far as its group cares.
 pub struct Outlook<'a> {
     /// The newest certified round that the state has run. None while it is being loaded.
     pub certified: Option<u64>,
     pub best: Option<&'a Arc<Certificate>>,
+    /// The best, but for those that peers first showed after the close.
+    pub own: Option<&'a Arc<Certificate>>,
+    pub history: Option<Held>,
+    pub tip: Option<Tip>,
+    pub is_closing: bool,
+    /// By bit.
+    pub linked_peers: u16,
+    /// Its group's, with those that peers have handed back.
+    pub retired: &'a BTreeSet<String>,
     /// Those on this node's disk. Each is of a certified round.
     pub checkpoints: &'a [CheckpointRef],
     /// A job is running rounds, or reading them.
@@ -190,8 +209,26 @@ impl Member {
             (GroupNews::FromMate { link, message: Message::Fetched { asked, found } }, _) => {
                 keeper.on_fetched(link, asked, found);
             }
-            (GroupNews::Postponed { blocks }, _) => {
-                keeper.countdown.postpone(blocks, &keeper.ledger, &mut keeper.out);
+            (GroupNews::OwnCertificate(certificate), _) => {
+                keeper.learn(certificate.clone());
+                keeper.votes.count_as_own(certificate);
+            }
+            (GroupNews::Paths(paths), _) => keeper.set_paths(paths),
+            (GroupNews::FromPeer { message: Message::Retired(all), .. }, _) => {
+                _ = keeper.retirements.on_welcome(all);
+            }
+            (GroupNews::FromPeer { peer, message: Message::Served { asked, found } }, _) => {
+                keeper.on_fetched(call_link(peer), asked, found);
+            }
+            (GroupNews::Retired(nodes), _) => {
+                keeper.retirements.add_own(nodes);
+                let announcement = keeper.retirements.announcement().into_iter();
+                announcement.for_each(|it| keeper.links.broadcast(it, &mut keeper.out));
+            }
+            (GroupNews::Recall { ticket, request }, _) => {
+                keeper.out.rules.on_read(ticket);
+                let (reads, sources, out) = keeper.reads();
+                reads.on_read(ticket, request, true, sources, out);
             }
             (GroupNews::Knocked, Role::Voter(voter)) => {
                 for peer in keeper.identity.peers() {
@@ -224,6 +261,12 @@ impl Member {
         Outlook {
             certified,
             best: votes.certificates().best(),
+            own: votes.certificates().own(life),
+            history: self.keeper.filling.held(),
+            tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
+            is_closing: life.is_closing(),
+            linked_peers: self.keeper.links.linked(),
+            retired: self.keeper.retirements.own(),
             checkpoints: executor.checkpoints(),
             is_busy: match &self.role {
                 Role::Voter(_) => executor.has_job(),
@@ -250,7 +293,7 @@ impl Member {
         self.report().status()
     }
 
-    /// Who its leader is to peers in that term. They refuse term 0, which serves to try a path.
+    /// Who its leader is to peers in that term. Term 0 is for a node that only calls.
     pub fn incarnation_in(&self, term: u64) -> Incarnation {
         let identity = &self.keeper.identity;
         identity.incarnation.in_term(term, identity.head, &identity.key)

@@ -26,6 +26,7 @@ use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
+use crate::retirements::Retirements;
 use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
@@ -35,6 +36,9 @@ pub(super) struct Keeper {
     pub life: Lifecycle,
     pub links: Links,
     mates: Vec<Mate>,
+    /// By bit: the peers that its node could call, while it follows.
+    paths: u16,
+    pub retirements: Retirements,
     pub intake: IntakeStage,
     pub reads: Reads,
     pub executor: Executor,
@@ -66,6 +70,8 @@ impl Keeper {
             out: Outbox::new(now),
             links: Links::new(identity.clone()),
             mates: Vec::new(),
+            paths: 0,
+            retirements: Retirements::new(identity.clone(), &summary),
             intake: IntakeStage::new(identity.clone(), pending, now),
             reads: Reads::new(identity.clone()),
             executor: Executor::new(identity.clone()),
@@ -161,17 +167,19 @@ impl Keeper {
         self.votes.save(&mut self.out);
     }
 
-    /// A voter asks its peers, and a follower its mates.
+    /// A voter asks its peers, and a follower its mates. Its log must not get ahead of a leader's,
+    /// so it asks peers only once no round can follow.
     pub fn fetch_missing(&mut self, voter: Option<&Voter>) {
         let certificates = self.votes.certificates();
         let target = (self.ledger.final_certificate().map(Target::of))
             .or(self.catch_up.nearer_target(self.executor.executed()))
             .or(certificates.best().map(Target::of));
         let Some(target) = target else { return };
+        let paths = self.paths().filter(|_| self.ledger.final_certificate().is_some());
         let Self { identity, catch_up, executor, out, .. } = self;
         let candidates = match voter {
-            Some(_) => Candidates { identity, links: Some(&self.links), mates: &[] },
-            None => Candidates { identity, links: None, mates: &self.mates },
+            Some(_) => Candidates { identity, links: Some(&self.links), paths: None, mates: &[] },
+            None => Candidates { identity, links: None, paths, mates: &self.mates },
         };
         catch_up.fetch_missing(target, certificates.certified(), executor, candidates, out);
     }
@@ -181,10 +189,21 @@ impl Keeper {
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
             let ends_at_us = self.ledger.history_ends_at_us();
             let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
+            let paths = self.paths();
             let Self { identity, links, mates, out, .. } = self;
-            let candidates = Candidates { identity, links: voter.and(Some(links)), mates };
+            let candidates = Candidates { identity, links: voter.and(Some(links)), paths, mates };
             self.filling.advance(has_ended, candidates, out);
         }
+    }
+
+    fn paths(&self) -> Option<u16> {
+        Some(self.paths).filter(|_| !mutant("fetch-only-from-mates"))
+    }
+
+    pub fn set_paths(&mut self, paths: u16) {
+        let new = paths & !std::mem::replace(&mut self.paths, paths);
+        let peers = self.identity.peers().filter(|peer| new >> peer & 1 == 1);
+        peers.for_each(|peer| self.filling.on_new_link(Source::Peer(peer)));
     }
 
     pub fn set_mates(&mut self, mates: Vec<Mate>) {

@@ -236,7 +236,7 @@ impl CatchUp {
         // Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
         // member would then replay the whole log, and not start from the checkpoint.
         let may_ask = |source| match source {
-            Source::Peer(peer) => candidates.links.is_some_and(|links| links.has_synced(peer)),
+            Source::Peer(peer) => candidates.links.is_none_or(|links| links.has_synced(peer)),
             Source::Mate(_) => true,
         };
         self.chooser.choose(candidates, may_ask).is_some() || {

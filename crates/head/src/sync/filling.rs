@@ -56,6 +56,16 @@ struct Lack {
     is_still_looking: bool,
 }
 
+/// How much history a node has.
+#[derive(Clone, Copy)]
+pub struct Held {
+    /// All from this round on.
+    pub from: u64,
+    pub is_filling_in: bool,
+    /// When the look began that showed this.
+    pub seen_us: u64,
+}
+
 pub(crate) struct Filling {
     identity: Arc<Identity>,
     stage: Stage,
@@ -64,6 +74,7 @@ pub(crate) struct Filling {
     is_follower: bool,
     has_ended: bool,
     history_from: u64,
+    held: Option<Held>,
     chooser: Chooser,
     lacks: BTreeMap<Source, Lack>,
     /// Since all sources were last given another chance.
@@ -86,6 +97,7 @@ impl Filling {
             is_follower: false,
             has_ended: false,
             history_from: 1,
+            held: None,
             lacks: BTreeMap::new(),
             has_progressed: false,
             job_began_us: 0,
@@ -97,6 +109,11 @@ impl Filling {
 
     pub fn history_from(&self) -> u64 {
         self.history_from
+    }
+
+    /// None until it has looked.
+    pub fn held(&self) -> Option<Held> {
+        self.held
     }
 
     /// The source may be back with more, or with another disk.
@@ -139,7 +156,8 @@ impl Filling {
     }
 
     fn compare(&mut self, candidates: Candidates, out: &mut Outbox) {
-        let has_all_peers = candidates.links.is_some_and(|it| it.unreachable().next().is_none());
+        let has_all_peers =
+            self.identity.peers().all(|it| candidates.link_to(Source::Peer(it)).is_some());
         let (offers, awaited) = match std::mem::replace(&mut self.stage, Stage::Working) {
             Stage::Comparing { offers, awaited } => (offers, awaited),
             Stage::Uncompared(offers) if self.has_ended || has_all_peers => {
@@ -300,6 +318,9 @@ impl Filling {
         if history_from > self.history_from {
             out.notify(Notice::HistoryStarts { first: history_from });
         }
+        let from = wanted.as_ref().map_or(history_from, |it| it.end.max(history_from));
+        let (is_filling_in, seen_us) = (history_from < from, self.job_began_us);
+        self.held = Some(Held { from, is_filling_in, seen_us });
         (self.wanted, self.awaits_store, self.history_from) = (wanted, awaits_store, history_from);
         self.stage = next;
     }

@@ -3,6 +3,7 @@
 mod catch_up;
 mod filling;
 mod greeting;
+mod guests;
 mod replay;
 mod serving;
 mod skipped;
@@ -11,7 +12,10 @@ mod sources;
 pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;
+pub use filling::Held;
 pub(crate) use greeting::{greet, parcel_messages};
+pub(crate) use guests::call_link;
+pub use guests::called_on;
 pub(crate) use replay::{Conflict, replay};
 pub(crate) use serving::Serving;
 pub(crate) use skipped::SkippedCopying;

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use super::guests::Guests;
 use crate::config::LinkId;
 use crate::interface::Effect;
 use crate::jobs::Task;
@@ -20,6 +21,7 @@ const MAX_RUNNING_FETCHES: usize = 8;
 pub(crate) struct Serving {
     /// By peer. Mates have none, and count as one.
     running: BTreeMap<Option<usize>, usize>,
+    pub guests: Guests,
 }
 
 impl Serving {
@@ -39,6 +41,15 @@ impl Serving {
         Ok(())
     }
 
+    /// On a link that is no peer's own.
+    pub fn on_guests_message(&mut self, link: LinkId, message: Message, out: &mut Outbox) {
+        match (self.guests.on_asked(link), message) {
+            (Some(peer), Message::Fetch(asked))
+                if self.on_fetch(Some(peer), link, asked, out).is_ok() => {}
+            _ => self.guests.send_away(link, out),
+        }
+    }
+
     pub fn on_served(
         &mut self,
         (peer, link): (Option<usize>, LinkId),
@@ -52,7 +63,9 @@ impl Serving {
             out.notify(Notice::CannotServe(error.to_string()));
             Found::Nothing
         });
-        if peer.is_none_or(|peer| links.link_to(peer) == Some(link)) {
+        if self.guests.has(link) {
+            out.push(Effect::Send { links: vec![link], message: Message::Served { asked, found } });
+        } else if peer.is_none_or(|peer| links.link_to(peer) == Some(link)) {
             out.push(Effect::Send {
                 links: vec![link],
                 message: Message::Fetched { asked, found },

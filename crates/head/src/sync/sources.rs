@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use super::call_link;
 use crate::config::{Identity, LinkId};
 use crate::interface::Effect;
 use crate::links::Links;
@@ -14,7 +15,8 @@ use crate::timing::SLOW_REPLY_US;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Mate {
     pub link: Option<LinkId>,
-    /// It is asked only once those of a lower rank have been passed over. Peers have rank 0.
+    /// It is asked only once those of a lower rank have been passed over. A leader's peers have
+    /// rank 0, and a follower's come last.
     pub rank: u8,
 }
 
@@ -37,28 +39,33 @@ impl Source {
 #[derive(Clone, Copy)]
 pub(crate) struct Candidates<'a> {
     pub identity: &'a Identity,
-    /// None at a follower, which has no peers.
+    /// None at a follower, which has no links to peers.
     pub links: Option<&'a Links>,
+    /// By bit: the peers that a follower's node could call. None if it is to ask only its mates.
+    pub paths: Option<u16>,
     pub mates: &'a [Mate],
 }
 
 impl Candidates<'_> {
     /// Rising, and with or without a link.
     pub(super) fn all(self) -> impl Iterator<Item = Source> {
-        let peers = self.links.map(|_| self.identity.peers()).into_iter().flatten();
+        let has_peers = self.links.is_some() || self.paths.is_some();
+        let peers = self.identity.peers().filter(move |_| has_peers);
         peers.map(Source::Peer).chain((0..self.mates.len()).map(Source::Mate))
     }
 
     pub(super) fn link_to(self, source: Source) -> Option<LinkId> {
         match source {
-            Source::Peer(peer) => self.links?.link_to(peer),
+            Source::Peer(peer) if let Some(links) = self.links => links.link_to(peer),
+            Source::Peer(peer) => (self.paths? >> peer & 1 == 1).then(|| call_link(peer)),
             Source::Mate(mate) => self.mates.get(mate)?.link,
         }
     }
 
     fn rank(self, source: Source) -> u8 {
         match source {
-            Source::Peer(_) => 0,
+            Source::Peer(_) if self.links.is_some() => 0,
+            Source::Peer(_) => u8::MAX,
             Source::Mate(mate) => self.mates[mate].rank,
         }
     }
@@ -147,7 +154,7 @@ mod tests {
         let identity = &Identity::new(&two_members().0);
         let (mate, mut chooser) = (|rank| Mate { link: Some(1), rank }, Chooser::new(identity));
         let choose = |chooser: &mut Chooser, mates: &[Mate]| {
-            chooser.choose(Candidates { identity, links: None, mates }, |_| true)
+            chooser.choose(Candidates { identity, links: None, paths: None, mates }, |_| true)
         };
         let [first, second] = [0, 1].map(|it| Some(Source::Mate(it)));
         assert_eq!([(); 3].map(|()| choose(&mut chooser, &[mate(0); 2])), [first, second, first]);

@@ -32,7 +32,9 @@ impl Driver {
             group::Effect::Beat(lead) => {
                 self.outlets.beats.iter_mut().for_each(|it| it.set_lead(lead))
             }
-            group::Effect::Probe { peer, incarnation } => peers.probe(peer, incarnation, inputs),
+            group::Effect::Call { peer, incarnation, message } => {
+                peers.call(peer, incarnation, message, inputs)
+            }
             group::Effect::Notice(it) if it.is_serious() => tracing::warn!("{}", escaped(&it)),
             group::Effect::Notice(notice) => tracing::info!("{}", escaped(&notice)),
         }

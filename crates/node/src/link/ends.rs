@@ -15,6 +15,7 @@ use futures_util::future::BoxFuture;
 use headwater_head::{Event, Incarnation, LinkId, Message};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use tracing::info;
 
 use super::direct::Direct;
 use super::pump::{Cargo, Feed, Outgoing, pump};
@@ -42,8 +43,13 @@ impl Remote {
         if let Self::Peer { peer, .. } = self { Some(*peer) } else { None }
     }
 
-    pub fn node(&self) -> Option<&str> {
-        if let Self::Mate { node } = self { Some(node) } else { None }
+    /// Followers call every few seconds, so their links are not worth a line.
+    pub fn log(&self, link: LinkId, why: Option<&str>, what: &str) {
+        match self {
+            Self::Peer { incarnation, .. } if incarnation.term == Some(0) => {}
+            Self::Peer { peer, .. } => info!(peer, link, why, "{what}"),
+            Self::Mate { node } => info!(node, link, why, "{what}"),
+        }
     }
 }
 

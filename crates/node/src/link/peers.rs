@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
+use futures_util::future::select_ok;
 use headwater_group::Event;
-use headwater_head::Incarnation;
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use headwater_head::{CALL_US, Incarnation, MAX_MESSAGE_BYTES, Message};
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::frame::{frame, read_frame};
 use super::{Identity, Mesh, connect, in_time};
 use crate::driver::{Input, Inputs};
 
 const KNOCK_GAP: Duration = Duration::from_millis(200);
+/// For the address at which a peer answered the last call.
+const HEAD_START: Duration = Duration::from_millis(500);
+const MAX_WELCOME_BYTES: usize = 64 << 10;
 
 pub struct Peers {
     mesh: Mesh,
@@ -21,12 +27,15 @@ pub struct Peers {
     network: Handle,
     /// They dial and accept, and keep the links.
     tasks: JoinSet<()>,
+    /// By member: where it answered the last call.
+    answered: Vec<watch::Sender<Option<String>>>,
 }
 
 impl Peers {
     /// Its tasks will run on the calling runtime.
     pub fn new(mesh: Mesh, identity: Identity) -> Self {
-        Self { mesh, identity, network: Handle::current(), tasks: JoinSet::new() }
+        let answered = (0..identity.members()).map(|_| watch::Sender::default()).collect();
+        Self { mesh, identity, network: Handle::current(), tasks: JoinSet::new(), answered }
     }
 
     pub fn start(&mut self, incarnation: Incarnation, inputs: &Inputs) {
@@ -51,35 +60,54 @@ impl Peers {
     }
 
     pub fn knock(&mut self, peer: usize) {
-        self.call_all(peer, |_socket| async {});
+        for address in self.mesh.addresses_of(peer) {
+            self.spawn(async move { _ = connect(&address).await });
+        }
     }
 
-    /// Reports if any of the peer's nodes shakes hands and then hangs up. That is its core's doing,
-    /// so a peer that is too busy to answer a ping does not count as reached.
-    pub fn probe(&mut self, peer: usize, incarnation: Incarnation, inputs: &Inputs) {
-        let (identity, inputs) = (self.identity.as_incarnation(incarnation), inputs.clone());
-        self.call_all(peer, move |socket| async move {
-            let Ok(mut session) = Box::pin(identity.dial(socket, peer)).await else { return };
-            if in_time(async { Ok(session.stream.read(&mut [0]).await) }).await.is_ok() {
-                let _ = inputs.send(Input::Group(Event::Reached { peer })).await;
-            }
-        });
-    }
-
-    fn call_all<F: Future<Output = ()> + Send>(
+    /// Carries out a group's `Effect::Call` with whichever of the peer's nodes answers first. The
+    /// welcome is its core's doing, so a peer that is too busy to answer a ping gives none.
+    pub fn call(
         &mut self,
         peer: usize,
-        talk: impl FnOnce(TcpStream) -> F + Clone + Send + 'static,
+        incarnation: Incarnation,
+        message: Option<Message>,
+        inputs: &Inputs,
     ) {
-        while self.tasks.try_join_next().is_some() {}
-        for address in self.mesh.addresses_of(peer) {
-            let talk = talk.clone();
-            let call = async move {
-                if let Ok(socket) = connect(&address).await {
-                    talk(socket).await;
-                }
+        let (identity, inputs) = (self.identity.as_incarnation(incarnation), inputs.clone());
+        let (addresses, answered) = (self.mesh.addresses_of(peer), self.answered[peer].clone());
+        let call = async move {
+            let first = answered.borrow().clone().filter(|it| addresses.contains(it));
+            let dial = |address: String| {
+                let gives_way = first.as_ref().is_some_and(|first| *first != address);
+                let identity = &identity;
+                Box::pin(async move {
+                    // The other nodes of a group would take a call for a knock.
+                    sleep(if gives_way { HEAD_START } else { Duration::ZERO }).await;
+                    let mut stream = identity.dial(connect(&address).await?, peer).await?.stream;
+                    let welcome = in_time(read_frame(&mut stream, MAX_WELCOME_BYTES)).await?;
+                    anyhow::Ok((address, stream, welcome))
+                })
             };
-            self.tasks.spawn_on(call, &self.network);
-        }
+            ensure!(!addresses.is_empty(), "it has no address");
+            let ((address, mut stream, welcome), _) =
+                select_ok(addresses.into_iter().map(dial)).await?;
+            answered.send_replace(Some(address));
+            let report =
+                async |message| inputs.send(Input::Group(Event::Called { peer, message })).await;
+            _ = report(welcome).await;
+            if let Some(message) = message {
+                stream.write_all(&frame(&message)).await?;
+                stream.flush().await?;
+                _ = report(read_frame(&mut stream, MAX_MESSAGE_BYTES).await?).await;
+            }
+            Ok(())
+        };
+        self.spawn(async { _ = timeout(Duration::from_micros(CALL_US), call).await });
+    }
+
+    fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        while self.tasks.try_join_next().is_some() {}
+        self.tasks.spawn_on(task, &self.network);
     }
 }

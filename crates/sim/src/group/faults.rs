@@ -2,8 +2,8 @@
 
 use std::mem::take;
 
-use headwater_group::{Core, Event, LOOK_US};
-use headwater_head::{JobKind, NodeRole, Reply, Request, Status};
+use headwater_group::{Event, LOOK_US};
+use headwater_head::{JobKind, NodeRole, Request, Status};
 
 use super::name_of;
 use crate::node::{Node, Task};
@@ -88,18 +88,9 @@ impl World {
         self.start(new)
     }
 
-    /// In each block, the operator tells a node of the one that is being replaced. A group that was
-    /// ever rebuilt may have forgotten those before, so a node on an old disk is told of them again.
+    /// In each block, the operator tells a node of the one that is being replaced.
     pub(crate) fn tend_replacement(&mut self, node: usize) {
-        if self.group_of(node).is_some_and(|it| it.was_rebuilt) && self.nodes[node].has_lost_data {
-            let Node { head, member, .. } = self.nodes[node];
-            let is_former = |it: &Node| it.is_gone && (it.head, it.member) == (head, member);
-            for former in 0..self.nodes.len() {
-                if is_former(&self.nodes[former]) {
-                    self.ask(node, Request::Retire { node: name_of(former) });
-                }
-            }
-        }
+        self.note_leader(node);
         if let Some((old, _)) = self.group_of(node).and_then(|group| group.replacing)
             && node != old
         {
@@ -167,7 +158,7 @@ impl World {
         // A node that is left can hold a seal that its peers were never given.
         self.heads[head].data_losses += 2;
         if let Some(group) = self.group_mut(node) {
-            (group.has_lost_data, group.was_rebuilt) = (true, true);
+            group.has_lost_data = true;
             group.signed.clear();
             group.led_since_us.clear();
         }
@@ -249,50 +240,17 @@ impl World {
         self.run_until(PAIRING_US / self.setup.block_us() + 3, is_done).map(drop)
     }
 
-    /// Readies a group that has lost a machine to be left to itself.
+    /// One of the two that a group has left restarts, before or after they have formed a pair.
     pub(crate) fn go_on_with_two(&mut self, node: usize) -> Verdict {
-        let (gone, left): (Vec<_>, Vec<_>) =
-            self.machines(node).into_iter().partition(|&it| self.nodes[it].is_gone);
-        let &[gone] = &gone[..] else { return Ok(()) };
-        if self.group_of(node).is_some_and(|group| group.had_two_down) {
-            // The node that is left cannot know what the two others did, and no rule could tell it.
-            self.paths.reach("group: a node was retired, as two had been down at once");
-            return left.into_iter().try_for_each(|node| self.retire(gone, node));
+        let mut left = self.machines(node);
+        left.retain(|&it| !self.nodes[it].is_gone);
+        if left.len() != 2 {
+            return Ok(());
         }
         self.paths.reach("group: a node restarted while another was gone");
-        self.run_us(PAIRING_US)?;
-        let restarted = self.dice.one_of(&left);
+        let (is_paired, restarted) = (self.dice.percent(50), self.dice.one_of(&left));
+        self.run_us(if is_paired { PAIRING_US } else { 0 })?;
         self.restart(restarted)
-    }
-
-    /// A node refuses while it has a link to the one that is gone, or has yet to hear of its seat.
-    fn retire(&mut self, gone: usize, at: usize) -> Verdict {
-        let limit_us = self.now_us() + PAIRING_US;
-        loop {
-            let reply = self.reply_to(at, Request::Retire { node: name_of(gone) })?;
-            if reply == Some(Reply::Accepted) {
-                return Ok(());
-            }
-            require!(Progress, self.now_us() < limit_us, "node {at} retires no {gone}: {reply:?}");
-            self.run_blocks(1)?;
-        }
-    }
-
-    /// Healing a fault may restart a node in the instant that another went.
-    pub(crate) fn spare_survivors(&mut self, survivors: &[usize]) -> Verdict {
-        let runs = |world: &Self| survivors.iter().map(|&it| world.nodes[it].run).sum::<u64>();
-        let before = runs(self);
-        self.spare(survivors[0])?;
-        let has_restarted = runs(self) > before;
-        self.group_mut(survivors[0]).into_iter().for_each(|it| it.had_two_down |= has_restarted);
-        Ok(())
-    }
-
-    fn takes_part(&self, node: usize) -> bool {
-        let this = &self.nodes[node];
-        let is_in = |role| matches!(role, NodeRole::Leader | NodeRole::Follower);
-        let core = this.process.as_ref().map(|process| &process.core);
-        !this.paused && matches!(core, Some(Core::Grouped(replica)) if is_in(replica.role()))
     }
 
     /// The machines that stay when all other members have gone: a group may have lost one.
@@ -303,8 +261,6 @@ impl World {
             if lost != node && self.may_lose_data(lost) && self.dice.percent(50) {
                 self.paths.reach("ending: a group exits on two nodes");
                 machines.retain(|&machine| machine != lost);
-                let had_two_down = !machines.iter().all(|&machine| self.takes_part(machine));
-                self.group_mut(node).into_iter().for_each(|it| it.had_two_down = had_two_down);
             }
         }
         machines

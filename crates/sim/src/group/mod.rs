@@ -1,6 +1,7 @@
 //! Members that are groups of three machines, each of which runs the real replica.
 
 mod beats;
+mod calls;
 mod faults;
 mod rules;
 mod uplinks;
@@ -12,6 +13,7 @@ use headwater_group::{Config, Effect, Event, Notice};
 use headwater_head::{self as head, Incarnation};
 
 pub(crate) use self::beats::Beats;
+pub(crate) use self::calls::Calls;
 pub use self::faults::GroupFault;
 use crate::Verdict;
 use crate::node::{Node, Task};
@@ -26,14 +28,12 @@ pub struct Group {
     /// More than one of its nodes has lost data at once. Until two are whole again, the promises
     /// do not cover it.
     has_lost_data: bool,
-    /// It has lost its data at some time, and with that perhaps the names that it had retired.
-    was_rebuilt: bool,
-    /// When the ending took a machine, another was down, or had yet to rejoin.
-    had_two_down: bool,
     /// What any of its nodes has signed.
     signed: BTreeMap<u64, Signature>,
     /// When each term's leader began to speak, since the group was last rebuilt.
-    led_since_us: BTreeMap<u64, u64>,
+    pub led_since_us: BTreeMap<u64, u64>,
+    /// By node: the last two blocks in which it could reach a leader that takes calls.
+    served_us: BTreeMap<usize, [u64; 2]>,
     /// How many bytes a second each node can send its mates, if a script limits that.
     pub bandwidth: Option<u64>,
     /// By node: when all that it has sent them will have left.
@@ -87,6 +87,9 @@ impl World {
             return Ok(());
         }
         match effect {
+            Effect::Member(head::Effect::Send { links, message }) if calls::is_call(links[0]) => {
+                self.answer_call(node, links[0], message);
+            }
             Effect::Member(effect) => return self.carry_out(node, effect),
             Effect::Send { link, message } => {
                 if self.survives_step(node) {
@@ -104,7 +107,9 @@ impl World {
             Effect::Speak(incarnation) => self.set_voice(node, Some(incarnation)),
             Effect::FallSilent => self.set_voice(node, None),
             Effect::Beat(lead) => self.set_lead(node, lead),
-            Effect::Probe { peer, .. } => self.probe(node, peer),
+            Effect::Call { peer, incarnation, message } => {
+                self.call(node, peer, incarnation, message)
+            }
             Effect::Notice(notice) => {
                 trace!(self, "node {node}: says: {notice}");
                 path_of(&notice).into_iter().for_each(|path| self.paths.reach(path));
@@ -129,15 +134,6 @@ impl World {
             if self.has_path(node, far) && self.nodes[far].incarnation().is_none() {
                 self.schedule(far, 3 * self.setup.delay_us, Task::Group(Event::Knocked));
             }
-        }
-    }
-
-    fn probe(&mut self, node: usize, peer: usize) {
-        let machines = self.machines(self.heads[self.nodes[node].head].seats[peer]);
-        let answers =
-            |far: usize| self.has_path(node, far) && self.nodes[far].incarnation().is_some();
-        if machines.into_iter().any(answers) {
-            self.schedule(node, 6 * self.setup.delay_us, Task::Group(Event::Reached { peer }));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! What must be true of a group whenever one of its nodes speaks for it.
 
 use headwater_format::{Hash, Signature};
-use headwater_group::Notice;
-use headwater_head::{LinkId, Status};
+use headwater_group::{Core, Notice, Replica};
+use headwater_head::{LinkId, NodeRole, Status};
 
 use crate::Verdict;
 use crate::node::Node;
@@ -10,6 +10,8 @@ use crate::world::World;
 
 /// A disk that was slow counts as such for half of this.
 const LEVELLING_US: u64 = 60_000_000;
+/// A group's node follows up on `pending` for this long with no leader.
+const LONGEST_ALONE_US: u64 = 30_000_000;
 
 impl World {
     /// Whether the member that `node` belongs to neither lies nor has lost data.
@@ -66,6 +68,36 @@ impl World {
             require!(P1, is_first, "term {term} has had two leaders");
         }
         Ok(())
+    }
+
+    /// Called in each block.
+    pub(super) fn note_leader(&mut self, node: usize) {
+        let serves = |&leader: &usize| {
+            let is_linked = leader == node
+                || (self.nodes[node].link_to(leader).is_some()
+                    && self.nodes[leader].link_to(node).is_some());
+            let takes_calls = self.replica(leader).is_some_and(Replica::takes_calls);
+            is_linked && takes_calls && self.has_path(node, leader) && !self.nodes[node].paused
+        };
+        let (is_served, now_us) = (self.machines(node).iter().any(serves), self.now_us());
+        if let Some(group) = self.group_mut(node).filter(|_| is_served) {
+            let times = group.served_us.entry(node).or_default();
+            // One block alone may have found a link that had yet to carry anything.
+            *times = [if times[1] + 1_500_000 > now_us { times[1] } else { times[0] }, now_us];
+        }
+    }
+
+    /// Whether this node of a group has nobody left to ask how a transfer has ended.
+    pub(crate) fn is_left_alone(&self, node: usize) -> bool {
+        let Some(group) = self.group_of(node) else { return false };
+        let served_us = group.served_us.get(&node).map_or(0, |times| times[0]);
+        self.replica(node).is_some_and(|it| it.role() == NodeRole::Retired)
+            || served_us + LONGEST_ALONE_US <= self.now_us()
+    }
+
+    fn replica(&self, node: usize) -> Option<&Replica> {
+        let Core::Grouped(replica) = &self.nodes[node].process.as_ref()?.core else { return None };
+        Some(replica)
     }
 
     /// Once all is healed, each node of a group keeps up, though the head saves without one.

@@ -10,13 +10,13 @@ use crate::script::Script;
 
 pub const GROUP: usize = 2;
 const MS: u64 = 1_000;
-const STALL_LIMIT_BLOCKS: u64 = 12;
+pub const STALL_LIMIT_BLOCKS: u64 = 12;
 
 pub fn setup() -> Setup {
     Setup { groups: 1, hiccup_us: 100, ..Setup::default() }
 }
 
-fn impatient() -> Setup {
+pub fn impatient() -> Setup {
     Setup { terms: Terms { stall_limit_blocks: STALL_LIMIT_BLOCKS, ..setup().terms }, ..setup() }
 }
 
@@ -252,7 +252,9 @@ fn a_node_that_is_cut_off_from_its_group_starts_no_close() {
         while world.status_of(leader)?.ledger.and_then(|it| it.closes_in_blocks) != Some(1) {
             world.run_us(50 * MS)?;
         }
+        // The stall ends for the next leader, while the old one counts on to its decision.
         cut_off(&mut world, leader, &followers)?;
+        world.heal(Fault::Pause { node: 0 })?;
         world.run_blocks(3)?;
         world.heal_all()?;
         world.run_blocks(10)?;
@@ -301,6 +303,7 @@ fn a_group_that_was_rebuilt_from_nothing_stands_above_the_term_that_peers_rememb
         world.run_blocks(4)?;
         wait_us(&mut world, 0)?;
         assert!(term(&mut world)? > before);
+        assert!(world.paths.count("group: stood above a term that a peer remembered") > 0);
         world.heal_and_finish()
     };
     assert_script_catches("link-to-any-term", script);

@@ -10,6 +10,8 @@ mod expiry;
 mod framing;
 mod funding;
 mod group_backlogs;
+mod group_closes;
+mod group_history;
 mod group_paths;
 mod group_reads;
 mod groups;

@@ -3,7 +3,7 @@
 use headwater_head::{Failure, NodeRole, Reply, Request};
 use headwater_sim::{Damage, Fault, Verdict, World, name_of};
 
-use crate::groups::{grouped, setup};
+use crate::groups::{cut_off, grouped, setup, wait_us};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -45,4 +45,45 @@ fn one_that_only_one_disk_has_takes_effect_and_is_not_confirmed() -> Verdict {
     world.start(down)?;
     assert_eq!(world.reply_to(asked, order)?, Some(Reply::Accepted));
     Ok(())
+}
+
+/// Two nodes were a pair. One is retired, and the other comes back on a disk from before that.
+fn starts_a_second_group() -> Verdict {
+    let (mut world, retired, [partner, third]) = grouped(setup())?;
+    world.crash(third, false);
+    world.run_blocks(4)?;
+    world.back_up(partner);
+    world.crash(retired, false);
+    world.start(third)?;
+    world.run_blocks(2)?;
+    let reply = world.reply_to(partner, Request::Retire { node: name_of(retired) })?;
+    assert_eq!(reply, Some(Reply::Accepted));
+    world.run_blocks(2)?;
+    wait_us(&mut world, third)?;
+
+    cut_off(&mut world, third, &[retired, partner])?;
+    let loss = Fault::LoseData { node: partner, damage: Damage::OldCopy };
+    world.inject(loss)?;
+    world.run_blocks(4)?;
+    (0..2).for_each(|peer| world.crash(peer, true));
+    // The two count their terms from where their disks left off.
+    world.group_mut(third).expect("it is in one").led_since_us.clear();
+    world.heal(loss)?;
+    world.start(retired)?;
+    world.run_blocks(2)?;
+    (0..2).try_for_each(|peer| world.start(peer))?;
+    let reply = world.reply_to(retired, Request::Barrier)?;
+    assert!(matches!(reply, Some(Reply::Failed(_))), "{reply:?}");
+    world.run_blocks(20)?;
+    assert_eq!(role_of(&mut world, retired)?, NodeRole::Retired);
+    assert_eq!(role_of(&mut world, partner)?, NodeRole::Starting);
+    world.heal_all()?;
+    world.run_blocks(4)?;
+    wait_us(&mut world, partner).map(drop)
+}
+
+#[test]
+fn peers_remember_a_retirement_and_no_second_group_serves() {
+    assert_script_catches("tell-peers-no-retirement", starts_a_second_group);
+    assert_script_catches("log-no-retirement", starts_a_second_group);
 }

@@ -59,3 +59,30 @@ fn three_slow_disks_form_no_pair() -> Verdict {
     assert_eq!(world.paths.count("group: two nodes went on as a pair"), 0);
     Ok(())
 }
+
+#[test]
+fn there_is_no_slack_while_only_the_leader_reaches_a_peer() {
+    assert_script_catches("slack-with-no-heir", || {
+        let (mut world, leader, [one, other]) = grouped(setup())?;
+        cut_off(&mut world, one, &[0])?;
+        world.run_blocks(40)?;
+        assert_eq!(troubles_at(&mut world, leader)?, None);
+        cut_off(&mut world, other, &[1])?;
+        world.run_blocks(40)?;
+        assert_eq!(troubles_at(&mut world, one)?, Some(vec![NodeTrouble::NoPeer; 2]));
+        world.heal_and_finish()
+    });
+}
+
+#[test]
+fn a_frozen_leader_is_not_shown_beside_its_successor() {
+    assert_script_catches("show-two-leaders", || {
+        let (mut world, leader, [entrance, _]) = grouped(setup())?;
+        world.inject(Fault::Pause { node: leader })?;
+        wait_us(&mut world, entrance)?;
+        let group = world.status_of(entrance)?.group.expect("it is in a group");
+        assert_eq!(group.nodes.iter().filter(|it| it.role == NodeRole::Leader).count(), 1);
+        assert!(!group.has_slack);
+        Ok(())
+    });
+}

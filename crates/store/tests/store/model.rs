@@ -128,6 +128,7 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(group) => self.facts.group = Some(group),
+            Record::Retirements(all) => self.facts.retirements = Some(all),
             Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::CloseReason(why) => self.facts.close_reason = Some(why),
             Record::Postponed(postponed) => self.facts.postponed = postponed,
@@ -237,7 +238,8 @@ impl Script {
             107..111 => Record::Rewind(self.0.random_range(model.certified()..model.end())),
             111 => Record::Publish(self.0.random()),
             112..114 => Record::Marks(encode(&self.0.random::<u64>())),
-            114..125 => Record::Group(encode(&self.0.random::<u64>())),
+            114 => Record::Retirements(encode(&self.0.random::<u64>())),
+            115..125 => Record::Group(encode(&self.0.random::<u64>())),
             _ => self.round(model, model.end()),
         }
     }

@@ -1,0 +1,78 @@
+//! What nodes do for each other so that the member can leave with no leader: they share their best
+//! certificate, and two of them close a head that has [long had none](crate::leaderless).
+
+use headwater_head::{CloseHold, GroupLog, NodeRole};
+use headwater_mutants::mutant;
+
+use super::Replica;
+use crate::consensus::Seat;
+use crate::health::Health;
+use crate::interface::Body;
+use crate::timing::UNCOUNTED_GAP_US;
+
+impl Replica {
+    /// A node that gets no entries must still be able to contest. In a close, so must one that has
+    /// the certificate only from its log, and takes it for one that a liar showed late.
+    pub(super) fn share_certificate(&mut self, seat: Seat, theirs: Health) {
+        let outlook = self.member.outlook();
+        if let Some(own) = outlook.own.filter(|it| Some(it.number()) > theirs.best).cloned()
+            && (theirs.is_adrift || outlook.is_closing)
+            && !mutant("share-no-certificate")
+        {
+            self.mates.send(seat, Body::Certificate(own), &mut self.out);
+        }
+    }
+
+    /// Call it before this poll's calls are sent, and so perhaps turned away.
+    pub(super) fn close_if_long_leaderless(&mut self) {
+        let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        let has_leader = matches!(self.role(), NodeRole::Leader | NodeRole::Follower)
+            || healths().any(|it| it.has_leader());
+        if has_leader || self.mates.is_retired() || self.member.outlook().is_closing {
+            self.leaderless.end();
+            return self.log.set_waited(None);
+        }
+        if self.calls.has_transfers()
+            || !self.log.content().facts().pending.is_empty()
+            || healths().any(|it| it.waited_us.is_some())
+        {
+            self.leaderless.begin();
+        }
+        let mate = self.fellow_waiter();
+        let has_mate = mate.is_some() || mutant("close-with-no-mate");
+        self.leaderless.count(has_mate, self.member.outlook().tip, self.now.mono_us);
+        // An election is not worth a write, nor is a count past its end.
+        let waited = self.leaderless.waited().filter(|it| it.time_us >= UNCOUNTED_GAP_US);
+        let left = self.blocks_until_leaderless_close();
+        if waited.is_some() && left != Some(0) {
+            self.log.set_waited(waited);
+        }
+        let best = self.member.outlook().best.map(|it| it.number());
+        let has_best = best >= mate.and_then(|it| it.best);
+        let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
+        if left == Some(0) && has_best && !is_held && !mutant("never-close-without-a-leader") {
+            self.member.close_without_leader(self.now);
+        }
+    }
+
+    /// The linked node that has waited longest for a leader.
+    fn fellow_waiter(&self) -> Option<Health> {
+        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        healths
+            .filter(|it| it.waited_us.is_some())
+            .max_by_key(|it| (it.close_hold.is_none(), it.waited_us))
+    }
+
+    pub(super) fn blocks_until_leaderless_close(&self) -> Option<u64> {
+        let theirs_us = self.fellow_waiter().and_then(|it| it.waited_us);
+        let theirs_us = theirs_us.or(mutant("close-with-no-mate").then_some(u64::MAX))?;
+        self.leaderless.blocks_left(theirs_us, self.member.outlook().tip?)
+    }
+
+    /// A third node's doubt does not count against two that have none. Its postponement does.
+    pub(super) fn mates_close_hold(&self) -> Option<CloseHold> {
+        let holds = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat)?.close_hold);
+        let postponed = holds.into_iter().find(|it| *it == CloseHold::Postponed);
+        postponed.or(self.fellow_waiter()?.close_hold)
+    }
+}

@@ -1,0 +1,136 @@
+//! The nodes that groups have retired. Each member keeps its peers' word on that, and hands it back.
+//!
+//! A retired node and one on an old disk cannot tell by themselves that their group has moved on.
+//! But a leader serves nothing until every peer has greeted it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Claim, Domain, Hash, HeadId, Signature, decode, encode, hash_of};
+use headwater_mutants::mutant;
+use headwater_store::{Record, Summary};
+
+use crate::config::Identity;
+use crate::message::{Message, Offence};
+use crate::outbox::Outbox;
+
+/// For each member. None is ever dropped, so a liar gets only so many writes.
+const MAX_RETIREMENTS: usize = 128;
+const MAX_NAME_BYTES: usize = 64;
+
+/// A member's word that one of its nodes is gone for good.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retirement {
+    node: String,
+    signature: Signature,
+}
+
+pub(crate) struct Retirements {
+    identity: Arc<Identity>,
+    own: BTreeSet<String>,
+    signed: Vec<Retirement>,
+    /// By peer. They are not checked here, as they go back only to the one that sent them.
+    kept: BTreeMap<u8, Vec<Retirement>>,
+    logged: Option<Vec<u8>>,
+}
+
+impl Retirements {
+    pub fn new(identity: Arc<Identity>, facts: &Summary) -> Self {
+        let (own, signed, kept, logged) = Default::default();
+        let mut this = Self { identity, own, signed, kept, logged };
+        this.copy(facts);
+        this
+    }
+
+    /// Takes over what another process or leader has logged.
+    pub fn copy(&mut self, facts: &Summary) {
+        if self.logged != facts.retirements {
+            self.logged.clone_from(&facts.retirements);
+            self.kept = self.logged.as_ref().and_then(|it| decode(it).ok()).unwrap_or_default();
+        }
+    }
+
+    /// Of this member's group, as its node or its peers know them.
+    pub fn own(&self) -> &BTreeSet<String> {
+        &self.own
+    }
+
+    pub fn add_own(&mut self, nodes: BTreeSet<String>) {
+        for node in nodes.into_iter().filter(|it| self.own.insert(it.clone())) {
+            let signature =
+                self.identity.key.sign(Domain::Link, &digest(self.identity.head, &node));
+            self.signed.push(Retirement { node, signature });
+        }
+    }
+
+    /// What every peer is to keep.
+    pub fn announcement(&self) -> Option<Message> {
+        let all = self.signed.iter().take(MAX_RETIREMENTS).cloned().collect();
+        (!self.signed.is_empty() && !mutant("tell-peers-no-retirement"))
+            .then_some(Message::Retires(all))
+    }
+
+    pub fn on_announced(&mut self, peer: usize, all: Vec<Retirement>, out: &mut Outbox) {
+        let kept = self.kept.entry(peer as u8).or_default();
+        let before = kept.len();
+        for new in all.into_iter().take(MAX_RETIREMENTS) {
+            let fits = kept.len() < MAX_RETIREMENTS && new.node.len() <= MAX_NAME_BYTES;
+            if fits && kept.iter().all(|it| it.node != new.node) {
+                kept.push(new);
+            }
+        }
+        if kept.len() > before && !mutant("log-no-retirement") {
+            let bytes = self.logged.insert(encode(&self.kept));
+            out.append(Record::Retirements(bytes.clone()));
+        }
+    }
+
+    /// What opens a new link to that peer, if either has retired a node.
+    pub fn greeting(&self, peer: usize) -> impl Iterator<Item = Message> + use<> {
+        let welcome = self.kept.contains_key(&(peer as u8)).then(|| self.welcome(peer));
+        welcome.into_iter().chain(self.announcement())
+    }
+
+    pub fn welcome(&self, peer: usize) -> Message {
+        Message::Retired(self.kept.get(&(peer as u8)).cloned().unwrap_or_default())
+    }
+
+    /// A peer's word counts only under this member's own signature.
+    pub fn on_welcome(&mut self, all: Vec<Retirement>) -> Result<(), Offence> {
+        let (head, key) = (self.identity.head, self.identity.key.public());
+        for new in all.into_iter().take(MAX_RETIREMENTS) {
+            if self.own.contains(&new.node) {
+                continue;
+            }
+            let (hash, signature) = (digest(head, &new.node), new.signature);
+            if !(Claim { domain: Domain::Link, hash, key, signature }).is_valid() {
+                return Err("it called a node retired that this member never retired");
+            }
+            self.own.insert(new.node.clone());
+            self.signed.push(new);
+        }
+        Ok(())
+    }
+}
+
+fn digest(head: HeadId, node: &str) -> Hash {
+    hash_of("retirement", &(head, node))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::tests::two_members;
+
+    #[test]
+    fn a_peer_can_hand_back_a_retirement_and_cannot_make_one_up() {
+        let identity = Arc::new(Identity::new(&two_members().0));
+        let [mut old, mut new] =
+            [(); 2].map(|()| Retirements::new(identity.clone(), &Summary::default()));
+        old.add_own(["a".to_owned()].into());
+        let forged = Retirement { node: "b".into(), ..old.signed[0].clone() };
+        assert!(new.on_welcome(vec![forged]).is_err() && new.own().is_empty());
+        assert!(new.on_welcome(old.signed.clone()).is_ok() && new.own() == old.own());
+    }
+}

@@ -1,0 +1,166 @@
+//! When a group with no leader closes the head, and when it must not.
+
+use headwater_format::{Answer, Phase};
+use headwater_head::{CloseHold, Condition, Failure, Reply, Request};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World};
+
+use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup};
+use crate::mutants::assert_script_catches;
+use crate::script::Script;
+
+fn stays_open(world: &mut World) -> Verdict {
+    world.run_blocks(4 * STALL_LIMIT_BLOCKS)?;
+    assert_eq!(world.phase(0), Some(Phase::Open));
+    Ok(())
+}
+
+/// The peers are gone, and the follower that is returned second cannot start without the third.
+fn leaderless() -> Verdict<(World, [usize; 2])> {
+    let (mut world, stays, [back, gone]) = grouped(impatient())?;
+    [0, 1, gone].into_iter().for_each(|node| world.vanish(node));
+    world.restart(back)?;
+    world.run_blocks(4)?;
+    assert_eq!(world.leader_of(GROUP), None);
+    Ok((world, [stays, back]))
+}
+
+#[test]
+fn two_nodes_with_no_leader_close_once_a_transfer_has_wanted_one_for_the_stall_limit() {
+    assert_script_catches("never-close-without-a-leader", || {
+        let (mut world, [stays, back]) = leaderless()?;
+        stays_open(&mut world)?;
+        world.pay(back, 1)?;
+        world.run_blocks(STALL_LIMIT_BLOCKS - 4)?;
+        let left = world.status_of(stays)?.ledger.and_then(|it| it.closes_in_blocks);
+        assert!(left.is_some_and(|it| it > 0), "{left:?}");
+        world.await_payouts(STALL_LIMIT_BLOCKS)?;
+        world.finish()
+    });
+}
+
+#[test]
+fn their_count_outlasts_restarts_and_leaves_out_the_time_that_they_were_down() -> Verdict {
+    let (mut world, nodes) = leaderless()?;
+    world.pay(nodes[0], 1)?;
+    let mut runs = 0;
+    while world.phase(0) == Some(Phase::Open) {
+        world.run_blocks(STALL_LIMIT_BLOCKS / 2)?;
+        nodes.into_iter().for_each(|node| world.crash(node, true));
+        world.run_blocks(2 * STALL_LIMIT_BLOCKS)?;
+        nodes.into_iter().try_for_each(|node| world.start(node))?;
+        runs += 1;
+        assert!(runs < 6);
+    }
+    assert!(runs >= 2);
+    Ok(())
+}
+
+#[test]
+fn one_node_alone_never_closes() {
+    assert_script_catches("close-with-no-mate", || {
+        let (mut world, leader, [lonely, other]) = grouped(impatient())?;
+        cut_off(&mut world, lonely, &[leader, other])?;
+        world.run_blocks(10)?;
+        world.pay(lonely, 10)?;
+        stays_open(&mut world)
+    });
+}
+
+#[test]
+fn nor_do_two_if_either_knows_of_a_postponement_or_has_lost_its_disk() {
+    assert_script_catches("close-against-a-mate", || {
+        let (mut world, [stays, back]) = leaderless()?;
+        let reply = world.reply_to(back, Request::Postpone { blocks: 1_000 })?;
+        assert!(matches!(reply, Some(Reply::Failed(Failure::Group(_)))), "{reply:?}");
+        world.pay(stays, 1)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(stays)?.close_held_by, Some(CloseHold::Postponed));
+        Ok(())
+    });
+    assert_script_catches("close-against-a-mate", || {
+        let (mut world, [stays, back]) = leaderless()?;
+        let loss = Fault::LoseData { node: back, damage: Damage::Wipe };
+        world.inject(loss)?;
+        world.heal(loss)?;
+        world.pay(stays, 1)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(stays)?.close_held_by, Some(CloseHold::Unvouched));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_postponement_given_at_any_node_binds_every_later_leader() -> Verdict {
+    let (mut world, leader, [away, asked]) = grouped(impatient())?;
+    (0..2).for_each(|peer| world.vanish(peer));
+    world.crash(away, false);
+    assert_eq!(world.reply_to(asked, Request::Postpone { blocks: 1_000 })?, Some(Reply::Accepted));
+    world.start(away)?;
+    world.pay(leader, 2)?;
+    for _ in 0..4 {
+        world.restart(roles(&world).0)?;
+        stays_open(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_contests_with_a_certificate_that_only_its_mate_had() {
+    assert_script_catches("share-no-certificate", || {
+        let mut world = World::funded(Setup { members: 2, liars: 1, ..setup() }, 1)?;
+        let (close, leader) = (world.stale_close(0).expect("it has a liar"), world.leader_of(0));
+        let mut followers = world.machines(0);
+        followers.retain(|&it| Some(it) != leader);
+        world.crash(followers[0], false);
+        world.run_blocks(4)?;
+        assert!(matches!(world.pay(followers[1], 10)?, Some(Answer::Saved { .. })));
+        world.run_blocks(1)?;
+        leader.into_iter().chain([1]).for_each(|node| world.vanish(node));
+        world.inject(Fault::LedgerCut { node: followers[1] })?;
+        // It has seen the close by the time that it meets its mate.
+        cut_off(&mut world, followers[0], &followers[1..])?;
+        world.start(followers[0])?;
+        world.offer(close);
+        world.run_blocks(3)?;
+        let [from, to] = [followers[0], followers[1]];
+        [(from, to), (to, from)]
+            .into_iter()
+            .try_for_each(|(from, to)| world.heal(Fault::Cut { from, to }))?;
+        world.run_blocks(4)?;
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        Ok(())
+    });
+}
+
+#[test]
+fn the_last_follower_settles_a_head_that_all_have_agreed_to_end() {
+    assert_script_catches("leave-the-end-to-the-leader", || {
+        let (mut world, _, [last, _]) = grouped(setup())?;
+        world.censor = |_| true;
+        (0..3).for_each(|node| _ = world.ask(node, Request::End));
+        world.run_blocks(2)?;
+        (0..world.nodes.len()).filter(|&node| node != last).for_each(|node| world.vanish(node));
+        world.run_blocks(1)?;
+        world.censor = |_| false;
+        world.await_payouts(0)?;
+        world.finish()
+    });
+}
+
+#[test]
+fn the_last_node_gets_the_rounds_that_it_lacks_from_a_peer() {
+    assert_script_catches("fetch-only-from-mates", || {
+        let (mut world, leader, [last, other]) = grouped(setup())?;
+        world.crash(last, false);
+        let payment = world.payment();
+        let saved = world.answer_to(leader, &payment)?;
+        [leader, other].into_iter().for_each(|node| world.vanish(node));
+        world.start(last)?;
+        world.ask(0, Request::Close);
+        world.await_payouts(0)?;
+        world.run_blocks(30)?;
+        assert_eq!(world.status_of(last)?.condition, Condition::Settled);
+        assert_eq!(world.answer_to(last, &payment)?, saved);
+        world.finish()
+    });
+}
