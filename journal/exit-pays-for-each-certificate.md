@@ -6,6 +6,6 @@
 
 **Cause.** Whatever `--ask-node` showed counted as the member's own, which is contested with at once.
 
-**Fix.** Each source is heeded once at any time, and once more in the window's second half. The nodes' rule, one contest at mid-window for all that others show, would not do: these may be saved snapshots, and a liar could use up the turn of an honest source that comes late.
+**Fix.** Each source is heeded once at any time, and once more in the window's second half. The nodes' rule, a few turns for all that others show, would make an honest source wait for a turn that a liar had used up.
 
 **Test.** `a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most`.

@@ -10,6 +10,12 @@ use crate::Context;
 use crate::fuel::{ExitFuel, cover, dispute_fee, spend, total};
 use crate::offering::{Job, Offering};
 
+/// Liars can show certificates one by one, to have a contest paid for each. But an owner that has
+/// lost data may get a saved one from an honest peer at any time. So such contests have a few turns.
+const SHOWN_TURNS: usize = 3;
+/// The last turn leaves a block to spare.
+const LAST_TURN_BLOCKS: u64 = 3;
+
 /// The number of the first contest of some kind that this guard offered.
 #[derive(Default, Clone, Copy)]
 struct FirstContest(Option<u64>);
@@ -25,8 +31,8 @@ impl FirstContest {
 pub(crate) struct Disputes {
     /// With a certificate of the owner's own.
     own: FirstContest,
-    /// With one that others first showed after the close.
-    shown: FirstContest,
+    /// With ones that others first showed after the close: one for each turn.
+    shown: [FirstContest; SHOWN_TURNS],
 }
 
 impl Disputes {
@@ -66,10 +72,14 @@ impl Disputes {
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
             (&mut self.own, is_due)
         } else {
-            // It was never saved, and liars can show such certificates one by one.
-            let is_time = context.manifest.terms.is_second_half(blocks_left);
-            let is_due = can_spare && is_time && !self.shown.is_on_chain(on_ledger);
-            (&mut self.shown, is_due)
+            let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger))?;
+            let terms = &context.manifest.terms;
+            let is_time: [_; SHOWN_TURNS] = [
+                terms.is_second_half(blocks_left),
+                blocks_left <= terms.window_blocks / 4,
+                blocks_left <= LAST_TURN_BLOCKS,
+            ];
+            (&mut self.shown[turn], can_spare && is_time[turn])
         };
         is_due.then(|| {
             first.0.get_or_insert(certificate.number());

@@ -130,11 +130,14 @@ fn drip_certificates(world: &mut World) -> Vec<u64> {
 }
 
 #[test]
-fn certificates_shown_after_the_close_earn_one_contest_at_mid_window() {
+fn certificates_shown_after_the_close_earn_three_contests_from_mid_window_on() {
     let mut world = alone_with(&only_the_reserve());
     world.heads[0].members[1].own = Some(world.heads[0].best.clone());
     close_on_best(&mut world);
-    assert_eq!(drip_certificates(&mut world), [WINDOW / 2 + 1]);
+    assert_eq!(
+        drip_certificates(&mut world),
+        [WINDOW / 2, WINDOW / 4, 3].map(|left| WINDOW - left + 1)
+    );
     world.run_until(1, World::are_all_settled);
 }
 
@@ -224,5 +227,20 @@ fn fourteen_fees_become_a_reserve_in_entries_of_any_one_size() {
             has_reserve(&world)
         });
         assert!(is_reached, "{count} entries: {:?}", world.heads[0].view(&world.ledger, 0).fuel);
+    }
+}
+
+#[test]
+fn a_liars_certificate_does_not_use_up_the_turn_of_a_later_and_honest_one() {
+    for blocks_left in [WINDOW / 2 - 2, WINDOW / 4 - 2, 1] {
+        let mut world = alone_with(&only_the_reserve());
+        world.heads[0].members[1].own = Some(world.heads[0].best.clone());
+        close_on_best(&mut world);
+        world.heads[0].certify();
+        world.run(WINDOW - blocks_left);
+        world.heads[0].script.pay(0, 1, 500);
+        world.heads[0].certify();
+        world.run_until(WINDOW, World::are_all_settled);
+        world.assert_all_paid_by_best();
     }
 }

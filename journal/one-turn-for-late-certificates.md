@@ -1,0 +1,14 @@
+# A liar used up the one contest of a node that had lost its disk
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** The cheat showed the wiped node a slightly newer certificate, which it contested with at mid-window. An honest peer then gave it the saved one, with 23 blocks left, and it sent nothing.
+
+**Cause.** What peers first show after a close got one contest in all, in the belief that it was never saved. That is false for a node that has lost data.
+
+**Fix.** Such certificates have three turns: from mid-window, from the last quarter, and from 3 blocks before the end. A turn that is not used stays open, so with no liar a late certificate goes out at once.
+
+Contesting whenever the payout would rise lets a liar drain the fuel by single units. Giving the extra turns only to a node that knows of its loss would miss one on an old backup.
+**Cost:** liars can make a member pay three fees of its reserve of twelve, where it was one. A contest in the last turn has little room for rollbacks.
+
+**Test.** `a_liars_certificate_does_not_use_up_the_turn_of_a_later_and_honest_one`. The test that allowed one contest now allows exactly these three.
