@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use headwater_devnet::{Process, wait_for};
-use headwater_format::Entry;
+use headwater_format::{Entry, HeadId};
 use headwater_ledger_net::Flood;
 use serde_json::Value;
 
@@ -108,5 +108,33 @@ async fn a_result_that_cannot_be_written_is_a_failure_and_the_rerun_pays_nothing
     }
     result_of(&net, pay).await.unwrap();
     assert_eq!(net.balance(member(1)).await?, DEPOSIT + 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deposits_id_outlives_its_journal() -> Result<()> {
+    let net = with_money().await?;
+    let node = net.plan().member(member(0)).api_url();
+    let with_no_journal = async |order: &str| {
+        let _ = std::fs::remove_dir_all(net.folder(member(0)).join("journal"));
+        result_of(&net, deposit(&net, order, &node)).await
+    };
+    let first = with_no_journal("5000 --id march").await.unwrap();
+    assert_eq!(with_no_journal("5000 --id march").await.unwrap(), first);
+    assert!(with_no_journal("6000 --id march").await.unwrap_err().contains("another deposit"));
+    with_no_journal("5000 --id april").await.unwrap();
+    assert_eq!(net.balance(member(0)).await?, DEPOSIT + 10_000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_deposit_is_prepared_from_an_address_of_another_head() -> Result<()> {
+    let net = with_money().await?;
+    let (plan, elsewhere) = (net.plan(), net.address(member(0)).named(HeadId([9; 32])));
+    let (node, ledger) = (plan.member(member(0)).api_url(), plan.ledger_url());
+    let prepare = format!(
+        "deposit 5000 --from {elsewhere} --prepare deposit.json --url {node} --token-file token --ledger {ledger}"
+    );
+    assert!(result_of(&net, prepare).await.unwrap_err().contains("--from"));
     Ok(())
 }

@@ -79,6 +79,11 @@ impl LedgerClient {
         self.endpoints.read_authorities_again()
     }
 
+    /// None until a view has come.
+    pub(crate) fn block_time(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.block_ms.load(Relaxed))).filter(|time| !time.is_zero())
+    }
+
     pub(crate) fn by(&self, way: Way) -> Self {
         Self { endpoints: self.endpoints.by(way), ..self.clone() }
     }
@@ -178,6 +183,11 @@ impl LedgerClient {
     /// None if no block on the chain has made it.
     pub async fn deposit(&self, id: DepositId) -> Answer<Option<DepositStatus>> {
         self.get(&format!("deposits/{id}")).await
+    }
+
+    /// The deposits from this address, made or queued, whose last witness is `tag`.
+    pub async fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Answer<Vec<Transfer>> {
+        self.get(&format!("addresses/{from}/deposits/{tag}")).await
     }
 
     pub async fn head(&self, id: HeadId) -> Answer<Option<HeadStatus>> {

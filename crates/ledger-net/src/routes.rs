@@ -100,6 +100,7 @@ pub(crate) fn router(
         .route("/v1/entries/{id}", get(entry))
         .route("/v1/entries", post(entries_by_id).layer(DefaultBodyLimit::max(MAX_ID_LIST_BYTES)))
         .route("/v1/addresses/{address}/entries", get(entries_by_address))
+        .route("/v1/addresses/{address}/deposits/{tag}", get(tagged_deposits))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_BYTES))
         .layer(from_fn_with_state(app.service.clone(), crate::stamp::stamp))
         .nest("/v1/admin", admin)
@@ -194,6 +195,14 @@ async fn transfer(State(app): Shared, Path(id): Path<TransferId>) -> Reply {
 
 async fn deposit(State(app): Shared, Path(id): Path<DepositId>) -> Reply {
     json(app.service.read(|ledger| ledger.deposit(&id))?)
+}
+
+async fn tagged_deposits(
+    State(app): Shared,
+    Path((from, tag)): Path<(Address, PublicKey)>,
+) -> Reply {
+    let find = move |ledger: &Ledger| ledger.tagged_deposits(&from, tag);
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(find)?)).await
 }
 
 async fn entry(State(app): Shared, Path(id): Path<EntryId>) -> Reply {

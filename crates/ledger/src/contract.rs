@@ -97,6 +97,9 @@ impl Plan {
         if let Some(index) = self.page {
             state.add_paid_page(head, index);
         }
+        if let Some(Operation::Deposit(_)) = candidate.operation() {
+            state.tagged_deposits.extend(transfer.witnesses.last().map(|tag| (tag.key, id)));
+        }
         self.deposits.into_iter().for_each(|(id, record)| state.set_deposit(id, record));
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
         Included { id, transfer, payouts, is_void: self.is_void }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent, HeadId, HeadOnLedger,
-    HeadView, Manifest, MemberCard, Phase, PublicKey, TransferId, ViewQuery,
+    HeadView, Manifest, MemberCard, Operation, Phase, PublicKey, Transfer, TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
@@ -224,6 +224,25 @@ impl Ledger {
             height: record.state_height,
             is_final: self.is_final(record.state_height),
         })
+    }
+
+    /// The deposits, on the chain or on their way there, that `from` has signed, that would be refunded
+    /// to it, and whose last witness is `tag`.
+    pub fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Vec<Arc<Transfer>> {
+        let ids = (tag, DepositId::default())..=(tag, TransferId([u8::MAX; 32]));
+        let made = self.state.tagged_deposits.range(ids).filter_map(|(_, id)| {
+            let block = self.block(*self.state.transfer_heights.get(id)?)?;
+            Some(&block.transactions.iter().find(|included| included.id == *id)?.transfer)
+        });
+        let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
+        let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
+        let is_wanted = |transfer: &&Arc<Transfer>| {
+            let operation = transfer.body.operation.as_deref();
+            transfer.witnesses.last().is_some_and(|last| last.key == tag)
+                && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
+                && matches!(operation, Some(Operation::Deposit(terms)) if terms.refund == *from)
+        };
+        made.chain(queued).chain(returning).filter(is_wanted).cloned().collect()
     }
 
     pub fn queued(&self) -> usize {

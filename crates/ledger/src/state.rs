@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header, LedgerId,
-    Manifest, TransferId,
+    Manifest, PublicKey, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,8 @@ pub(crate) struct State {
     pub deposits: BTreeMap<DepositId, DepositRecord>,
     /// Each head's open deposits, by the height that made them.
     pub open_deposits: BTreeSet<(HeadId, u64, DepositId)>,
+    /// Each deposit that was ever in a block, by its last witness. No rollback takes one out.
+    pub tagged_deposits: BTreeSet<(PublicKey, DepositId)>,
     /// By head and deposit number.
     pub absorptions: BTreeMap<(HeadId, u64), Absorption>,
     pub events: BTreeMap<EventKey, EventKind>,

@@ -152,8 +152,17 @@ impl PayerArgs {
         self.id.is_some()
     }
 
+    pub fn id(&self) -> Option<&str> {
+        self.id.as_deref()
+    }
+
+    /// Fails if --from names another head.
+    pub fn check_from(&self, head: HeadId) -> Result<()> {
+        self.from.map_or(Ok(()), |from| from.in_head(head).map(drop)).context("--from")
+    }
+
     pub fn journal_folder(&self, head: HeadId) -> Result<PathBuf> {
-        self.from.map(|from| from.in_head(head)).transpose().context("--from")?;
+        self.check_from(head)?;
         match &self.journal {
             Some(folder) => Ok(folder.clone()),
             None if self.key.is_none() => bail!("with no key, an id needs a folder: set --journal"),

@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use headwater_client::api::DepositStage;
-use headwater_client::{Client, Journal, Signed};
-use headwater_format::{Address, DepositId, Entry, HeadAddress, Manifest, SecretKey, Transfer};
+use headwater_client::{Client, Journal};
+use headwater_format::{
+    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
+};
 use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views};
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
@@ -73,6 +75,7 @@ impl Order {
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
         let manifest = args.payer.manifest(&client).await?;
         let purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
+        args.payer.check_from(manifest.head_id())?;
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
         Ok(Self { client, manifest, purse, entry: Entry { amount, address } })
@@ -81,6 +84,20 @@ impl Order {
     fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
         let Entry { amount, address } = self.entry;
         payer.journal(self.manifest.head_id(), &format!("deposit {amount} to {address}"))
+    }
+
+    /// What an earlier run signed: by the journal, or else by the ledger.
+    async fn earlier(
+        &self,
+        payer: &PayerArgs,
+        journal: &Journal,
+        view: &HeadView,
+    ) -> Result<Option<Transfer>> {
+        let recalled = journal.recall()?.map(|signed| signed.transfer);
+        let (None, Some(id)) = (&recalled, payer.id()) else { return Ok(recalled) };
+        let made = self.purse.made_under(id, (self.manifest.head_id(), self.entry), view).await?;
+        made.iter().try_for_each(|made| journal.record(&made.clone().into()))?;
+        Ok(made)
     }
 
     /// Follows the transfer until it is spendable in the head, or never can be.
@@ -128,8 +145,8 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
     let order = Order::new(args, Some(key), from).await?;
     let (purse, view) = (&order.purse, order.purse.look().await?);
     let journal = order.journal(&args.payer)?;
-    let (transfer, journal) = match journal.recall()? {
-        Some(Signed { transfer, .. }) => {
+    let (transfer, journal) = match order.earlier(&args.payer, &journal, &view).await? {
+        Some(transfer) => {
             out.progress("an earlier run signed this deposit: following that one");
             // That run may have only prepared it.
             (purse.signed(transfer), journal)
@@ -138,7 +155,9 @@ async fn deposit(args: &Args, out: Output) -> Result<()> {
             let tip = view.tip.height;
             let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
             let locking = async {
-                let draft = purse.draft(&order.manifest, order.entry, heights, &view).await?;
+                let draft = purse
+                    .draft(&order.manifest, order.entry, heights, args.payer.id(), &view)
+                    .await?;
                 purse.lock(purse.signed(draft), journal).await
             };
             locking.await.context("nothing was deposited")?
@@ -153,15 +172,20 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     let order = Order::new(args, None, from).await?;
     let (purse, view) = (&order.purse, order.purse.look().await?);
     let journal = args.payer.has_id().then(|| order.journal(&args.payer)).transpose()?;
-    let transfer = match journal.as_ref().map(Journal::recall).transpose()?.flatten() {
-        Some(Signed { transfer: earlier, .. }) if !purse.is_dead(&earlier, &view).await? => {
+    let earlier = match &journal {
+        Some(journal) => order.earlier(&args.payer, journal, &view).await?,
+        None => None,
+    };
+    let transfer = match earlier {
+        Some(earlier) if !purse.is_dead(&earlier, &view).await? => {
             out.progress("an earlier run made this deposit: sending it again adds nothing");
             earlier
         }
         _ => {
             let valid_until = view.tip.height + u64::from(args.valid_blocks);
             let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
-            let draft = purse.draft(&order.manifest, order.entry, heights, &view).await?;
+            let draft =
+                purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await?;
             journal.iter().try_for_each(|journal| journal.record(&draft.clone().into()))?;
             draft
         }

@@ -5,8 +5,8 @@ use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
-    Address, Body, Certificate, Deposit, DepositId, Entry, HeadView, Manifest, Operation,
-    SecretKey, Transfer, Venue, Witness, check_shape,
+    Address, Body, Certificate, Deposit, DepositId, Entry, HeadId, HeadView, Manifest, Operation,
+    SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
 };
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, Offered, Views,
@@ -58,6 +58,7 @@ impl Purse {
         manifest: &Manifest,
         entry: Entry,
         (valid_until, deadline): (u64, u64),
+        id: Option<&str>,
         view: &HeadView,
     ) -> Result<Transfer> {
         let (head, least) = (manifest.head_id(), manifest.terms.min_deposit);
@@ -69,10 +70,37 @@ impl Purse {
         let mut transfer =
             self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
-        if may_share_id(&transfer) {
-            transfer.witnesses.push(Witness::new(&SecretKey::generate(), transfer.id()));
-        }
+        let tag = id.map(|id| self.tag(head, id));
+        let tag = tag.or_else(|| may_share_id(&transfer).then(SecretKey::generate));
+        transfer.witnesses.extend(tag.map(|tag| Witness::new(&tag, transfer.id())));
         Ok(transfer)
+    }
+
+    /// A key that only names a deposit, so that the ledger can find it if the journal is lost.
+    fn tag(&self, head: HeadId, id: &str) -> SecretKey {
+        SecretKey::from_seed(hash_of("deposit tag", &(head, self.address, id)).0)
+    }
+
+    /// The deposit that the ledger has under `id`, unless it can never be credited.
+    pub async fn made_under(
+        &self,
+        id: &str,
+        (head, entry): (HeadId, Entry),
+        view: &HeadView,
+    ) -> Result<Option<Transfer>> {
+        let found = self.ledger().tagged_deposits(&self.address, self.tag(head, id).public()).await;
+        for earlier in found.context("cannot check whether that id was used before")? {
+            if !self.is_dead(&earlier, view).await? {
+                let operation = earlier.body.operation.as_deref();
+                ensure!(
+                    matches!(operation, Some(Operation::Deposit(terms)) if terms.entries == [entry]),
+                    "that id was used for another deposit, {}. Use a new id only if this one is owed as well",
+                    earlier.id()
+                );
+                return Ok(Some(earlier));
+            }
+        }
+        Ok(None)
     }
 
     /// Unchanged if the key is offline.
