@@ -169,9 +169,21 @@ fn stretch() -> impl Strategy<Value = (Vec<bool>, u64, bool)> {
     (bought, prop_oneof![Just(FINALITY_BLOCKS), 1..FINALITY_BLOCKS], any::<bool>())
 }
 
-/// The member comes at mid-window, and misses the first block after each rollback.
+/// Likewise, where each rollback spares only this many of the blocks since the one before.
+fn tight_stretch(spared: usize) -> impl Strategy<Value = (Vec<bool>, u64, bool)> {
+    prop_oneof![Just(FINALITY_BLOCKS), 1..FINALITY_BLOCKS].prop_flat_map(move |depth| {
+        let bought = prop::collection::vec(prop::bool::weighted(0.7), depth as usize + spared);
+        (bought, Just(depth), any::<bool>())
+    })
+}
+
 fn holds_against_floods_and_rollbacks() -> bool {
-    holds(prop::collection::vec(stretch(), 1..12), |stretches| {
+    holds_in_each(prop::collection::vec(stretch(), 1..12))
+}
+
+/// The member comes at mid-window, and misses the first block after each rollback.
+fn holds_in_each(stretches: impl Strategy<Value = Vec<(Vec<bool>, u64, bool)>>) -> bool {
+    holds(stretches, |stretches| {
         let (mut world, _, fresh) = closed_stale(Rules::V2, Config::default());
         world.mine(FINALITY_BLOCKS);
         let calm = (vec![false; 2 * WINDOW as usize], 0, false);
@@ -195,6 +207,48 @@ fn holds_against_floods_and_rollbacks() -> bool {
 fn floods_and_rollbacks_together_take_nothing_from_a_member_present_in_the_second_half() {
     assert!(holds_against_floods_and_rollbacks());
     assert_eq!(with_mutant("no-unbroken-run", holds_against_floods_and_rollbacks), Some(false));
+}
+
+#[test]
+fn rollbacks_may_come_so_close_that_each_spares_only_two_blocks() {
+    assert!(holds_in_each(prop::collection::vec(tight_stretch(2), 1..24)));
+}
+
+/// Twenty rollbacks of the greatest depth, `spacing` blocks apart, from just after a stale close.
+/// Returns what the ledger is left with.
+fn chain_after_rollbacks(spacing: u64, contests: bool, is_bought: impl Fn(u64) -> bool) -> World {
+    let (mut world, _, fresh) = closed_stale(Rules::V3, Config::default());
+    for _ in 0..20 {
+        for index in 0..spacing {
+            if contests && index > 0 {
+                let _ = world.bid(DISPUTE_FEE, contest(fresh.clone()));
+            }
+            if is_bought(index) { buy_block(&mut world) } else { world.mine(1) }
+        }
+        let fork = vec![Vec::new(); FINALITY_BLOCKS as usize + 1];
+        let rollback = Rollback { depth: FINALITY_BLOCKS, erased: Erased::Drop, fork };
+        world.ledger.roll_back(&rollback).unwrap();
+    }
+    world
+}
+
+#[test]
+fn if_each_rollback_spares_one_block_no_rule_can_tell_a_member_from_one_that_is_gone() {
+    let tip =
+        |contests| chain_after_rollbacks(FINALITY_BLOCKS + 1, contests, |_| false).ledger.tip();
+    assert_eq!(tip(true), tip(false));
+}
+
+#[test]
+fn one_bought_block_in_thirteen_looks_like_a_chain_that_a_contest_could_not_get_into() {
+    let (spacing, run) = (FINALITY_BLOCKS + 2, UNBROKEN_RUN_BLOCKS as usize);
+    let world = chain_after_rollbacks(spacing, true, |index| index > 0);
+    let blocks = world.ledger.blocks_from(world.ledger.tip().height + 1 - 10 * run as u64);
+    for period in blocks.chunks(run) {
+        assert_eq!(period.iter().filter(|block| block.clearing_fee >= DISPUTE_FEE).count(), 1);
+        assert!(period.iter().all(|block| block.transactions.is_empty()));
+    }
+    assert!(world.blocks_left() > 0, "it would settle on the stale certificate");
 }
 
 #[test]
