@@ -96,11 +96,17 @@ groups:
           summary: The node reads the main ledger but cannot send to it, so it could neither close nor contest.
 
       - alert: HeadwaterFuelLow
-        expr: headwater_needs_fuel == 1 unless ignoring (condition) headwater_condition{condition=~"closing|settled"} == 1
+        expr: headwater_needs_fuel == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The fuel key has too little, so the member saves nothing.
+          summary: The fuel key has too little, so the member saves nothing, or cannot see its close through.
+
+      - alert: HeadwaterFuelKeyShared
+        expr: headwater_shares_fuel_key == 1 unless ignoring (condition) headwater_condition{condition="settled"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: Another head has the same fuel key, so both count one reserve as theirs.
 
       - alert: HeadwaterDiskLow
         expr: headwater_disk_free_bytes / headwater_disk_size_bytes < 0.1

@@ -902,6 +902,9 @@ components:
         link_bytes_sent: { $ref: "#/components/schemas/Count" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         history: { $ref: "#/components/schemas/HistoryStatus" }
+        shares_fuel_key:
+          description: Another head that has not settled has this member's fuel key.
+          type: boolean
         is_limited:
           description: The token has `accounts`, so the firm's and the head's figures are zeroed.
           type: boolean
@@ -962,7 +965,7 @@ components:
         fuel: { $ref: "#/components/schemas/Amount" }
         has_dispute_reserve: { type: boolean }
         needs_fuel:
-          description: The fuel key must be paid, to cover its reserve and one fee on top.
+          description: The fuel key must be paid, to cover its reserve and one fee on top, or in a close the disputes that remain.
           type: boolean
         deposits_waiting: { $ref: "#/components/schemas/Amount" }
         deposits_uncredited: { $ref: "#/components/schemas/Count" }

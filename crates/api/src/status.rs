@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// The token is limited to some accounts, so the firm's and the head's figures are zeroed.
     #[serde(default)]
     pub is_limited: bool,
+    /// Another head that has not settled has this member's fuel key.
+    #[serde(default)]
+    pub shares_fuel_key: bool,
     /// The member is a group, and this node knows of no leader. A limited token sees this too.
     #[serde(default)]
     pub is_leaderless: bool,

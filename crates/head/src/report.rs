@@ -317,7 +317,13 @@ impl Report<'_> {
             offers_fail: self.ledger.do_offers_fail(self.out),
             fuel: view.fuel.iter().fold(0, |sum, it| sum.saturating_add(it.entry.amount)),
             has_dispute_reserve: self.duties.has_reserve(),
-            needs_fuel: self.duties.needs_fuel(view),
+            needs_fuel: match self.condition() {
+                // A dispute is what the reserve is for.
+                Condition::Closing | Condition::Settled => {
+                    self.duties.check_exit_fuel(self.ledger, best).is_err()
+                }
+                _ => self.duties.needs_fuel(view),
+            },
             deposits_waiting: view.deposits.iter().map(|(_, deposit)| deposit.value()).sum(),
             deposits_uncredited: absorbed.saturating_sub(credited),
             window_blocks_left: match view.phase() {

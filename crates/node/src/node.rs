@@ -11,7 +11,9 @@ use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
 use headwater_head::{Event, Incarnation, Member, Tuning};
 use headwater_http::{Server, on_hangup};
-use headwater_ledger_net::{LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread};
+use headwater_ledger_net::{
+    LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread, watch_fuel_key,
+};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -169,6 +171,7 @@ async fn start(
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
+    let shares_fuel_key = watch_fuel_key(&ledger, head, manifest.members[member].keys.fuel);
     let backend = Backend {
         calls,
         names,
@@ -177,6 +180,7 @@ async fn start(
         db,
         manifest,
         ledger,
+        shares_fuel_key,
         plain_cursors_until,
         cursor_key,
         data_dir: config.data,

@@ -41,6 +41,7 @@ pub struct Backend {
     pub names: Vec<Option<String>>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
+    pub shares_fuel_key: watch::Receiver<bool>,
     /// Only for earlier snapshots was a limited token ever given cursors with positions.
     pub plain_cursors_until: u64,
     /// Seals limited tokens' cursors. The same at all of a member's nodes, and known to no client.

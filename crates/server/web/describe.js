@@ -119,6 +119,9 @@ function lag({ lag_ms, is_lost, height, final_height }) {
 }
 
 function fuel({ fuel, has_dispute_reserve, needs_fuel }, isEnding) {
+  if (isEnding && needs_fuel) {
+    return { value: whole(fuel), note: "Too little for the close: pay the fuel key", tone: "bad" };
+  }
   if (isEnding) return { value: whole(fuel), note: "Left on the fuel key" };
   if (has_dispute_reserve && needs_fuel) {
     return { value: whole(fuel), note: "Only the reserve is left: pay the fuel key", tone: "bad" };

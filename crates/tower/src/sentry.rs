@@ -53,11 +53,16 @@ pub(crate) struct Sentry {
     /// Why the vault lacks what the member last sent, if it does.
     write_failure: watch::Sender<Option<String>>,
     ledger: watch::Sender<Option<LedgerSeen>>,
+    shares_fuel_key: watch::Receiver<bool>,
 }
 
 impl Sentry {
     /// Only reads.
-    pub fn new(manifest: Manifest, folder: Folder) -> anyhow::Result<Self> {
+    pub fn new(
+        manifest: Manifest,
+        folder: Folder,
+        shares_fuel_key: watch::Receiver<bool>,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             best: watch::Sender::new(folder.best(&manifest)?),
             manifest,
@@ -65,6 +70,7 @@ impl Sentry {
             vault: OnceLock::new(),
             write_failure: watch::Sender::new(None),
             ledger: watch::Sender::new(None),
+            shares_fuel_key,
         })
     }
 
@@ -137,12 +143,15 @@ impl Sentry {
         let behind = missed.filter(|&number| number > snapshot.unwrap_or(0)).map(|number| {
             format!("it is behind: the main ledger has snapshot {number}, which it never got")
         });
+        // The member is not told: a stall would mend nothing.
+        let shared =
+            self.shares_fuel_key.borrow().then(|| "its fuel key also serves another head".into());
         TowerStatus {
             head: self.manifest.head_id(),
             snapshot,
             ledger_height: ledger.as_ref().map(|seen| seen.height),
             phase: ledger.as_ref().map(|seen| seen.phase.clone()),
-            obstacle: obstacle.or(behind),
+            obstacle: obstacle.or(behind).or(shared),
         }
     }
 

@@ -12,7 +12,7 @@ use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::retry::Retry;
 use headwater_http::{Listener, TlsFiles, Token};
-use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views};
+use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch_fuel_key};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -50,7 +50,10 @@ impl Tower {
     /// certificate to guard, no write to it.
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, listen, tls, token } = config;
-        let sentry = Arc::new(Sentry::new(manifest.clone(), Folder::lock(&data)?)?);
+        let views = Views::new(&ledger, &manifest, fuel_key.public());
+        let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), fuel_key.public());
+        let sentry =
+            Arc::new(Sentry::new(manifest.clone(), Folder::lock(&data)?, shares_fuel_key)?);
         if sentry.kit().is_none() {
             sentry.open_vault()?;
         }
@@ -58,7 +61,7 @@ impl Tower {
         Ok(Self {
             listener: Listener::bind(listen, tls.as_ref()).await?.without_grace(),
             token,
-            views: Views::new(&ledger, &manifest, fuel_key.public()).with_lease_file(lease_file),
+            views: views.with_lease_file(lease_file),
             guard: Guard::new(manifest, fuel_key, None),
             kit_path: data.join(KIT_FILE),
             sentry,

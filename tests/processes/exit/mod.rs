@@ -1,6 +1,7 @@
 //! Getting money out with real processes: the lone exit, the watchtower, and an owner's claim.
 
 mod damage;
+mod fuel;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -15,7 +15,6 @@ impl NodeStatus {
     /// The worst first.
     pub fn alarms(&self) -> Vec<Alarm> {
         let (status, troubles) = (&self.member, &self.history.troubles);
-        let is_open = status.condition != Condition::Closing && !self.has_paid();
         let group = status.group.as_ref().filter(|_| status.condition != Condition::Settled);
         let mut alarms = Vec::new();
         let mut add = |tone, brief, advice: &str| {
@@ -32,9 +31,13 @@ impl NodeStatus {
         if self.lacks_leader() {
             add(Tone::Bad, "the group has no leader", "Two of its nodes must reach each other.");
         }
-        // A dispute is what the reserve is for.
-        if is_open && status.ledger.as_ref().is_some_and(|ledger| ledger.needs_fuel) {
+        if status.ledger.as_ref().is_some_and(|ledger| ledger.needs_fuel) {
             add(Tone::Bad, "fuel is low", "Pay this member's fuel key on the main ledger.");
+        }
+        if self.shares_fuel_key && !self.has_paid() {
+            let advice = "The fuel key also serves another head, and both count the same reserve. \
+                          Keep a reserve on it for each, and end one of them.";
+            add(Tone::Bad, "the fuel key is shared", advice);
         }
         if !troubles.is_empty() {
             add(Tone::Bad, "history is failing", &format!("History: {}.", troubles.join("; ")));

@@ -37,7 +37,7 @@ pub fn routes() -> Routes {
 async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
     let status = node_status(&app).await?;
     let names: Vec<_> = (0..status.member.members).map(|it| status.name_of(it)).collect();
-    let NodeStatus { member, link_bytes_sent, disk, history, .. } = status;
+    let NodeStatus { member, link_bytes_sent, disk, history, shares_fuel_key, .. } = status;
     let head = [("head".into(), fingerprint(app.head).into())];
     let mut gauges = Gauges(Registry::with_prefix_and_labels("headwater", head.into_iter()));
     gauges.of_member(&member);
@@ -49,6 +49,7 @@ async fn metrics(State(app): Shared) -> Result<impl IntoResponse> {
         "To peers and its group",
         ConstCounter::new(link_bytes_sent),
     );
+    gauges.add("shares_fuel_key", "1 if another head has the same fuel key", shares_fuel_key);
     gauges.of_history(&history);
     if let Some(disk) = disk {
         gauges.add("disk_free_bytes", "Free space for the data folder", disk.free_bytes);

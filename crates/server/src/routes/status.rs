@@ -45,6 +45,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         disk,
         history,
         is_limited: false,
+        shares_fuel_key: *app.backend.shares_fuel_key.borrow(),
         is_leaderless,
     })
 }
