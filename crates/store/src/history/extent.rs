@@ -138,7 +138,8 @@ impl Database {
             let written_ms = oldest.and_then(|it| history.disk.written_ms(&it.to_string()).ok());
             let first_goes_ms = written_ms.max(since_ms).unwrap_or(now_ms).saturating_add(keep_ms);
             full_in_ms >= first_goes_ms.saturating_sub(now_ms) as f64
-                && bytes_per_ms * keep_ms as f64 <= (room + local_bytes + index_bytes) as f64
+                && bytes_per_ms * keep_ms as f64
+                    <= room.saturating_add(local_bytes + index_bytes) as f64
         });
         let will_fill = full_in_ms.is_finite() && !is_bounded;
         Ok(HistoryStatus {
