@@ -78,6 +78,16 @@ paths:
           description: A saved snapshot at or past all that the member had signed
           content: { application/json: { schema: { $ref: "#/components/schemas/Barrier" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/horizon:
+    get:
+      operationId: horizon
+      summary: Learn up to what time the saved snapshots are all
+      x-scope: read
+      responses:
+        "200":
+          description: What is known now. The peers are asked, so the next call may know more.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Horizon" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/balance:
     get:
       operationId: balance
@@ -550,6 +560,13 @@ components:
       required: [snapshot]
       properties:
         snapshot: { $ref: "#/components/schemas/Count" }
+    Horizon:
+      type: object
+      required: [snapshot, complete_until_ms, is_settled]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        complete_until_ms: { $ref: "#/components/schemas/Count" }
+        is_settled: { type: boolean }
     Balance:
       type: object
       required: [snapshot, address, amount, entries]

@@ -13,6 +13,6 @@ overwrites it, so it takes no room, and spans and indexes never see it. Logs of 
 A broken end with no closing frame is what every power cut under load leaves, so it is not treated as loss: that would publish a header after each.
 It shows as `may_have_lost_records`, also across restarts, until a later round is certified.
 
-**Cost.** One more write of a block into the page cache for each append that leaves the queue empty, and one more sync when traffic pauses.
+**Cost.** One more write of 41 bytes into the page cache for each append that leaves the queue empty, and one more sync when traffic pauses.
 
 **Test.** `broken_disks::a_broken_last_record_is_damage_or_else_a_possible_loss`, in `tests/processes`.

@@ -1,5 +1,6 @@
 //! Reads. Each names the saved snapshot that it is true of.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, Certificate, Entry, EntryId, Page, PublicKey};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
@@ -7,6 +8,18 @@ use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Barrier {
     pub snapshot: u64,
+}
+
+/// How far the saved snapshots are known to be all.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Horizon {
+    pub snapshot: u64,
+    /// By every member's word, no later snapshot will have an earlier time. 0 if one has not said.
+    pub complete_until_ms: u64,
+    /// There will be no later snapshot.
+    pub is_settled: bool,
 }
 
 #[serde_as]

@@ -55,6 +55,11 @@ impl Client {
         self.json(self.get("/v1/manifest")).await
     }
 
+    /// Each call has the member ask its peers again.
+    pub async fn horizon(&self) -> Result<headwater_api::Horizon, Error> {
+        self.json(self.get("/v1/horizon")).await
+    }
+
     /// The manifest and the member's best certificate, saved or not.
     pub async fn exit_kit(&self) -> Result<ExitKit, Error> {
         self.json(self.get("/v1/exit-kit")).await

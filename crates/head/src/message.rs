@@ -89,6 +89,15 @@ pub enum Message {
         asked: Fetch,
         found: Found,
     },
+    AskClock,
+    Clock(Clock),
+}
+
+/// A member's word that each of its seals above round `sealed` will have this time or a later one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Clock {
+    pub time_ms: u64,
+    pub sealed: u64,
 }
 
 impl Message {

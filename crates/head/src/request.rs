@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_api::Status;
+use headwater_api::{Horizon, Status};
 use headwater_format::{
     Address, Answer, Certificate, Entry, EntryId, Page, PublicKey, Receipt, TransferId,
 };
@@ -75,6 +75,8 @@ pub enum Request {
     Retire {
         node: String,
     },
+    /// Answered at once with what is known. It has the peers asked, so the next may know more.
+    Horizon,
 }
 
 impl Request {
@@ -103,6 +105,7 @@ pub enum Reply {
     /// An operator's order was taken, and is durable.
     Accepted,
     Failed(Failure),
+    Horizon(Horizon),
     /// It has taken effect but could not be made durable, so a restart or one lost disk may undo it.
     AcceptedForNow,
 }

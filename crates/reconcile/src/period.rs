@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Header, TIME_SLACK_MS};
 
 /// Below this many blocks, a gap in time is too short to hold against the main ledger's pace.
@@ -18,12 +19,39 @@ pub struct Stamp {
     height: u64,
     /// Times never fall from this snapshot up to the stamp's own.
     sorted_from: u64,
+    /// It is not of version 1.
+    may_fall: bool,
 }
 
 impl From<&Header> for Stamp {
     fn from(header: &Header) -> Self {
         let sorted_from = header.time_fall().map_or(0, |fall| fall.number.min(header.number));
-        Self { time_ms: header.time_ms, height: header.ledger_height, sorted_from }
+        Self {
+            time_ms: header.time_ms,
+            height: header.ledger_height,
+            sorted_from,
+            may_fall: !header.is_v1(),
+        }
+    }
+}
+
+impl Stamp {
+    /// The time, and the main ledger's final height, as they are now.
+    pub fn present(time_ms: u64, height: u64) -> Self {
+        Self { time_ms, height, sorted_from: 0, may_fall: true }
+    }
+
+    fn blocks_to(self, later: Self) -> f64 {
+        later.height.saturating_sub(self.height) as f64
+    }
+
+    fn ms_to(self, later: Self) -> f64 {
+        later.time_ms.abs_diff(self.time_ms) as f64
+    }
+
+    /// By how many blocks time has outrun the main ledger up to `later`.
+    fn lead_to(self, later: Self, blocks_per_ms: f64) -> f64 {
+        self.ms_to(later) * blocks_per_ms - self.blocks_to(later)
     }
 }
 
@@ -41,6 +69,8 @@ pub struct Timeline<F> {
     runs: Vec<Range<u64>>,
     /// A stamp from here on is in the future.
     future_ms: u64,
+    /// None for an archive.
+    pub present: Option<Stamp>,
 }
 
 /// Snapshots with doubtful stamps, and the times between which they would truly lie.
@@ -58,7 +88,7 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             snapshots.end = start;
         }
         runs.reverse();
-        Ok(Self { stamp, runs, future_ms: now_ms + TIME_SLACK_MS })
+        Ok(Self { stamp, runs, future_ms: now_ms + TIME_SLACK_MS, present: None })
     }
 
     /// Whether a snapshot shows that the head has got past this time.
@@ -72,8 +102,15 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         let mut place = self.runs.first().map_or(1, |run| run.start);
         let (mut stamped, mut doubts) = (Vec::new(), self.doubts().await?);
         for run in &self.runs {
+            let start = self.first_at(run, period_ms.start).await?;
             let end = self.first_at(run, period_ms.end).await?;
-            stamped.push(self.first_at(run, period_ms.start).await?..end);
+            stamped.push(start..end);
+            // The period before has those too.
+            let shared = self.leap_past(run, start, period_ms.start).await?;
+            doubts.extend(shared.map(|Doubt { snapshots, times_ms }| Doubt {
+                snapshots: snapshots.start.max(start)..snapshots.end.min(end),
+                times_ms,
+            }));
             doubts.extend(self.leap_past(run, end, period_ms.end).await?);
             place = if end > run.start { end } else { place };
         }
@@ -113,8 +150,8 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         Ok(Doubt { snapshots: start..run.end, times_ms: since_ms..=over_ms })
     }
 
-    /// A version 1 time that ran ahead never falls, and looks sound once that date has come. But the
-    /// main ledger did not leap with it. `next` is the run's first snapshot from `end_ms` on.
+    /// A time that ran ahead looks sound once that date has come, unless it fell before. But the main
+    /// ledger did not leap with it. `next` is the run's first snapshot from `end_ms` on.
     async fn leap_past(&self, run: &Range<u64>, next: u64, end_ms: u64) -> Result<Option<Doubt>> {
         // A leap back up from clocks that were behind is no error, and those are in doubt already.
         let peak_ms =
@@ -124,21 +161,54 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             return Ok(None);
         }
         let (first, last) = ((self.stamp)(run.start).await?, (self.stamp)(run.end - 1).await?);
-        let blocks = |from: Stamp, to: Stamp| to.height.saturating_sub(from.height) as f64;
-        let blocks_per_ms = blocks(first, last) / last.time_ms.abs_diff(first.time_ms) as f64;
+        let blocks_per_ms = first.blocks_to(last) / first.ms_to(last);
         let after = (self.stamp)(next).await?;
         // The leap may be some snapshots back, so it looks twice as far each time.
         let earlier = (0..u64::BITS).map_while(|power| next.checked_sub(1 << power));
         for number in earlier.take_while(|number| run.contains(number)) {
             let before = (self.stamp)(number).await?;
             let expected = |until_ms: u64| until_ms.abs_diff(before.time_ms) as f64 * blocks_per_ms;
-            if expected(after.time_ms) >= TELLING_BLOCKS.max(2.0 * blocks(before, after)) {
-                let is_later = |it: Stamp| blocks(before, it) > expected(end_ms) + TELLING_BLOCKS;
+            if expected(after.time_ms) >= TELLING_BLOCKS.max(2.0 * before.blocks_to(after))
+                && (!after.may_fall || self.is_false_leap(run, number, next).await?)
+            {
+                let is_later = |it: Stamp| before.blocks_to(it) > expected(end_ms) + TELLING_BLOCKS;
                 let snapshots = number + 1..self.first(&(next..run.end), is_later).await?;
                 return Ok(Some(Doubt { snapshots, times_ms: before.time_ms..=end_ms }));
             }
         }
         Ok(None)
+    }
+
+    /// Sound clocks also outrun the height: after a stall, and over a pause of the ledger. A false
+    /// time that never fell was put right in an idle stretch, where the height then made up for it.
+    async fn is_false_leap(&self, run: &Range<u64>, from: u64, to: u64) -> Result<bool> {
+        let (first, last) = ((self.stamp)(run.start).await?, (self.stamp)(run.end - 1).await?);
+        let (before, after) = ((self.stamp)(from).await?, (self.stamp)(to).await?);
+        let blocks_per_ms = (first.blocks_to(last) / first.ms_to(last)).max(
+            (first.blocks_to(before) + after.blocks_to(last))
+                / (first.ms_to(before) + after.ms_to(last)),
+        );
+        let lead = before.lead_to(after, blocks_per_ms);
+        let makes_up = |from: Stamp, to: Stamp| from.lead_to(to, blocks_per_ms) <= -lead / 2.0;
+
+        // Rounds that waited in a stall have the time of its start, and the height of its end.
+        let mut later = before;
+        for number in (from.saturating_sub(MAX_OPEN_ROUNDS).max(run.start)..from).rev() {
+            let earlier = (self.stamp)(number).await?;
+            if makes_up(earlier, later) {
+                return Ok(false);
+            }
+            later = earlier;
+        }
+        let numbers = (0..u64::BITS).map_while(|power| to.checked_add(1 << power));
+        for number in numbers.take_while(|number| run.contains(number)) {
+            if makes_up(after, (self.stamp)(number).await?) {
+                return Ok(true);
+            }
+        }
+        let mut ends =
+            [last].into_iter().chain(self.present.filter(|it| it.time_ms >= last.time_ms));
+        Ok(ends.any(|end| makes_up(after, end)))
     }
 
     async fn time_ms(&self, number: u64) -> Result<u64> {

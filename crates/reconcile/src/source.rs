@@ -18,8 +18,8 @@ const GAP_WAIT_MS: u64 = 5000;
 const NEAR_ROUNDS: u64 = 32;
 
 /// For a member that has just restarted, or a short stall.
-const CURRENT_PATIENCE: Duration = Duration::from_secs(10);
-const CURRENT_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const CURRENT_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const CURRENT_PAUSE: Duration = Duration::from_millis(100);
 /// A member waits only a few seconds for its object store, and then says to ask again.
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -56,6 +56,13 @@ impl Source {
             }
         };
         Ok(if first <= 1 { 0..=last } else { first..=last })
+    }
+
+    /// The main ledger's, if the source knows what it is now.
+    pub(crate) async fn final_height(&self) -> Result<Option<u64>> {
+        let Self::Member(client) = self else { return Ok(None) };
+        let ledger = client.status().await?.member.ledger;
+        Ok(ledger.filter(|it| !it.is_lost).map(|it| it.final_height))
     }
 
     /// Checked, and so is its backing, which header 0 does not need.
@@ -191,8 +198,7 @@ async fn once_here<T, Asking: Future<Output = Result<T, Error>>>(
     }
 }
 
-/// Behind the read barrier. Without that, peers may have saved more than the member knows of, and
-/// in a stall a round with a past time may be still to come.
+/// Behind the read barrier. Without that, peers may have saved more than the member knows of.
 pub(crate) async fn newest_saved(client: &Client) -> Result<u64> {
     let deadline = Instant::now() + CURRENT_PATIENCE;
     loop {

@@ -3,24 +3,21 @@
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use headwater_client::api::Horizon;
 use headwater_format::{HeadId, Header, Manifest};
 use headwater_store::{Party, movements};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::edge::{Edge, member_of};
 use crate::lines::lines;
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
-use crate::source::{Backing, Source, newest_saved};
-
-/// A round that is not saved this long after it was sealed shows as a stall.
-const ROUND_TIME: Duration = Duration::from_millis(1500);
+use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
 
 /// One end of a statement: the state just after a snapshot, or just before a time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -91,10 +88,10 @@ impl Statement {
     /// A missing bound is that end of the source's history.
     pub async fn new(source: Source, from: Option<Bound>, to: Option<Bound>) -> Result<Self> {
         let manifest = source.manifest().await?;
-        let (kept, whole_until) = reach(&source, &manifest, to).await?;
+        let (kept, whole_until_ms) = reach(&source, &manifest, from, to).await?;
         ensure!(!kept.is_empty(), "the member has no history yet: ask another, or use an archive");
         let (first, last, doubtful_times) =
-            locate(&source, &manifest, &kept, whole_until, from, to).await?;
+            locate(&source, &manifest, &kept, whole_until_ms, from, to).await?;
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
         let (opening, closing) =
             (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
@@ -201,33 +198,49 @@ impl Statement {
     }
 }
 
-/// The source's snapshots. Unless those that it knows by itself reach `to`, a member must show that
-/// no more are saved, and then none is still to come with a time before the one returned.
+/// The source's snapshots, and a time before which none is still to come. This machine's clock and
+/// the member's own view prove no such time: that takes a later snapshot, or every member's word.
 async fn reach(
     source: &Source,
     manifest: &Manifest,
+    from: Option<Bound>,
     to: Option<Bound>,
-) -> Result<(RangeInclusive<u64>, Option<Timestamp>)> {
-    let known = source.snapshots().await?;
-    let Source::Member(client) = source else { return Ok((known, None)) };
-    match to {
-        Some(Bound::Snapshot(number)) if number <= *known.end() => return Ok((known, None)),
-        Some(Bound::Time(time)) if !known.is_empty() => {
-            let timeline = timeline(source, manifest, known.clone()).await?;
-            if timeline.has_passed(ceiling_ms(time)).await? {
-                return Ok((known, None));
-            }
-            if let Ok(ago) = Duration::try_from(Timestamp::now().duration_since(time)) {
-                sleep(ROUND_TIME.saturating_sub(ago)).await;
-            }
+) -> Result<(RangeInclusive<u64>, u64)> {
+    let mut kept = source.snapshots().await?;
+    let Source::Member(client) = source else { return Ok((kept, 0)) };
+    let advice =
+        "no statement was made: try again, ask another member, or give a snapshot number as --to";
+    let (mut whole_until_ms, deadline) = (0, Instant::now() + CURRENT_PATIENCE);
+    while let Some(time) = to.and_then(Bound::time).or(from.and_then(Bound::time))
+        && whole_until_ms < ceiling_ms(time)
+        && !timeline(source, manifest, kept.clone()).await?.has_passed(ceiling_ms(time)).await?
+    {
+        let is_far_off = Timestamp::now() + CURRENT_PATIENCE < time;
+        let horizon = match client.horizon().await {
+            Err(error) if error.is_transient() => None,
+            asked => Some(asked?),
+        };
+        kept = source.snapshots().await?;
+        if let Some(Horizon { snapshot, complete_until_ms, is_settled }) = horizon {
+            kept = *kept.start()..=snapshot.max(*kept.end());
+            whole_until_ms = if is_settled { u64::MAX } else { complete_until_ms };
         }
-        _ => {}
+        if is_far_off || whole_until_ms >= ceiling_ms(time) {
+            break;
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{advice}: the member cannot tell whether more than snapshot {} is to come before \
+             {time}, as not every member has said that its clock is past that",
+            kept.end()
+        );
+        sleep(CURRENT_PAUSE).await;
     }
-    let asked_at = Timestamp::now();
-    let newest = newest_saved(client).await.context(
-        "no statement was made: try again, ask another member, or give a snapshot number as --to",
-    )?;
-    Ok((*source.snapshots().await?.start()..=newest, Some(asked_at)))
+    if to.is_none_or(|to| matches!(to, Bound::Snapshot(number) if number > *kept.end())) {
+        let newest = newest_saved(client).await.context(advice)?;
+        kept = *source.snapshots().await?.start()..=newest;
+    }
+    Ok((kept, whole_until_ms))
 }
 
 async fn timeline(
@@ -245,7 +258,7 @@ async fn locate(
     source: &Source,
     manifest: &Manifest,
     kept: &RangeInclusive<u64>,
-    whole_until: Option<Timestamp>,
+    whole_until_ms: u64,
     from: Option<Bound>,
     to: Option<Bound>,
 ) -> Result<(u64, u64, Option<RangeInclusive<u64>>)> {
@@ -262,9 +275,12 @@ async fn locate(
     let Some(latest) = to.or(from) else { return Ok((opening, closing, None)) };
     ensure!(from <= Some(latest), "it would end at {latest}, before its start");
 
-    let timeline = timeline(source, manifest, kept.clone()).await?;
+    let mut timeline = timeline(source, manifest, kept.clone()).await?;
+    let now_ms = ceiling_ms(Timestamp::now());
+    timeline.present = source.final_height().await?.map(|height| Stamp::present(now_ms, height));
     // An idle head makes no snapshot that would show it.
-    let is_over = Some(latest) <= whole_until || timeline.has_passed(ceiling_ms(latest)).await?;
+    let latest_ms = ceiling_ms(latest);
+    let is_over = latest_ms <= whole_until_ms || timeline.has_passed(latest_ms).await?;
     ensure!(is_over, "{}, which ends before {latest}: leave out --to to end there", outside());
     let period_ms = from.map_or(0, ceiling_ms)..to.map_or(u64::MAX, ceiling_ms);
     let Cover { snapshots, doubtful } = timeline.cover(period_ms).await?;

@@ -15,6 +15,15 @@ const DAY_MS: f64 = 86_400_000.0;
 const UNIX_EPOCH_DAY: f64 = 25_569.0;
 /// Has no width and no meaning, and makes a cell text.
 const WORD_JOINER: char = '\u{2060}';
+/// In English, German, French, Spanish, Italian, Portuguese and Dutch.
+const TRUTHS: &str = "true false wahr falsch vrai faux verdadero falso vero verdadeiro waar onwaar";
+const MONTHS: &str = "january february march april may june july august september october \
+    november december januar februar märz mrz mai juni juli oktober dezember janvier février mars \
+    avril juin juillet août septembre octobre novembre décembre enero febrero marzo abril mayo \
+    junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile maggio \
+    giugno luglio settembre ottobre dicembre janeiro fevereiro março maio junho julho setembro \
+    outubro novembro dezembro januari februari maart mrt mei augustus";
+const CURRENCIES: &str = "usd eur gbp chf fr kr zł kč ft lei r rm rp rs";
 
 pub enum Cell {
     Empty,
@@ -135,11 +144,20 @@ fn csv_text(cell: &Cell) -> String {
     }
 }
 
-/// No formula or number starts with a letter.
 fn as_text(text: &str) -> String {
-    match text.chars().next().is_none_or(char::is_alphabetic) {
-        true => text.into(),
-        false => format!("{WORD_JOINER}{text}"),
+    if may_pass_for_value(text) { format!("{WORD_JOINER}{text}") } else { text.into() }
+}
+
+/// Of all that starts with a letter, only truth values, dates and sums of money can.
+fn may_pass_for_value(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let (word, rest) = text.split_at(text.find(|c: char| !c.is_alphabetic()).unwrap_or(text.len()));
+    let is_in = |list: &str| list.split(' ').any(|it| it == word);
+    let is_month = word.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(word));
+    match rest.trim_end() {
+        _ if word.is_empty() => !text.is_empty(),
+        "" => is_in(TRUTHS),
+        rest => rest.contains(char::is_numeric) && (is_month || is_in(CURRENCIES)),
     }
 }
 
@@ -152,7 +170,11 @@ mod tests {
         let cell = |text: &str| csv_text(&Cell::Untrusted(text.into()));
         assert_eq!(cell("März; Miete;"), "März;\u{2060} Miete;");
         assert_eq!(cell("007;@SUM(A1)"), "\u{2060}007;\u{2060}@SUM(A1)");
-        for formula in ["=1+1", "+1", "-1", " =1", "\"=1", "＝1"] {
+        for text in ["inv-2027", "March rent", "Marchetti 7", "true story"] {
+            assert_eq!(cell(text), text);
+        }
+        let values = ["March 2027", "dec-5", "Mär 27", "TRUE", "wahr ", "EUR 5", "R5"];
+        for formula in ["=1+1", "+1", "-1", " =1", "\"=1", "＝1"].into_iter().chain(values) {
             assert_eq!(cell(formula), format!("\u{2060}{formula}"));
         }
     }

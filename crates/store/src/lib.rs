@@ -31,8 +31,8 @@ pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use database::Database;
 pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
-    Backlog, Download, FalseRound, Filled, HistoryError, Offer, PartName, Share, Thinning,
-    check_rounds, decode_part, encode_part,
+    Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
+    Thinning, check_rounds, decode_part, encode_part,
 };
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};

@@ -203,23 +203,18 @@ impl Writer {
         Ok(frame)
     }
 
-    /// Pads the buffer to whole blocks.
-    fn write(&mut self) -> io::Result<()> {
-        self.buffer.resize(self.buffer.len().next_multiple_of(BLOCK_BYTES), 0);
-        self.file.write_at(self.buffer_offset(), &self.buffer)
-    }
-
     fn write_closing_frame(&mut self) -> io::Result<()> {
         let length = self.buffer.len();
-        self.put(Kind::Synced, 0, &())?;
-        self.write()?;
+        let frame = self.put(Kind::Synced, 0, &())?;
+        self.file.write_at(frame.offset.into(), &self.buffer[length..])?;
         self.buffer.truncate(length);
         Ok(())
     }
 
     fn write_and_sync(&mut self) -> io::Result<()> {
         let (length, end) = (self.buffer.len(), self.end());
-        self.write()?;
+        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        self.file.write_at(self.buffer_offset(), &self.buffer)?;
         if !mutant("no-log-sync") {
             self.file.sync()?;
         }

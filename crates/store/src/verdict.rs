@@ -10,7 +10,10 @@ use headwater_format::{
 use headwater_mutants::mutant;
 
 use crate::search::{Search, Sighting};
-use crate::{Database, HistoryError, misuse};
+use crate::{Database, HistoryError, MOST_UNCERTIFIED, misuse};
+
+/// More than all sources together can leave between two certificates, as history is filled in.
+const MOST_LINKS: u64 = 24 * MOST_UNCERTIFIED;
 
 /// The snapshot that a question is answered at. Later rounds are ignored.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -134,7 +137,8 @@ impl Database {
         let assemble = || {
             let (header, ids) = (self.saved_header(snapshot)?, self.applied_ids(snapshot)?);
             let ids = ids.into_iter().map(|id| Hash(id.0)).collect();
-            let snapshots = SavedUpTo(self, at.saved);
+            let snapshots =
+                SavedUpTo { db: self, saved: at.saved, farthest: snapshot + MOST_LINKS };
             let receipt = Receipt::assemble(body, &header, ids, holds, &snapshots);
             receipt.map_err(|error| error.downcast().unwrap_or_else(HistoryError::Io))
         };
@@ -148,21 +152,29 @@ impl Database {
 }
 
 /// Its errors hold a [`HistoryError`].
-struct SavedUpTo<'a>(&'a Database, u64);
+struct SavedUpTo<'a> {
+    db: &'a Database,
+    saved: u64,
+    /// No certificate past this is looked for.
+    farthest: u64,
+}
 
 impl Snapshots for SavedUpTo<'_> {
     fn saved(&self) -> u64 {
-        self.1
+        self.saved
     }
 
     fn header(&self, number: u64) -> io::Result<Option<Header>> {
-        if number > self.1 {
-            return self.0.header(number);
+        if number > self.saved {
+            return self.db.header(number);
         }
-        self.0.saved_header(number).map(Some).map_err(io::Error::other)
+        self.db.saved_header(number).map(Some).map_err(io::Error::other)
     }
 
     fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
-        Ok(self.0.saved_certificate(number).map_err(io::Error::other)?.map(Arc::new))
+        if number > self.farthest {
+            return Err(io::Error::other(HistoryError::NotHereYet));
+        }
+        Ok(self.db.saved_certificate(number).map_err(io::Error::other)?.map(Arc::new))
     }
 }

@@ -49,6 +49,9 @@ impl NodeStatus {
                 "That member sees a stall which this one does not.",
             );
         }
+        if let Some(advice) = self.history.possible_loss().filter(|_| !self.has_paid()) {
+            add(Tone::Warn, "its last records may be lost", advice);
+        }
         if group.is_some_and(|group| group.is_tower_out) {
             let advice = "The watchtower is not answering, or is not ready.";
             add(Tone::Warn, "the watchtower is out", advice);

@@ -4,8 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_format::Manifest;
-use headwater_store::{Database, Filled};
+use headwater_format::{AppliedRound, Manifest};
+use headwater_store::{Database, Filled, MOST_UNCERTIFIED};
 
 use super::compare::{Offers, needs_comparing};
 use crate::notice::Notice;
@@ -31,6 +31,12 @@ pub(crate) enum FillStep {
     },
 }
 
+pub(crate) struct FillJob {
+    pub step: FillStep,
+    /// How many rounds the source has given since the last certificate.
+    pub uncertified: u64,
+}
+
 /// What became of an offer.
 pub(crate) enum Taking {
     Done(Filled),
@@ -42,21 +48,39 @@ pub(crate) enum Taking {
 pub(crate) struct FillProgress {
     /// What became of the part, if the step had one.
     pub filled: io::Result<Option<Taking>>,
+    /// As in [`FillJob`], if the part was taken.
+    pub uncertified: u64,
     pub wanted: Option<Range<u64>>,
     /// The object store is being asked for the newest of them.
     pub awaits_store: bool,
     pub history_from: u64,
 }
 
-impl FillStep {
+/// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
+/// reader loads all rounds up to the next one.
+fn count_uncertified(before: u64, rounds: &[AppliedRound]) -> Option<u64> {
+    let longest = rounds.split(|it| it.certificate.is_some()).map(<[_]>::len).max().unwrap_or(0);
+    let count = if longest == rounds.len() { before + longest as u64 } else { 0 };
+    (count.max(longest as u64) <= MOST_UNCERTIFIED).then_some(count)
+}
+
+impl FillJob {
     pub(super) fn run(self, db: &Database) -> FillProgress {
-        let take = |manifest: &Manifest, rounds: Result<_, Taking>| match rounds {
-            Ok(rounds) => db.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it))),
-            Err(taking) => Ok(Some(taking)),
+        let Self { step, mut uncertified } = self;
+        let mut take = |manifest: &Manifest, rounds: Result<Vec<_>, Taking>| {
+            let rounds = match rounds {
+                Ok(rounds) => rounds,
+                Err(taking) => return Ok(Some(taking)),
+            };
+            let Some(count) = count_uncertified(uncertified, &rounds) else {
+                return Ok(Some(Taking::Done(Filled::False("it leaves out certificates".into()))));
+            };
+            uncertified = count;
+            db.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it)))
         };
-        let filled = match self {
-            Self::Look => Ok(None),
-            Self::Take { manifest, part, is_trusted } => {
+        let filled = match step {
+            FillStep::Look => Ok(None),
+            FillStep::Take { manifest, part, is_trusted } => {
                 db.decode_offer(&manifest, &part).and_then(|rounds| match rounds {
                     Ok(it) if !is_trusted && needs_comparing(&it) => {
                         Ok(Some(Taking::Uncompared(part)))
@@ -64,10 +88,10 @@ impl FillStep {
                     rounds => take(&manifest, rounds.map_err(Taking::Done)),
                 })
             }
-            Self::TakeIfAgreed { manifest, offers } => {
+            FillStep::TakeIfAgreed { manifest, offers } => {
                 offers.agreed(db, &manifest).and_then(|agreed| take(&manifest, agreed))
             }
-            Self::Pause { end, for_good } => db.pause_filling(end, for_good).map(|()| None),
+            FillStep::Pause { end, for_good } => db.pause_filling(end, for_good).map(|()| None),
         };
         let (wanted, awaits_store) = (db.wanted_history(), db.awaits_object_store());
         // The status shows a dispute until filling in has got past it.
@@ -79,6 +103,6 @@ impl FillStep {
             _ if wanted.is_none() => _ = db.note_trouble(TASK, None),
             _ => {}
         }
-        FillProgress { filled, wanted, awaits_store, history_from: db.history_from() }
+        FillProgress { filled, uncertified, wanted, awaits_store, history_from: db.history_from() }
     }
 }

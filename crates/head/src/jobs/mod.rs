@@ -25,7 +25,7 @@ use headwater_store::{Database, Horizon, SkippedTransfer};
 use self::checkpoint::Downloaded;
 use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
-use self::fill::{FillProgress, FillStep};
+use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
@@ -132,7 +132,7 @@ pub(crate) enum Task {
         pieces: Vec<Vec<u8>>,
     },
     Upkeep,
-    Fill(FillStep),
+    Fill(FillJob),
     FileSkipped {
         link: LinkId,
         file: u32,
@@ -219,7 +219,7 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Task::CheckVotes(_)
-            | Task::Fill(FillStep::Look)
+            | Task::Fill(FillJob { step: FillStep::Look, .. })
             | Task::CheckSubmissions { is_light: true, .. }
             | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
             Task::CheckSubmissions { .. }

@@ -186,9 +186,10 @@ impl Keeper {
 
     pub fn fill_history(&mut self, voter: Option<&Voter>) {
         self.skipped.advance(&self.mates, self.intake.promised(), &mut self.out);
+        let ends_at_us = self.ledger.history_ends_at_us();
+        let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
+        self.serving.relaying.advance(&self.mates, has_ended, &mut self.out);
         if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
-            let ends_at_us = self.ledger.history_ends_at_us();
-            let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
             let paths = self.paths();
             let Self { identity, links, mates, out, .. } = self;
             let candidates = Candidates { identity, links: voter.and(Some(links)), paths, mates };
@@ -215,7 +216,10 @@ impl Keeper {
 
     pub fn on_fetched(&mut self, link: LinkId, asked: Fetch, found: Found) {
         match asked {
-            Fetch::History { .. } => self.filling.on_fetched(link, asked, found, &mut self.out),
+            Fetch::History { .. } => {
+                self.serving.relaying.on_fetched(link, asked, &found);
+                self.filling.on_fetched(link, asked, found, &mut self.out);
+            }
             Fetch::Skipped { from_file } => {
                 self.skipped.on_fetched(link, from_file, found, &mut self.out);
             }

@@ -1,6 +1,7 @@
 //! Whatever a member owes and withholds is a stall in its name. These modules find the debts, and keep
 //! an honest member from being blamed for another's.
 
+mod clocks;
 mod debts;
 mod proposals;
 mod reminders;
@@ -9,6 +10,7 @@ mod standings;
 mod steps;
 mod versions;
 
+use clocks::Clocks;
 pub(crate) use debts::Debts;
 use proposals::OwedProposals;
 use reminders::Reminders;
@@ -26,6 +28,7 @@ use crate::timing::PATIENCE_US;
 use crate::votes::Votes;
 
 pub(crate) struct Stalls {
+    pub clocks: Clocks,
     pub proposals: OwedProposals,
     reminders: Reminders,
     pub silence: Silence,
@@ -38,7 +41,15 @@ impl Stalls {
     pub fn new(members: usize) -> Self {
         let (proposals, reminders, steps, versions) = Default::default();
         let (silence, standings) = (Silence::new(members), Standings::new(members));
-        Self { proposals, reminders, silence, standings, steps, versions }
+        Self {
+            clocks: Clocks::new(members),
+            proposals,
+            reminders,
+            silence,
+            standings,
+            steps,
+            versions,
+        }
     }
 
     /// Notes what has begun to wait. `executed` is None until this member has caught up.

@@ -4,8 +4,11 @@
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
 //! said that it lacks it. A follower asks its mates instead, and gives up only what one of
 //! them has. Once the head has ended, those that are out of reach are not waited for: they may never
-//! return. Version 1 history is taken from a peer only if every other that has it agrees.
+//! return. Version 1 history is taken from a peer only if every other that has it agrees. No
+//! source gives more rounds without a certificate than an honest one can have.
 
+#[cfg(test)]
+mod certificate_tests;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +24,7 @@ use super::sources::{Asked, Candidates, Chooser, Source};
 use crate::config::{Identity, LinkId};
 use crate::jobs::Task;
 use crate::jobs::compare::Offers;
-use crate::jobs::fill::{FillProgress, FillStep, Taking};
+use crate::jobs::fill::{FillJob, FillProgress, FillStep, Taking};
 use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
@@ -77,6 +80,8 @@ pub(crate) struct Filling {
     held: Option<Held>,
     chooser: Chooser,
     lacks: BTreeMap<Source, Lack>,
+    /// How many rounds each has given since the last certificate, in offers that had none.
+    uncertified: BTreeMap<Source, u64>,
     /// Since all sources were last given another chance.
     has_progressed: bool,
     job_began_us: u64,
@@ -99,6 +104,7 @@ impl Filling {
             history_from: 1,
             held: None,
             lacks: BTreeMap::new(),
+            uncertified: BTreeMap::new(),
             has_progressed: false,
             job_began_us: 0,
             reply_us: 0,
@@ -190,7 +196,10 @@ impl Filling {
     }
 
     fn ask(&mut self, wanted: Range<u64>, candidates: Candidates, out: &mut Outbox) {
-        let source = self.chooser.choose(candidates, |_| true);
+        // Or a liar could take just the turns in which an honest source would send a certificate.
+        let owing = Some(self.chooser.current()).filter(|it| self.uncertified.contains_key(it));
+        let source = self.chooser.choose(candidates, |it| Some(it) == owing);
+        let source = source.or_else(|| self.chooser.choose(candidates, |_| true));
         let Some(asked) = source.and_then(|it| candidates.ask(it, fetch_of(&wanted), out)) else {
             return self.rest(wanted.end, candidates, out);
         };
@@ -231,7 +240,8 @@ impl Filling {
 
     fn run(&mut self, step: FillStep, out: &mut Outbox) {
         (self.stage, self.job_began_us) = (Stage::Working, out.now_us());
-        out.run(Task::Fill(step));
+        let uncertified = self.uncertified.get(&self.chooser.current()).copied().unwrap_or(0);
+        out.run(Task::Fill(FillJob { step, uncertified }));
     }
 
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &mut Outbox) {
@@ -269,7 +279,7 @@ impl Filling {
     }
 
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
-        let FillProgress { filled, wanted, awaits_store, history_from } = progress;
+        let FillProgress { filled, uncertified, wanted, awaits_store, history_from } = progress;
         let mut next = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         match filled {
             Ok(None) => {}
@@ -287,6 +297,10 @@ impl Filling {
             }
             Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rests) = (true, RESTS.build());
+                match uncertified {
+                    0 => self.uncertified.clear(),
+                    count => _ = self.uncertified.insert(self.chooser.current(), count),
+                }
                 // It works about a third of the time, and waiting for an offer is rest too.
                 let gap_us = (2 * (out.now_us() - self.job_began_us)).saturating_sub(self.reply_us);
                 self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, SHORTEST_REST_US);
@@ -307,10 +321,11 @@ impl Filling {
         }
         match (&self.wanted, &wanted) {
             (Some(_), None) => out.notify(Notice::HistoryFilledIn),
+            // Holes that were given up only take turns.
+            (_, Some(now)) if now.end <= history_from => {}
             (before, Some(now)) if before.as_ref().is_none_or(|before| before.end < now.end) => {
-                if history_from < now.end {
-                    out.notify(Notice::FillingIn { first: now.start, last: now.end - 1 });
-                }
+                out.notify(Notice::FillingIn { first: now.start, last: now.end - 1 });
+                self.uncertified.clear();
                 self.start_over();
             }
             _ => {}

@@ -4,6 +4,7 @@ mod catch_up;
 mod filling;
 mod greeting;
 mod guests;
+mod relaying;
 mod replay;
 mod serving;
 mod skipped;

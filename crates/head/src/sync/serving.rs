@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use headwater_store::Offer;
+
 use super::guests::Guests;
+use super::relaying::{Asker, Relaying};
 use crate::config::LinkId;
-use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message, Offence};
@@ -22,6 +24,7 @@ pub(crate) struct Serving {
     /// By peer. Mates have none, and count as one.
     running: BTreeMap<Option<usize>, usize>,
     pub guests: Guests,
+    pub relaying: Relaying,
 }
 
 impl Serving {
@@ -63,13 +66,13 @@ impl Serving {
             out.notify(Notice::CannotServe(error.to_string()));
             Found::Nothing
         });
-        if self.guests.has(link) {
-            out.push(Effect::Send { links: vec![link], message: Message::Served { asked, found } });
-        } else if peer.is_none_or(|peer| links.link_to(peer) == Some(link)) {
-            out.push(Effect::Send {
-                links: vec![link],
-                message: Message::Fetched { asked, found },
-            });
+        let asker = Asker { link, asked, is_guest: self.guests.has(link) };
+        match (peer, found) {
+            (Some(peer), _) if !asker.is_guest && links.link_to(peer) != Some(link) => {}
+            (Some(peer), Found::History(lack @ (Offer::Nothing | Offer::Gone))) => {
+                self.relaying.push(peer, asker, lack, out);
+            }
+            (_, found) => asker.reply(found, out),
         }
     }
 }

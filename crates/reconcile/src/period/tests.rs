@@ -8,7 +8,7 @@ const START: u64 = 500_000;
 /// Snapshot n is truly made in hour `START + n`. The clocks are `error` hours off for `wrong`.
 /// Those below `v2_from` have version 1, whose time never falls.
 fn stamps(count: u64, wrong: Range<u64>, error: i64, v2_from: u64) -> Vec<Stamp> {
-    let mut stamps = vec![Stamp { time_ms: 0, height: 0, sorted_from: 0 }];
+    let mut stamps = vec![at(0, 0)];
     for number in 1..=count {
         let hour =
             (START + number).strict_add_signed(if wrong.contains(&number) { error } else { 0 });
@@ -17,7 +17,8 @@ fn stamps(count: u64, wrong: Range<u64>, error: i64, v2_from: u64) -> Vec<Stamp>
             true => (clock_ms, number),
             false => (clock_ms.max(last.time_ms), last.sorted_from),
         };
-        stamps.push(Stamp { time_ms, height: number * BLOCKS_PER_HOUR, sorted_from });
+        let height = number * BLOCKS_PER_HOUR;
+        stamps.push(Stamp { time_ms, height, sorted_from, may_fall: number >= v2_from });
     }
     stamps
 }
@@ -88,4 +89,45 @@ async fn a_stamp_in_the_future_does_not_show_that_a_period_is_over() {
     assert!(
         timeline.has_passed(ms(7)).await.unwrap() && !timeline.has_passed(ms(11)).await.unwrap()
     );
+}
+
+fn at(time_ms: u64, height: u64) -> Stamp {
+    Stamp { time_ms, height, sorted_from: 0, may_fall: true }
+}
+
+/// Of snapshots whose time and height each move on by so many hours, for before and after `cut`.
+async fn both_sides(steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
+    let mut stamps = vec![at(START * HOUR_MS, 0)];
+    for (time, height) in steps {
+        let last = stamps[stamps.len() - 1];
+        stamps.push(at(last.time_ms + time * HOUR_MS, last.height + height * BLOCKS_PER_HOUR));
+    }
+    let stamp = async |number: u64| Ok(stamps[number as usize]);
+    let timeline = Timeline::new(1..stamps.len() as u64, 2 * START * HOUR_MS, stamp).await.unwrap();
+    let cut_ms = (START + cut) * HOUR_MS;
+    [timeline.cover(0..cut_ms).await.unwrap(), timeline.cover(cut_ms..u64::MAX).await.unwrap()]
+}
+
+const PLAIN: [(u64, u64); 8] = [(1, 1); 8];
+
+#[tokio::test]
+async fn periods_join_across_stalls_and_a_pause_of_the_ledger() {
+    // The rounds that wait have the time of the stall's start, and the height of its end.
+    let (stall, pause) = ([(0, 9), (0, 0), (0, 0), (10, 1)], [(10, 1)]);
+    for parts in [&[&stall[..]][..], &[&pause], &[&stall, &[(1, 1)], &stall]] {
+        let steps = [&PLAIN[..], &parts.concat(), &PLAIN].concat();
+        for cut in 2..26 {
+            let [before, after] = both_sides(&steps, cut).await;
+            assert_eq!(before.snapshots.end, after.snapshots.start, "{steps:?} at {cut}");
+            assert_eq!((before.doubtful, after.doubtful), (None, None));
+        }
+    }
+}
+
+#[tokio::test]
+async fn clocks_that_were_put_right_in_an_idle_time_are_named_on_both_sides() {
+    let steps = [&PLAIN[..], &[(10, 1), (1, 1), (1, 10)], &PLAIN].concat();
+    let [before, after] = both_sides(&steps, 12).await;
+    assert_eq!(before, Cover { snapshots: 1..11, doubtful: Some(9..=10) });
+    assert_eq!(after, Cover { snapshots: 9..20, doubtful: Some(9..=10) });
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
-    Accounts, Balance, Barrier, Entries, FanoutPage, OwnerBalance, PageQuery, Unspent,
+    Accounts, Balance, Barrier, Entries, FanoutPage, Horizon, OwnerBalance, PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
-use headwater_head::{ReadValue, Request};
+use headwater_head::{ReadValue, Reply, Request};
 
 use crate::access::Grant;
 use crate::addresses::PathAddress;
@@ -19,6 +19,7 @@ use crate::problem::{Problem, Result};
 pub fn routes() -> Routes {
     Routes::new()
         .route("/v1/barrier", get(barrier))
+        .route("/v1/horizon", get(horizon))
         .route("/v1/addresses/{address}/balance", get(balance))
         .route("/v1/addresses/{address}/entries", get(entries))
         .route("/v1/owners/{owner}/balance", get(owner_balance))
@@ -28,6 +29,14 @@ pub fn routes() -> Routes {
 
 async fn barrier(State(app): Shared) -> Result<Json<Barrier>> {
     Ok(Json(Barrier { snapshot: app.barrier().await? }))
+}
+
+async fn horizon(State(app): Shared) -> Result<Json<Horizon>> {
+    app.ask(Request::Horizon, |reply| match reply {
+        Reply::Horizon(horizon) => Some(Json(horizon)),
+        _ => None,
+    })
+    .await
 }
 
 async fn balance(State(app): Shared, PathAddress(address): PathAddress) -> Result<Json<Balance>> {

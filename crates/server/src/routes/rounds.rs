@@ -3,6 +3,7 @@
 use axum::{extract::State, routing::get};
 use headwater_api::SnapshotsQuery;
 use headwater_format::{encode, encoded_len};
+use headwater_store::{HistoryError, MOST_UNCERTIFIED};
 
 use super::snapshots::await_range;
 use crate::app::{Routes, Shared};
@@ -12,6 +13,8 @@ use crate::problem::Result;
 
 /// A reply ends at the first certificate past this size.
 const REPLY_BYTES: usize = 4 << 20;
+/// Only history from a lying peer goes on this long, over so many rounds, with no certificate.
+const FAR_BYTES: usize = 4 * REPLY_BYTES;
 
 pub fn routes() -> Routes {
     Routes::new().route("/v1/rounds", get(rounds))
@@ -35,6 +38,11 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
                 certified = rounds.len();
                 if certified >= limit || bytes >= REPLY_BYTES {
                     break;
+                }
+            } else if rounds.len() - certified > MOST_UNCERTIFIED as usize && bytes >= FAR_BYTES {
+                match certified {
+                    0 => return Err(HistoryError::NotHereYet),
+                    _ => break,
                 }
             }
         }

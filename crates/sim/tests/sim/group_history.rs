@@ -105,3 +105,18 @@ fn every_node_rejects_what_was_pending_at_the_settlement_though_old_history_is_g
         Ok(())
     });
 }
+
+#[test]
+fn a_peer_gets_the_history_that_only_a_leaders_mates_have() -> Verdict {
+    let (mut world, payment, saved) = old_group()?;
+    let leader = roles(&world).0;
+    expire(&mut world, &[leader])?;
+    [0, 1].into_iter().try_for_each(|peer| world.lose_history(peer))?;
+    world.trade(2)?;
+    world.run_blocks(4)?;
+    assert_eq!(world.status_of(0)?.history_from, 1);
+    world.wait_for("history", |it| it.nodes[0].db().unwrap().newest_hole().is_none())?;
+    let reply = world.reply_to(0, Request::Lookup { id: payment.id() })?;
+    assert_eq!(reply, Some(Reply::Lookup(saved)));
+    Ok(())
+}

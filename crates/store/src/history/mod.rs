@@ -41,7 +41,7 @@ pub use offer::Offer;
 pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
 pub use share::Share;
-pub use write::Thinning;
+pub use write::{MOST_UNCERTIFIED, Thinning};
 
 use crate::{Disk, Horizon, files};
 use holdings::Holdings;

@@ -2,6 +2,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{AppliedRound, Certificate, Header, Round, encoded_len};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -24,6 +25,9 @@ const PART_BLOCKS: u64 = 20;
 /// A certificate is as large as five transfers, and vouches for all the headers before it.
 const CERTIFICATE_GAP_MS: u64 = 20;
 const CERTIFICATE_GAP_ROUNDS: u64 = 16;
+/// Rounds in a row with no certificate, with room to spare. An honest member has at most the open
+/// rounds under one certificate, and those that were thinned before them.
+pub const MOST_UNCERTIFIED: u64 = 2 * (MAX_OPEN_ROUNDS + CERTIFICATE_GAP_ROUNDS);
 
 type Logged = (Arc<Round>, Option<Arc<Certificate>>);
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use headwater_format::Answer;
+use headwater_format::{Answer, Body, Entry, Output};
 use headwater_store::{Backlog, Disk, FakeDisk, Filled, Offer, Record, StoreConfig, decode_part};
 
-use crate::head::Head;
+use crate::head::*;
 use crate::history::{Past, files, take_offer};
 use crate::model::*;
 
@@ -72,4 +72,22 @@ fn a_writer_that_is_far_behind_returns_the_error_of_a_failing_disk() {
         assert!(head.db.write_history_on_threads().is_err());
     }
     assert!(head.disk.writes() - before <= 3 * 200, "it tried some shares twice in one step");
+}
+
+#[test]
+fn a_round_that_fills_an_offer_is_sent_alone() {
+    let mut head = Head::busy();
+    let payees = |coin| {
+        let outputs = vec![Output { reference: vec![7; 32], ..Output::new(1, address(BOB)) }; 100];
+        by_alice(Body::new(vec![coin], outputs))
+    };
+    let mut coins = Vec::new();
+    for _ in 0..3 {
+        coins.extend(head.deposit(vec![Entry { amount: 100, address: address(ALICE) }; 60]));
+        head.save(&[]);
+    }
+    let transfers: Vec<_> = coins.into_iter().map(payees).collect();
+    let last = head.save(&transfers.iter().collect::<Vec<_>>());
+    let Offer::Part(part) = head.db.offer_history(1..last + 1).unwrap() else { panic!() };
+    assert_eq!(decode_part(&part).unwrap().0.rounds(), last..last + 1);
 }
