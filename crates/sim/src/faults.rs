@@ -64,6 +64,10 @@ pub enum Fault {
     FullDisk {
         node: usize,
     },
+    /// Its disk takes no change, also if it restarts meanwhile.
+    ReadOnlyDisk {
+        node: usize,
+    },
     /// Healed by restarting.
     FailedSync {
         node: usize,
@@ -118,6 +122,7 @@ impl Fault {
             | Self::SlowDisk { node }
             | Self::HungDisk { node }
             | Self::FullDisk { node }
+            | Self::ReadOnlyDisk { node }
             | Self::FailedSync { node }
             | Self::Twin { node, .. }
             | Self::LedgerCut { node }
@@ -196,6 +201,7 @@ impl World {
                 let disk = &self.nodes[node].disk;
                 disk.set_capacity(Some(disk.used_bytes()));
             }
+            Fault::ReadOnlyDisk { node } => self.nodes[node].disk.set_read_only(true),
             Fault::FailedSync { node } => self.nodes[node].disk.fail_next_sync(),
             Fault::Twin { node, has_copy } => return self.start_twin(node, has_copy),
             Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
@@ -247,6 +253,10 @@ impl World {
             }
             Fault::FullDisk { node } => {
                 self.nodes[node].disk.set_capacity(None);
+                return self.restart(node);
+            }
+            Fault::ReadOnlyDisk { node } => {
+                self.nodes[node].disk.set_read_only(false);
                 return self.restart(node);
             }
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = false,

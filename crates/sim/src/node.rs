@@ -413,6 +413,8 @@ impl World {
         process.written += records.len() as u64;
         let event = match process.log.append(&records) {
             Ok(()) => {
+                // An error shows at the next append.
+                let _ = process.log.write_closing_frame();
                 let durable = Event::Durable { records: process.written };
                 records.iter().for_each(|record| self.nodes[node].note_durable(record));
                 durable

@@ -194,6 +194,7 @@ impl World {
                 Fault::SlowDisk { node },
                 Fault::HungDisk { node },
                 Fault::FullDisk { node },
+                Fault::ReadOnlyDisk { node },
                 Fault::FailedSync { node },
                 Fault::SilentRot { node },
             ]),

@@ -31,6 +31,7 @@ struct Medium {
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
     capacity_bytes: Option<u64>,
+    is_read_only: bool,
     clock_ms: u64,
 }
 
@@ -128,6 +129,7 @@ impl Medium {
         self.writes += 1;
         match self.fail_from_write {
             Some(first) if self.writes > first => Err(io::Error::other("the disk has failed")),
+            _ if self.is_read_only => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
             _ => Ok(()),
         }
     }
@@ -190,6 +192,7 @@ impl FakeDisk {
             fail_from_write: None,
             fail_next_sync: false,
             capacity_bytes: None,
+            is_read_only: false,
             clock_ms: 0,
         })))
     }
@@ -222,6 +225,7 @@ impl FakeDisk {
         let mut medium = self.0.lock();
         let mut copy = medium.clone();
         copy.rng = Xoshiro256PlusPlus::seed_from_u64(medium.rng.random());
+        copy.is_read_only = false;
         let copy = Self(Arc::new(Mutex::new(copy)));
         copy.crash();
         copy
@@ -260,6 +264,11 @@ impl FakeDisk {
     /// A write that would take the files past this size fails. None lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// It stays so across crashes.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.0.lock().is_read_only = is_read_only;
     }
 
     /// The time of every write from now on.
