@@ -108,7 +108,9 @@ It took its member's word that the head had settled, and that a withdrawal was p
 A `last` header shows that nothing later can be saved, so a cooperative end needs no ledger. A running head's headers show its paid withdrawals.
 What breaks is the time after any other close, and a withdrawal that is paid while the head stalls or ends. Those ids stay open until `ledger` is set, and their replies say so. A command fails with the same advice.
 
-## Why `read_all` is not the default
+## Why `read_all` was not the default
+
+It [is now](reading-every-round.md), and the service [needs `ledger`](a-wallet-needs-the-ledger.md).
 
 Nothing that is signed ties an address to its rounds, so only a round's transfers show that it has none of the address's.
 

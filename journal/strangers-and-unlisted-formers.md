@@ -13,9 +13,13 @@ without reading history again. `not_former` disowns it.
 | Stop and ask | A stranger halts a wallet for one unit. |
 | Refuse only its ids | Chosen. |
 
+A stranger must not halt a wallet by its history either. That is read on a member's word if it is long, and what is gone of it puts ids in doubt only once it is listed.
+
 **One exception.** If the unlisted address was a service's, a command refuses every id until it is told. That service may have paid any id from another account, which the command cannot see.
 A stranger can so stop a new account's commands, until `--not-former` is given, but never its service.
 
+**A hole in the first version.** After two changes of key, a run could take an order before it met an address whose endings an earlier run had read, and then pay it. Two of 60,000 seeds found that. Every pending id is now looked up again once the wallet has caught up.
+
 **Cost.** After a sweep, a rerun needs `--former` to report what the old key paid.
 
-**Test.** `only_a_listed_address_ends_ids_and_no_id_that_another_has_ended_is_paid`.
+**Tests.** `only_a_listed_address_ends_ids_and_no_id_that_another_has_ended_is_paid` and `a_stranger_whose_history_is_gone_puts_no_id_in_doubt_unless_it_is_listed`.

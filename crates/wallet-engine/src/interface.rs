@@ -69,7 +69,8 @@ pub enum Action {
     Pay(Order),
     /// A withdrawal that names no payee, and so is to the account's owner. That can change with its key.
     PayOwner(Order),
-    Cancel,
+    /// An id that has no order is ended in this account, if it is given and has money.
+    Cancel(Option<Address>),
     Look,
 }
 
@@ -167,7 +168,7 @@ impl Action {
     pub fn order(&self) -> Option<&Order> {
         match self {
             Self::Pay(order) | Self::PayOwner(order) => Some(order),
-            Self::Cancel | Self::Look => None,
+            Self::Cancel(_) | Self::Look => None,
         }
     }
 
@@ -257,9 +258,9 @@ impl Depth {
     /// `is_long` if reading every round would hold the wallet up.
     pub fn basis(self, is_own_member: bool, is_long: bool) -> Basis {
         match () {
+            _ if self.is_unlisted && is_long => Basis::AnyMembersWord,
             _ if self.is_forced => Basis::EveryRound,
             _ if is_own_member => Basis::OwnMembersWord,
-            _ if self.is_unlisted && is_long => Basis::AnyMembersWord,
             _ if mutant("wallet-skims-at-any-member") => Basis::AnyMembersWord,
             _ => Basis::EveryRound,
         }

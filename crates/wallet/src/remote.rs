@@ -5,15 +5,17 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{ErrorBody, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
-use headwater_http::{Token, client_builder};
+use headwater_http::{ReadError, Token, client_builder, read_reply};
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Several times a full page, or the status of a wallet with the most accounts.
+const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// A wallet in another head refuses a request that has this.
 pub(crate) const HEAD_HEADER: &str = "headwater-head";
@@ -96,9 +98,14 @@ impl RemoteWallet {
     pub(crate) async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
         let silent = || format!("no wallet answers at {}", self.url);
         let response = request.send().await.with_context(silent)?;
-        if response.status().is_success() {
-            return response.json().await.with_context(silent);
+        let is_success = response.status().is_success();
+        let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|why| match why {
+            ReadError::TooLong => anyhow!("{} sends more than a wallet would", self.url),
+            ReadError::Broken(cause) => cause.context(silent()),
+        })?;
+        if is_success {
+            return serde_json::from_slice(&body).with_context(silent);
         }
-        Err(response.json::<ErrorBody>().await.with_context(silent)?.error.into())
+        Err(serde_json::from_slice::<ErrorBody>(&body).with_context(silent)?.error.into())
     }
 }

@@ -22,11 +22,11 @@ use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use crate::Time;
 use crate::incoming::{Feed, Incoming};
 use crate::questions::api_error;
 use crate::report::LONG_READ;
 use crate::state::ServiceState;
+use crate::{Node, Time};
 
 pub use delivered::Delivered;
 
@@ -68,12 +68,18 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             page.as_ref().err().and_then(api_error)
             && first > from.snapshot
         {
+            // It also proves that the head has got so far.
+            let members = &service.core.members;
+            let date =
+                |it: Node| async move { members.verifier.time_before(&it.client, first).await };
+            let Some(until_ms) = reading.check(members.ask(date).await).await else { continue };
             error!(
                 account = name,
                 first, "what came in before this snapshot is not posted: that history is gone"
             );
             let account = (name, service.accounts[name].address);
-            post(service, &Incoming::gap(account, from, first, service.core.members.head)).await?;
+            post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
+                .await?;
             delivered.advance(addresses(), Cursor::start_of(first));
             continue;
         }

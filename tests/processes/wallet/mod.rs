@@ -9,6 +9,7 @@ mod hand_overs;
 mod incoming;
 mod journals;
 mod keys;
+mod known_issues;
 mod liar;
 mod lies;
 mod partners;

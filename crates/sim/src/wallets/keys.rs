@@ -36,7 +36,9 @@ impl World {
     pub(super) fn signers_for(&mut self, wallet: usize) -> Vec<Signer> {
         let tasks = order_log::read(&self.wallets[wallet].disk.0.borrow().orders).tasks;
         let mut payers = tasks.iter().flat_map(|task| &task.order).map(|order| order.from);
+        // An older release's journal has never read the new address, so its start asks.
         let is_listing = self.lists_formers
+            || self.wallets[wallet].disk.0.borrow().old.is_some()
             || payers.any(|from| self.signers.iter().all(|it| it.address != from))
             || self.old_keys.iter().any(|(_, has_memo)| !has_memo)
             || self.dice.percent(20);

@@ -112,7 +112,7 @@ impl World {
         self.head.forget_through(self.head.saved());
         self.replace_journal(last, Disk::default());
         self.start(last, Role::Service);
-        self.request(last, Request { id, action: Action::Cancel, created_at_ms })?;
+        self.request(last, Request { id, action: Action::Cancel(None), created_at_ms })?;
         self.run_us(2 * SECOND_US)
     }
 
@@ -163,7 +163,7 @@ impl World {
             let invoice = self.books.invoices.get_mut(&id).expect("it is open");
             let action = match self.dice.index(20) {
                 0..4 => continue,
-                4..6 => Action::Cancel,
+                4..6 => Action::Cancel(None),
                 6 => Action::Look,
                 7..11 => {
                     invoice.orders.push(Order { from, ..invoice.orders[0].clone() });
@@ -327,7 +327,10 @@ impl World {
                 }
                 Some(Err(Refusal::HistoryGone { .. })) => {
                     unended = Some(format!("{id} cannot be stopped"));
-                    self.request(payer, Request { id, action: Action::Cancel, created_at_ms })?;
+                    self.request(
+                        payer,
+                        Request { id, action: Action::Cancel(None), created_at_ms },
+                    )?;
                 }
                 Some(Err(Refusal::Conflict(_))) => {}
                 Some(Err(Refusal::Unlisted(_))) => {

@@ -414,7 +414,7 @@ fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
     world.start(0, Role::Service);
     world.wallets[0].is_frozen = true;
     world.start(1, Role::Service);
-    world.request(1, request(Action::Cancel))?;
+    world.request(1, request(Action::Cancel(None)))?;
     world.run_us(10 * SECOND_US)?;
     world.thaw(0);
     world.request(0, request(Action::Pay(order(5))))?;

@@ -222,7 +222,7 @@ impl World {
         let wallet = &mut self.wallets[index];
         // No real command cancels. One that reads all accounts can still do so truthfully.
         let is_blind = wallet.accounts.len() < self.signers.len() && self.loses_history;
-        if is_blind && request.action == headwater_wallet_engine::Action::Cancel {
+        if is_blind && request.action == headwater_wallet_engine::Action::Cancel(None) {
             return Ok(None);
         }
         let Some(engine) = wallet.engine.as_mut().filter(|_| !wallet.is_frozen) else {

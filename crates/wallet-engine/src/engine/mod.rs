@@ -55,6 +55,8 @@ struct Open {
     first_read: u64,
     /// An unlisted address has ended it, so it waits for the user to say whose that is.
     held_by: Option<Address>,
+    /// The account that should write its verdict.
+    writer: Option<usize>,
 }
 
 impl Open {

@@ -6,7 +6,7 @@ use std::io;
 use headwater_format::TransferId;
 use headwater_mutants::mutant;
 
-use super::{Engine, Phase};
+use super::{Account, Engine, Phase};
 use crate::memo::Spend;
 use crate::*;
 
@@ -253,7 +253,8 @@ impl<R: Rows> Engine<R> {
                 }
                 let is_stop = record.ending == Ending::Unpaid(Unpaid::Stopped);
                 if !self.accounts[index].is_listed {
-                    self.on_unlisted_ending(spend.from, key, record)?;
+                    self.cache.add_unlisted(key, spend.from, record)?;
+                    self.hold(key, spend.from);
                 } else if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
                 }
@@ -293,12 +294,16 @@ impl<R: Rows> Engine<R> {
     pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: u64) {
         let Some(read) = self.end_read(index) else { return };
         let (account, last) = (&self.accounts[index], first.saturating_sub(1));
-        let address = account.address;
+        let Account { address, is_listed, .. } = *account;
         if self.has_swept() && last > account.swept_at {
             // It has missed what became of its own entries.
             return self.start_again();
         }
-        if last > self.bookmark(address).known_through {
+        let is_unknown = last > self.bookmark(address).known_through;
+        if is_unknown && !is_listed {
+            // Or any stranger could put all ids in doubt.
+            self.memory.notes.unlisted.insert(address, Some(until_ms));
+        } else if is_unknown {
             if self.has_held_entries() && !matches!(self.phase, Phase::Ended) {
                 // The next listing may show that nothing was paid in that time.
                 return self.rest(index, read);
@@ -309,7 +314,7 @@ impl<R: Rows> Engine<R> {
         self.memory.notes.skimmed.remove(&address);
         self.recall_before(index, first, until_ms);
         self.tally(index).restart(Some(first.to_string()));
-        self.tally(index).skipped_until_ms = Some(until_ms);
+        self.tally(index).skipped_until_ms = Some(until_ms).filter(|_| is_listed);
         self.bookmark(address).cursor = Some(first.to_string());
         // What is gone may have repaid them.
         self.lineage(address).lenders.clear();

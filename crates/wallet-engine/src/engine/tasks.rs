@@ -48,7 +48,7 @@ impl<R: Rows> Engine<R> {
         let key = IdHash::of(&request.id);
         let created_at_ms = self.first_date(key, request)?;
         let task = Task { key, id: String::new(), order: None, created_at_ms, verdict: None };
-        let is_old = request.action != Action::Cancel && self.doubt(&task).is_some();
+        let is_old = !matches!(request.action, Action::Cancel(_)) && self.doubt(&task).is_some();
         let is_refused =
             (is_old && self.standing() == Standing::Current) || self.unlisted_payer(key)?.is_some();
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
@@ -68,7 +68,7 @@ impl<R: Rows> Engine<R> {
     fn take(&mut self, key: IdHash, request: &Request) -> io::Result<Reply> {
         let (order, verdict) = match &request.action {
             Action::Pay(order) | Action::PayOwner(order) => (Some(order.clone()), None),
-            Action::Cancel => (None, Some(Unpaid::Cancelled)),
+            Action::Cancel(_) => (None, Some(Unpaid::Cancelled)),
             Action::Look => (None, None),
         };
         let (id, created_at_ms) = (request.id.clone(), self.first_date(key, request)?);
@@ -87,6 +87,10 @@ impl<R: Rows> Engine<R> {
         }
         self.effects.tasks.push(task.clone());
         self.keep(task)?;
+        if let Action::Cancel(Some(address)) = request.action {
+            let writer = self.heir_of(address);
+            self.open.entry(key).and_modify(|open| open.writer = writer);
+        }
         if matches!(self.phase, Phase::Paying) {
             self.enqueue(key);
         }
@@ -173,8 +177,10 @@ impl<R: Rows> Engine<R> {
         self.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.arrivals, |open| open.arrival);
         let (first_read, held_by) = (self.reads + 1, self.unlisted_payer(task.key)?);
-        *self.open_by_account.entry(self.account_of(&task)).or_default() += 1;
-        self.open.insert(task.key, Open { task, arrival, flight: None, first_read, held_by });
+        let writer = self.account_of(&task);
+        *self.open_by_account.entry(writer).or_default() += 1;
+        self.open
+            .insert(task.key, Open { task, arrival, flight: None, first_read, held_by, writer });
         Ok(())
     }
 
@@ -187,7 +193,7 @@ impl<R: Rows> Engine<R> {
 
     fn amend(&mut self, key: IdHash, action: &Action) -> Report {
         let open = self.open.get_mut(&key).expect("only a pending id is amended");
-        if *action == Action::Cancel && open.task.verdict.is_none() {
+        if matches!(action, Action::Cancel(_)) && open.task.verdict.is_none() {
             open.task.verdict = Some(Unpaid::Cancelled);
             self.effects.tasks.push(open.task.clone());
             match open.flight {
@@ -201,11 +207,11 @@ impl<R: Rows> Engine<R> {
 
     /// Puts a pending id in line for what it needs next.
     pub(super) fn enqueue(&mut self, key: IdHash) {
-        let Some(Open { task, arrival, .. }) = self.open.get(&key) else { return };
+        let Some(Open { task, arrival, writer, .. }) = self.open.get(&key) else { return };
         if let Some(created_at_ms) = task.created_at_ms.filter(|_| self.is_early(task)) {
             self.early.insert((created_at_ms, *arrival, key));
         } else if task.verdict.is_some() {
-            self.verdicts.entry(self.account_of(task)).or_default().push_back(key);
+            self.verdicts.entry(*writer).or_default().push_back(key);
         } else {
             let account = self.account_of(task).expect("an order is from a listed account");
             self.accounts[account].queue.push_back(key);
@@ -225,8 +231,11 @@ impl<R: Rows> Engine<R> {
     /// The wallet has caught up, so no id that is still pending is in the history that is left.
     pub(super) fn take_up_tasks(&mut self) -> io::Result<()> {
         for key in self.open_in_order() {
-            let Open { task, held_by: None, .. } = &self.open[&key] else { continue };
-            if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
+            let task = &self.open[&key].task;
+            // An earlier run may have read that, and this one has only now met the address.
+            if let Some(address) = self.unlisted_payer(key)? {
+                self.hold(key, address);
+            } else if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(key, task.created_at_ms)?;
                 self.decide(key, Err(doubt));

@@ -26,7 +26,7 @@ impl<R: Rows> Engine<R> {
                     self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
                 if self.heir_of(from).is_none() && !is_disowned && !is_full {
                     self.add_account(from, heir, false);
-                    self.memory.notes.unlisted.insert(from);
+                    self.memory.notes.unlisted.entry(from).or_default();
                     self.effects.notices.push(Notice::Succeeds(Move { from, to: address }));
                 }
             }
@@ -61,12 +61,8 @@ impl<R: Rows> Engine<R> {
         Ok(None)
     }
 
-    pub(super) fn on_unlisted_ending(
-        &mut self,
-        by: Address,
-        key: IdHash,
-        record: Record,
-    ) -> io::Result<()> {
+    /// If the id is pending, it waits for the user to say whose that address is.
+    pub(super) fn hold(&mut self, key: IdHash, by: Address) {
         let refusal = Err(Refusal::Unlisted(by.into()));
         match self.open.get_mut(&key) {
             Some(_) if self.role == Role::Command => self.decide(key, refusal),
@@ -76,14 +72,14 @@ impl<R: Rows> Engine<R> {
             }
             None => {}
         }
-        self.cache.add_unlisted(key, by, record)
     }
 
     /// Makes an address's endings the account's, once the user has listed it. Its history may be gone by now.
     pub(super) fn take_over_listed_endings(&mut self) -> io::Result<()> {
         for index in 0..self.accounts.len() {
             let Account { address, is_listed, .. } = self.accounts[index];
-            if is_listed && self.memory.notes.unlisted.remove(&address) {
+            if is_listed && let Some(gone_until_ms) = self.memory.notes.unlisted.remove(&address) {
+                gone_until_ms.into_iter().for_each(|until_ms| self.note_gap(until_ms));
                 for (key, record) in self.cache.unlisted_records(address)? {
                     if self.believes(index, key, &record)? {
                         self.end(key, record, false)?;

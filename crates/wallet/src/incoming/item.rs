@@ -78,8 +78,13 @@ impl Incoming {
         })
     }
 
-    /// Stands for what came in from `at` on, and before the snapshot `first`.
-    pub fn gap((account, address): (&str, Address), at: Cursor, first: u64, head: HeadId) -> Self {
+    /// Stands for what came in from `at` on, and before the snapshot `first`, which was no later than `time`.
+    pub fn gap(
+        (account, address): (&str, Address),
+        at: Cursor,
+        (first, time): (u64, Time),
+        head: HeadId,
+    ) -> Self {
         let name = hash_of("wallet gap", &(head, address, at.snapshot, first)).0;
         Self {
             entry: EntryId(name),
@@ -91,7 +96,7 @@ impl Incoming {
             reference_hex: Vec::new(),
             transfer: TransferId(name),
             snapshot: at.snapshot.max(1),
-            time: Time::now(),
+            time,
             cursor: cursors::write_incoming(Cursor::start_of(first), head),
             at,
             address,

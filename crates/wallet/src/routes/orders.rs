@@ -103,7 +103,9 @@ async fn cancel(
             service.show(&grant, &look, reply[0].clone())?;
         }
     }
-    service.take(&grant, query.request(id, Action::Cancel), query.wait_ms).await
+    let own =
+        grant.accounts().and_then(|own| own.iter().find(|it| service.name_of(**it).is_some()));
+    service.take(&grant, query.request(id, Action::Cancel(own.copied())), query.wait_ms).await
 }
 
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.

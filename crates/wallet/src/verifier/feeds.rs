@@ -13,7 +13,7 @@ use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
 use headwater_format::Address;
 use headwater_store::{Cursor, Movement, Party, movements};
 use headwater_wallet_engine::{Basis, Depth, read_through};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::recent::Round;
 use super::{Verifier, lie, stretches};
@@ -22,7 +22,7 @@ use crate::Node;
 const PARALLEL_READS: usize = 4;
 /// A page of a feed ends after this long, so that its reader sees progress.
 const PAGE_TIME: Duration = Duration::from_secs(1);
-/// Past this, the head is stalled, and a page has what is saved without claiming that it is all.
+/// Past this and the way to the member, the head is stalled.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_READ: Duration = Duration::from_secs(300);
 const LONGEST_UNLISTED_READ: Duration = Duration::from_secs(30);
@@ -49,7 +49,7 @@ impl Verifier {
         let (start, is_own) = (from.snapshot.max(1), *is_own && !self.reads_all);
         let is_early = start <= depth.since;
         // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
-        let newest = match !is_own && (is_early || depth.is_unlisted) {
+        let newest = match (is_early && !is_own) || depth.is_unlisted {
             true => self.newest_header(client).await?.number,
             false => u64::MAX,
         };
@@ -62,7 +62,7 @@ impl Verifier {
             }
             Basis::EveryRound => {
                 let whole = self.every_round(client, address, start).await?;
-                let may_be_long = is_own || (depth.is_unlisted && !depth.is_forced);
+                let may_be_long = is_own || depth.is_unlisted;
                 Feed { is_far_behind: whole.is_far_behind && !may_be_long, ..whole }
             }
             basis => Feed { basis, ..self.named_rounds(client, address, start..=newest).await? },
@@ -78,11 +78,7 @@ impl Verifier {
     }
 
     async fn every_round(&self, client: &Client, address: Address, start: u64) -> Result<Feed> {
-        let barrier = timeout(BARRIER_TIMEOUT, client.barrier()).await.ok().and_then(Result::ok);
-        let end = match barrier {
-            Some(end) => end,
-            None => client.status().await?.member.saved,
-        };
+        let (end, is_all) = end_of(client).await?;
         let (began, mut found, mut next) = (Instant::now(), Vec::new(), start);
         while next <= end && began.elapsed() <= PAGE_TIME {
             match self.scans.read(address, next, || self.rounds(client, next..=end)).await {
@@ -97,7 +93,7 @@ impl Verifier {
                 LONGEST_READ,
                 self.newest_header(client).await?.number.saturating_sub(next),
             );
-        let (through, end) = (next - 1, barrier.filter(|end| next > *end));
+        let (through, end) = (next - 1, (is_all && next > end).then_some(end));
         Ok(Feed { movements: found, through, end, basis: Basis::EveryRound, is_far_behind })
     }
 
@@ -149,5 +145,24 @@ impl Verifier {
             basis: Basis::AnyMembersWord,
             is_far_behind: false,
         })
+    }
+}
+
+/// The member's newest saved snapshot, and whether that is behind the read barrier.
+async fn end_of(client: &Client) -> Result<(u64, bool)> {
+    let saved = async || anyhow::Ok((client.status().await?.member.saved, false));
+    let late = async {
+        sleep(BARRIER_TIMEOUT).await;
+        let (began, saved) = (Instant::now(), saved().await);
+        sleep(began.elapsed()).await;
+        saved
+    };
+    tokio::select! {
+        biased;
+        barrier = client.barrier() => match barrier {
+            Ok(end) => Ok((end, true)),
+            Err(_) => saved().await,
+        },
+        saved = late => saved,
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
+use headwater_client::api::HeadMark;
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
@@ -89,7 +90,9 @@ impl Delivered {
 
     /// Where posts go on for that address.
     pub(super) fn place(&self, address: Address) -> Cursor {
-        self.get(address).and_then(|it| it.parse().ok()).unwrap_or_default()
+        let cursor: Cursor = self.get(address).and_then(|it| it.parse().ok()).unwrap_or_default();
+        // Release 0.6.0 kept what its node gave it.
+        Cursor { position: HeadMark::take_off(cursor.position).1, ..cursor }
     }
 
     pub(super) fn advance(&self, addresses: impl Iterator<Item = Address>, to: Cursor) {
@@ -126,6 +129,23 @@ mod tests {
     use headwater_format::SecretKey;
 
     use super::*;
+
+    #[test]
+    fn what_the_last_release_had_posted_is_neither_skipped_nor_posted_again() {
+        let journal = tempfile::tempdir().unwrap();
+        let [old, new] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let position = HeadMark::of(headwater_format::HeadId([1; 32])).put_on(3000);
+        write(&journal.path().join(FILE), &[(new.to_string(), format!("90.{position}"))].into())
+            .unwrap();
+        Delivered::read(journal.path(), &mut Vec::new())
+            .upgrade_formers([(old, new)].into_iter())
+            .unwrap();
+        let delivered = Delivered::read(journal.path(), &mut Vec::new());
+        assert_eq!(
+            [old, new].map(|it| delivered.place(it)),
+            [Cursor { snapshot: 90, position: 3000 }; 2]
+        );
+    }
 
     #[test]
     fn cursors_by_name_pass_only_to_addresses_that_were_posted_before() {

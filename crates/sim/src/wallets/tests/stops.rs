@@ -149,11 +149,48 @@ fn a_stream_of_cancellations_holds_up_no_earlier_payment() -> Verdict {
     for number in 0..300 {
         let (id, from) = (format!("unused-{number}"), world.signers[MAIN].address);
         world.books.open(id.clone(), Order { from, output: Output::new(1, from) }, None);
-        world.request(SERVICE, Request { id, action: Action::Cancel, created_at_ms: None })?;
+        world
+            .request(SERVICE, Request { id, action: Action::Cancel(None), created_at_ms: None })?;
         if number >= 50 && has_ended(world.order("most", MAIN, 999)?) {
             return Ok(());
         }
         world.run_us(500)?;
     }
     panic!("the payment still waits")
+}
+
+#[test]
+fn a_cancellation_for_one_account_takes_no_entry_of_another() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    let [main, side] = [MAIN, SIDE].map(|it| world.signers[it].address);
+    let before = [main, side].map(|it| world.head.coins(it));
+    world.books.open("unused".into(), Order { from: side, output: Output::new(1, side) }, None);
+    let action = Action::Cancel(Some(side));
+    world.request(SERVICE, Request { id: "unused".into(), action, created_at_ms: None })?;
+    world.wait(2)?;
+    assert!(world.head.coins(main) == before[0] && world.head.coins(side) != before[1]);
+    Ok(())
+}
+
+#[test]
+fn a_stranger_whose_history_is_gone_puts_no_id_in_doubt_unless_it_is_listed() -> Verdict {
+    let mut world = serving([1000, 0])?;
+    let (stranger, side) = (account(&world.owner, 7), world.signers[SIDE].address);
+    world.deposit(Entry { amount: 1, address: stranger.address });
+    world.wait(2)?;
+    world.forget_all();
+    let output = Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(1, side) };
+    let input = world.head.coins(stranger.address)[0].id;
+    world.offer(Body::new(vec![input], vec![output]).sign([&stranger.key]));
+    world.wait(5)?;
+    assert!(world.order("rent", MAIN, 7)?.is_ok());
+    world.wait(2)?;
+    assert_eq!(world.balances(), [993, 1]);
+
+    let mut signers = world.signers.clone();
+    signers[SIDE].formers = Some(vec![stranger.address]);
+    world.start_with(SERVICE, Role::Service, signers);
+    world.wait(5)?;
+    assert!(matches!(world.order("water", MAIN, 7)?, Err(Refusal::HistoryGone { .. })));
+    Ok(())
 }
