@@ -4,8 +4,9 @@
     scripts/make_upgrade_fixture.py OLD_BINARY tests/processes/upgrade/f09cd06.tar.gz
     scripts/make_upgrade_fixture.py --prune OLD_BINARY tests/processes/upgrade/f09cd06-pruned.tar.gz
     scripts/make_upgrade_fixture.py --format-2 OLD_BINARY tests/processes/upgrade/e7cabca.tar.xz
+    scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/2486352.tar.xz
 
-tests/processes/upgrade/README.md lists what is in the result.
+tests/processes/upgrade/README.md lists what is in the result. It needs the Python client.
 """
 
 import argparse
@@ -25,9 +26,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from headwater import Address, Output, SecretKey
+from headwater.transfer import Body, Transfer
+
 FIRMS = ["acme", "bolt", "crux"]
 # Where acme is a group, "acme" is its node a.
 MATES = ["acme-b", "acme-c"]
+RETIRED = "first-c"
 FUNDS = 1_000_000
 PAYROLL_ROWS = 20
 FEE = 1
@@ -165,6 +170,7 @@ class Story:
                 config = self.root / firm / "node.toml"
                 config.write_text(f"history_mib = {history_mib}\n{config.read_text()}")
         self.start_tower()
+        self.prepare_nodes()
         self.configure("crux", '[testing]\nsync_delay_file = "sync-delay"')
         self.delay_syncs(0)
         if self.is_format_2:
@@ -176,6 +182,12 @@ class Story:
                 net.start(node, f"node {file.name}", firm)
         until("the head", lambda: all(net.status(it)["condition"] == "saving" for it in FIRMS))
         self.start_wallet(keys["acme"]["public_key"])
+
+    def prepare_nodes(self) -> None:
+        """The nodes' files are written, and none has started."""
+
+    def leave_unanswered(self) -> None:
+        """The head has stalled, and is about to be killed."""
 
     def new_addresses(self, firm: str) -> str:
         return ",".join(f"127.0.0.1:{free_port()}" for _ in self.nodes[firm])
@@ -259,6 +271,9 @@ class Story:
         done = self.net.run(command, payer)
         fact |= {"id": done["id"], "snapshot": done["snapshot"], "transfer": done["transfer"]}
         return fact
+
+    def pay_in_one_round(self, payer: str, payee: str, amount: int) -> Any:
+        return self.pay(payer, payee, amount, "certified")
 
     def order(self, name: str, amount: int, stage: str) -> Any:
         """Asks the wallet to pay bolt."""
@@ -377,7 +392,7 @@ class Story:
             # Without its watchtower bolt holds nothing.
             net.processes["tower"].send_signal(signal.SIGSTOP)
         self.delay_syncs(1_500)
-        self.pay("acme", "bolt", 70, "certified")["snapshot"] = saved + 1
+        self.pay_in_one_round("acme", "bolt", 70)["snapshot"] = saved + 1
         if self.is_format_2:
             # Bolt would not sign without it either. So crux ends the sync under way, and no other.
             until("a round", lambda: net.status("acme")["signed"] > saved)
@@ -388,6 +403,7 @@ class Story:
         self.delay_syncs(HOUR_MS)
         self.order("invoice-6", 16, "signed")["snapshot"] = saved + 2
         until("signatures", lambda: min(net.status(it)["signed"] for it in FIRMS[:2]) > saved + 1)
+        self.leave_unanswered()
         time.sleep(3)
         names = ("signed", "certified", "saved", "history_from")
         self.facts["members"] = [{name: net.status(it)[name] for name in names} for it in FIRMS]
@@ -403,6 +419,7 @@ class Story:
             "snapshot": head["certificate"]["header"]["number"],
             "blocks_left": head["blocks_left"],
             "settled_height": head["settled_height"],
+            "config": info["config"],
             "supply": self.net.call("ledger", "/v1/supply"),
         }
         (self.root / "ledgers" / name).mkdir(parents=True)
@@ -432,6 +449,114 @@ class Story:
         net.kill()
 
 
+class StoryWithAnswers(Story):
+    """Adds a retired node, and what clients were told. The guest pays only itself."""
+
+    def __init__(self, network: Network) -> None:
+        super().__init__(network, is_format_2=True)
+        self.facts |= {"skipped": [], "pending": [], "retired": RETIRED}
+        self.spare: list[Any] = []
+        self.net.tokens["customer"] = "bolt/customer.token"
+        self.net.ports["customer"] = self.net.ports["bolt"]
+
+    def edit(self, files: str, old: str, new: str) -> None:
+        for file in self.root.glob(files):
+            file.write_text(file.read_text().replace(old, new))
+
+    def rename_node(self, old: str, new: str) -> None:
+        self.edit("acme/node-*.toml", f'\n{old} = "', f'\n{new} = "')
+        self.edit("acme/node-c.toml", f'name = "{old}"', f'name = "{new}"')
+
+    def prepare_nodes(self) -> None:
+        self.rename_node("c", RETIRED)
+        (self.root / "bolt/customer.token").touch(0o600)
+        (self.root / "bolt/customer.token").write_text(secrets.token_hex(24))
+        guest = self.addresses["guest"]
+        token = f'{{ file = "customer.token", scope = "read", accounts = ["{guest}"] }}'
+        self.edit("bolt/node.toml", "\ntokens = [", f"\ntokens = [\n  {token},")
+
+    def replace_node(self) -> None:
+        net = self.net
+        net.kill("acme-c")
+        until("a leader", lambda: net.status("acme")["condition"] == "saving")
+        order = {"node": RETIRED}
+        until("consent", lambda: "error" not in net.call("acme", "/v1/group/retire", order))
+        until("a retirement", lambda: net.status("acme")["group"]["retired"])
+        self.rename_node(RETIRED, "c")
+        shutil.rmtree(self.root / "acme/data-c")
+        for node in self.nodes["acme"][:2]:
+            net.processes[node].send_signal(signal.SIGHUP)
+        net.start("acme-c", "node node-c.toml", "acme")
+        until("slack", lambda: net.status("acme")["group"]["has_slack"])
+        until(
+            "its history",
+            lambda: not net.call("acme-c", "/v1/status")["history"]["missing_snapshots"],
+        )
+
+    def entries(self, owner: str) -> list[Any]:
+        """The largest first."""
+        page = self.net.call("bolt", f"/v1/addresses/{self.addresses[owner]}/entries")
+        return sorted(page["entries"], key=lambda it: -int(it["amount"]))
+
+    def sign(self, payer: str, entry: Any, payee: str, amount: int, reference: bytes) -> Transfer:
+        shares = ((payee, amount), (payer, int(entry["amount"]) - amount))
+        outputs = tuple(
+            Output(amount=share, address=Address(self.addresses[owner]), reference=reference)
+            for owner, share in shares
+        )
+        body = Body(inputs=(entry["id"],), outputs=outputs, valid_from=None, valid_until=None)
+        return body.sign(SecretKey.from_file(self.root / payer / "funds.key"))
+
+    def pay_in_one_round(self, payer: str, payee: str, amount: int) -> Any:
+        """This release's `pay` first makes an entry of the exact sum, which takes a round."""
+        transfer = self.sign(payer, self.entries(payer)[0], payee, amount, b"")
+        self.net.call(payer, "/v1/transfers?wait_ms=1", {"hex": transfer.to_bytes().hex()})
+        return self.record("payments", payer=payer, payee=payee, amount=amount, stage="certified")
+
+    def spend(self, entry: Any, reference: bytes) -> Transfer:
+        """Splits it in two."""
+        return self.sign("guest", entry, "guest", int(entry["amount"]) // 2, reference)
+
+    def leave_pending(self, firm: str, transfer: Transfer) -> None:
+        sent = {"hex": transfer.to_bytes().hex()}
+        answer = self.net.call(firm, "/v1/transfers?wait_ms=1000", sent)
+        assert answer["outcome"] == "pending", answer
+
+    def skip(self, firm: str, rival: str) -> None:
+        """While crux is paused, a firm takes a transfer whose rival is a round ahead."""
+        net = self.net
+        entry = self.entries("guest")[0]
+        winner, loser = self.spend(entry, b"winner"), self.spend(entry, b"loser")
+        net.processes["crux"].send_signal(signal.SIGSTOP)
+        self.leave_pending(rival, winner)
+        self.leave_pending(firm, loser)
+        net.processes["crux"].send_signal(signal.SIGCONT)
+        until(
+            "a verdict",
+            lambda: net.call(firm, f"/v1/transfers/{loser.id}")["outcome"] == "rejected",
+        )
+        self.record("skipped", firm=firm, id=loser.id, spent_by=winner.id)
+
+    def keep_answers(self) -> None:
+        net, guest = self.net, self.addresses["guest"]
+        self.spare = self.entries("guest")
+        self.facts["feed"] = net.call("bolt", f"/v1/addresses/{guest}/payments")
+        self.facts["limited_feed"] = net.call("customer", f"/v1/addresses/{guest}/payments")
+        self.facts["receipt"] = net.call(
+            "acme", f"/v1/transfers/{self.facts['payments'][1]['id']}/receipt"
+        )
+
+    def set_ledger(self) -> None:
+        self.net.run("ledger set --queue-tx 4000 --admin-token-file ledger/admin.token")
+        self.facts["queue_tx"] = 4000
+
+    def leave_unanswered(self) -> None:
+        for firm, entry in zip(FIRMS[:2], self.spare, strict=False):
+            transfer = self.spend(entry, b"pending")
+            self.leave_pending(firm, transfer)
+            self.record("pending", firm=firm, id=transfer.id)
+
+
 def pack(root: Path, out: Path) -> None:
     def plain(item: tarfile.TarInfo) -> tarfile.TarInfo:
         item.uid, item.gid, item.uname, item.gname = 0, 0, "", ""
@@ -450,20 +575,29 @@ def main() -> None:
     parser.add_argument(
         "--format-2", action="store_true", help="add a group, parts of history and a CSV file"
     )
+    parser.add_argument(
+        "--answers", action="store_true", help="add to those a retired node, and clients' answers"
+    )
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         network = Network(args.binary.resolve(), Path(folder))
-        story = Story(network, args.format_2)
+        story = StoryWithAnswers(network) if args.answers else Story(network, args.format_2)
         try:
             story.open_head(LEAST_HISTORY_MIB if args.prune else None)
             story.trade()
             if args.prune:
                 story.prune()
-            if args.format_2:
+            if story.is_format_2:
                 story.pay_from_file()
                 story.replace_disk()
+            if isinstance(story, StoryWithAnswers):
+                story.replace_node()
+                story.skip("acme", "bolt")
+                story.skip("bolt", "acme")
+                story.keep_answers()
+                story.set_ledger()
             story.start_funding()
             story.stop_in_mid_round()
             story.close_stale()

@@ -25,6 +25,8 @@ pub enum Release {
     Format1,
     /// `e7cabca`
     Format2,
+    /// `2486352`
+    V0_6,
 }
 
 /// What the released version did.
@@ -98,6 +100,7 @@ impl Files {
         Self::unpack_file(match release {
             Release::Format1 => "f09cd06.tar.gz",
             Release::Format2 => "e7cabca.tar.xz",
+            Release::V0_6 => "2486352.tar.xz",
         })
     }
 

@@ -15,10 +15,16 @@ macro_rules! for_each_release {
             async fn e7cabca() -> anyhow::Result<()> {
                 super::$name(Release::Format2).await
             }
+
+            #[tokio::test]
+            async fn v0_6_0() -> anyhow::Result<()> {
+                super::$name(Release::V0_6).await
+            }
         }
     )*};
 }
 
+mod answers;
 mod books;
 mod closed;
 mod fixture;
