@@ -7,8 +7,9 @@ use headwater_format::HeadId;
 
 use crate::{Disk, DiskFile, frame::checksum};
 
-pub const FORMAT_VERSION: u32 = 2;
-/// It had no history beside the log, and differs in nothing else.
+/// Goes up in each release that adds a kind of record or frame, so that older ones refuse the folder.
+pub const FORMAT_VERSION: u32 = 3;
+/// Later formats have only added to it.
 const OLDEST_VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
 const TRASH_PREFIX: &str = "trash-";
