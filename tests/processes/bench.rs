@@ -132,7 +132,7 @@ fn rule_4_catches_double_spends_and_false_rejections() {
         let step = head.plan.steps_of(Kind::WrongKey).next().unwrap();
         append(head, step);
     });
-    assert_breaks(4, "and its rival were saved", |head| {
+    assert_breaks(4, "and its rival, 2 were saved", |head| {
         let step = head.plan.steps_of(Kind::Contested).next().unwrap();
         head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = 1);
     });
@@ -143,12 +143,25 @@ fn rule_4_catches_double_spends_and_false_rejections() {
 }
 
 #[test]
-fn a_rival_pair_with_no_winner_misses_a_limit() {
+fn rule_4_catches_a_rival_pair_that_was_sent_and_has_no_winner() {
+    assert_breaks(4, "and its rival, 0 were saved", |head| {
+        let step = head.plan.steps_of(Kind::Contested).next().unwrap();
+        for trace in &mut head.traces[step..=step + 1] {
+            (trace.sent_us, trace.saved_us) = (1, NEVER);
+        }
+    });
+}
+
+#[test]
+fn a_rival_pair_that_was_never_sent_only_misses_a_limit() {
     let report = audit_file(|history| {
         let head = &mut history.heads[0];
         let step = head.plan.steps_of(Kind::Contested).next().unwrap();
-        head.traces[step..=step + 1].iter_mut().for_each(|trace| trace.saved_us = NEVER);
+        for trace in &mut head.traces[step..=step + 1] {
+            (trace.sent_us, trace.saved_us) = (NEVER, NEVER);
+        }
     });
+    assert!(!report["violations"].to_string().contains("and its rival"), "{report}");
     assert!(report["missed"].to_string().contains("1 valid transfers due before"), "{report}");
 }
 

@@ -56,9 +56,15 @@ fn rejected(case: Case, model: &Model, breaches: &mut Breaches) {
 }
 
 fn rivals(case: Case, breaches: &mut Breaches) {
-    for step in case.head.plan.steps_of(Kind::Contested) {
-        if case.head.traces[step..=step + 1].iter().all(|trace| trace.is_saved()) {
-            breaches.add(4, format_args!("both {} and its rival were saved", case.name(step)));
+    let (head, until_us) = (case.head, micros(case.workload.expect.saved_until_s));
+    for step in head.plan.steps_of(Kind::Contested) {
+        let pair = &head.traces[step..=step + 1];
+        let winners = pair.iter().filter(|trace| trace.is_saved()).count();
+        // Under overload the driver may never send a pair. That only misses a limit.
+        let were_sent = pair.iter().all(|trace| trace.sent_us != NEVER);
+        if winners == 2 || winners == 0 && were_sent && head.plan.steps[step].due_us < until_us {
+            let name = case.name(step);
+            breaches.add(4, format_args!("of {name} and its rival, {winners} were saved"));
         }
     }
 }
