@@ -59,7 +59,10 @@ async fn members_say_what_is_gone_and_commands_pay_nothing_twice() -> Result<()>
     }
     for funding in old.facts().deposits.iter().chain(&old.facts().withdrawals) {
         match old.run(&funding.firm, &funding.command).await {
-            done if funding.amount == 700 => assert_says(done, "too long ago"),
+            done if funding.amount == 700 => {
+                let done = done?;
+                assert!(done["final"] == true && done["withdrawal"].is_null(), "{done}");
+            }
             done => _ = done?,
         }
     }

@@ -146,15 +146,15 @@ fn one_account_cannot_take_the_room_of_all() -> Verdict {
 fn a_stream_of_cancellations_holds_up_no_earlier_payment() -> Verdict {
     let mut world = serving([1000, 0])?;
     world.wait(2)?;
-    for number in 0..300 {
+    for number in 0..4000 {
         let (id, from) = (format!("unused-{number}"), world.signers[MAIN].address);
         world.books.open(id.clone(), Order { from, output: Output::new(1, from) }, None);
         world
             .request(SERVICE, Request { id, action: Action::Cancel(None), created_at_ms: None })?;
-        if number >= 50 && has_ended(world.order("most", MAIN, 999)?) {
+        if number >= 500 && has_ended(world.order("most", MAIN, 999)?) {
             return Ok(());
         }
-        world.run_us(500)?;
+        world.run_us(30)?;
     }
     panic!("the payment still waits")
 }
