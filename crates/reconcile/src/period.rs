@@ -112,6 +112,9 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
                 times_ms,
             }));
             doubts.extend(self.leap_past(run, end, period_ms.end).await?);
+            for next in [start, end] {
+                doubts.extend(self.standstill_before(run, next).await?);
+            }
             place = if end > run.start { end } else { place };
         }
         doubts.retain(|Doubt { times_ms, .. }| {
@@ -148,6 +151,21 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         let start = self.first_at(run, over_ms).await?;
         let since_ms = if start > run.start { self.time_ms(start - 1).await? } else { 0 };
         Ok(Doubt { snapshots: start..run.end, times_ms: since_ms..=over_ms })
+    }
+
+    /// A version 1 time stands still while the clocks are behind it, and the main ledger does not.
+    async fn standstill_before(&self, run: &Range<u64>, next: u64) -> Result<Option<Doubt>> {
+        if next <= run.start {
+            return Ok(None);
+        }
+        let last = (self.stamp)(next - 1).await?;
+        if last.may_fall {
+            return Ok(None);
+        }
+        let first = self.first_at(run, last.time_ms).await?;
+        let until_ms = if next < run.end { self.time_ms(next).await? } else { u64::MAX };
+        let doubt = Doubt { snapshots: first + 1..next, times_ms: last.time_ms..=until_ms };
+        Ok(((self.stamp)(first).await?.blocks_to(last) >= TELLING_BLOCKS).then_some(doubt))
     }
 
     /// A time that ran ahead looks sound once that date has come, unless it fell before. But the main

@@ -131,3 +131,30 @@ async fn clocks_that_were_put_right_in_an_idle_time_are_named_on_both_sides() {
     assert_eq!(before, Cover { snapshots: 1..11, doubtful: Some(9..=10) });
     assert_eq!(after, Cover { snapshots: 9..20, doubtful: Some(9..=10) });
 }
+
+#[tokio::test]
+async fn a_version_1_time_that_stood_still_makes_no_period_miss_a_snapshot() {
+    for wrong in [8..9, 8..11] {
+        assert_none_is_missed(&stamps(20, wrong, -YEAR, 99), "it is missed").await;
+    }
+}
+
+async fn assert_none_is_missed(stamps: &[Stamp], why: &str) {
+    for hours in periods(20) {
+        let Cover { snapshots, .. } = cover(stamps, hours.clone()).await;
+        let has_all = snapshots.start <= hours.start && hours.end <= snapshots.end;
+        assert!(has_all, "{why}: {hours:?} gave {snapshots:?}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A pause of the main ledger after the first snapshot leaves the very same headers.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a first stamp that is behind")]
+    async fn a_first_stamp_that_is_behind_is_doubted() {
+        let stamps = stamps(20, 1..2, -YEAR, 1);
+        assert_none_is_missed(&stamps, "known issue: a first stamp that is behind").await;
+    }
+}

@@ -143,3 +143,14 @@ fn a_peer_that_may_have_it_is_waited_for_until_the_head_has_ended() {
     assert_eq!(fill_from([Forger, Unlinked], false), (None, false));
     assert_eq!(fill_from([Honest, Unlinked], true), (Some(true), false));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: one peer's word on a version 1 payer")]
+    fn a_changed_payer_is_not_taken_from_the_only_peer_that_has_the_round() {
+        let (has_true_payer, _) = fill_from([Peer::Forger, Peer::Says(|| Offer::Gone)], false);
+        assert!(has_true_payer != Some(false), "known issue: one peer's word on a version 1 payer");
+    }
+}
