@@ -9,19 +9,23 @@ use headwater_mutants::mutant;
 
 use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
+use crate::skipped::Carried;
 use crate::spans::Opening;
-use crate::{Database, DiskFile, Record, Summary, misuse};
+use crate::{Database, DiskFile, Record, Skipped, Summary, misuse};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 /// Under heavy traffic, the full segments that the system is left to cache.
 const SEGMENTS_IN_MEMORY: usize = 2;
+/// Copies of the skipped transfers take at most one part in so many of the log.
+const CARRIED_SHARE: u64 = 16;
 
 pub struct Log {
     db: Database,
     head: HeadId,
     facts: Summary,
+    carried: Option<Carried>,
     next_round: u64,
     certified: u64,
     /// None until the first append: no run writes after another's tail, where torn frames may lie.
@@ -49,6 +53,7 @@ impl Log {
         db: Database,
         head: HeadId,
         facts: Summary,
+        carried: Option<Carried>,
         failure: Option<io::Error>,
     ) -> Self {
         let (next_round, certified) = {
@@ -57,7 +62,7 @@ impl Log {
         };
         let failure = failure.map(|error| (error.kind(), error.to_string()));
         let (writer, cached) = Default::default();
-        Self { db, head, facts, next_round, certified, writer, cached, failure }
+        Self { db, head, facts, carried, next_round, certified, writer, cached, failure }
     }
 
     /// On success the records are durable, and visible in the [`Database`]. A crash keeps a prefix
@@ -154,13 +159,30 @@ impl Log {
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
         let logged = self.db.catalog().logged.clone();
-        let opening =
-            Opening { version: FORMAT_VERSION, head: self.head, facts: self.facts.clone(), logged };
+        let (mut facts, carried) = (self.facts.clone(), self.carry_in_file(id)?);
+        if carried.is_some() {
+            facts.skipped = Skipped::default();
+        }
+        let opening = Opening { version: FORMAT_VERSION, head: self.head, facts, logged, carried };
         let frame = writer.put(Kind::Opening, 0, &opening)?;
         writer.staged.push((frame, None));
         // Many pending transfers must not make every append open a segment and copy them again.
         writer.capacity = capacity.max(2 * writer.end());
         Ok(writer)
+    }
+
+    /// The file that segment `id` is to name. None if it has room for the skipped transfers itself.
+    fn carry_in_file(&mut self, id: SegmentId) -> io::Result<Option<SegmentId>> {
+        let (shared, transfers) = (&self.db.shared, self.facts.skipped.clone());
+        if encoded_len(&transfers) as u64 <= shared.config.largest_segment_bytes() / CARRIED_SHARE {
+            return Ok(None);
+        }
+        if self.carried.as_ref().is_none_or(|old| old.transfers != transfers) {
+            let new = Carried { id, transfers };
+            new.write(&*shared.disk, self.carried.as_ref().map(|old| old.id))?;
+            self.carried = Some(new);
+        }
+        Ok(self.carried.as_ref().map(|carried| carried.id))
     }
 
     /// The new segment then goes into an old one's memory, which costs far less than fresh memory.

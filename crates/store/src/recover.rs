@@ -9,6 +9,7 @@ use crate::checkpoint::Checkpoints;
 use crate::files::{self, FORMAT_VERSION, SegmentId};
 use crate::frame::{Frame, Kind, Scan};
 use crate::history::History;
+use crate::skipped::Carried;
 use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
 use crate::{Database, Disk, Log, Record, StoreConfig, Summary, is_damage, unsure};
@@ -32,7 +33,7 @@ pub fn open(
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
     let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
-    let Recovery { facts, mut repairs, is_damaged, has_cut_tail, .. } = recovery;
+    let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, .. } = recovery;
     let unsure_through = unsure::recall(&*disk, &names, &logged, has_cut_tail);
     if version.is_none() && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
@@ -51,7 +52,7 @@ pub fn open(
     let stock = Stock::new(&ids, written);
     let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
     db.catalog().unsure_through = unsure_through;
-    let log = Log::new(db.clone(), head, facts.clone(), failure);
+    let log = Log::new(db.clone(), head, facts.clone(), carried, failure);
     Ok((log, db, Summary { repairs, is_damaged, ..facts }))
 }
 
@@ -76,6 +77,7 @@ fn segment_ids(names: &[String]) -> Vec<SegmentId> {
 #[derive(Default)]
 struct Recovery {
     facts: Summary,
+    carried: Option<Carried>,
     /// Stretches of the log with no round missing, oldest first.
     runs: Vec<Spans>,
     /// The next frame follows the last run directly.
@@ -131,8 +133,17 @@ impl Recovery {
                 other => other?,
             };
             segments.push(contents);
-            if let Some(Opening { facts, logged, .. }) = opening {
+            if let Some(Opening { facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
+                match carried.map(|id| Carried::read(disk, id)).transpose() {
+                    Err(error) if is_lost(&error) => {
+                        self.repairs
+                            .push(format!("the skipped transfers of {id} are lost: {error}"));
+                        self.is_damaged = true;
+                    }
+                    read => self.carried = read?,
+                }
+                self.carried.iter().for_each(|it| self.facts.skipped = it.transfers.clone());
                 break;
             }
         }

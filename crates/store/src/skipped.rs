@@ -3,6 +3,7 @@
 //! History has no skipped transfers, and whoever was told to ask again may have only the id. The log
 //! carries the newest along, and older ones go to files.
 
+mod carried;
 mod filed;
 
 use std::collections::VecDeque;
@@ -12,11 +13,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Invalid, TransferId};
 
+pub(crate) use carried::Carried;
 pub(crate) use filed::Filed;
 
 use crate::Database;
 
-/// Every segment of the log starts with a copy of them all.
+/// Every segment of the log starts with a copy of them all, or names one.
 const MAX_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -17,6 +17,8 @@ pub struct Opening {
     pub head: HeadId,
     pub facts: Summary,
     pub logged: Spans,
+    /// The file that has the skipped transfers in place of `facts`.
+    pub carried: Option<SegmentId>,
 }
 
 impl BorshSerialize for Opening {
@@ -25,7 +27,7 @@ impl BorshSerialize for Opening {
         let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
         (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
-        self.facts.retirements.serialize(writer)
+        (&self.facts.retirements, self.carried).serialize(writer)
     }
 }
 
@@ -41,8 +43,9 @@ impl BorshDeserialize for Opening {
         let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
         let (postponed, vouched, stall) = added_later(rest)?;
         let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
+        let carried = added_later(rest)?;
         match rest.is_empty() {
-            true => Ok(Self { version, head, facts, logged }),
+            true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),
         }
     }

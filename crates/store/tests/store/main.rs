@@ -1,6 +1,7 @@
 //! The store, through its public interface.
 
 mod answers;
+mod carried;
 mod checkpoints;
 mod damage;
 mod disks;
