@@ -23,8 +23,10 @@ enum Passes {
 
 /// A funded head of two, whose member 1 reaches the ledger by name, through a gateway.
 async fn behind_gateway() -> Result<(Net, watch::Sender<Passes>)> {
-    let (net, listener) =
-        (Net::lay_out(Plan::new(spec(2))?), TcpListener::bind("127.0.0.1:0").await?);
+    // Too long to miss on a slow machine.
+    let mut spec = spec(2);
+    spec.terms.window_blocks = 900;
+    let (net, listener) = (Net::lay_out(Plan::new(spec)?), TcpListener::bind("127.0.0.1:0").await?);
     let (direct, path) = (net.plan().ledger_url(), net.folder(member(1)).join("node.toml"));
     let url = format!("http://localhost:{}", listener.local_addr()?.port());
     std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &url))?;

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use headwater_devnet::{Process, wait_for};
 use headwater_format::{Entry, HeadId};
-use headwater_ledger_net::Flood;
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, Flood};
 use serde_json::Value;
 
 use crate::support::{BINARY, DEPOSIT, Net, background, member, spec, try_run, wait_for_log};
@@ -81,9 +81,12 @@ async fn a_refund_waits_out_a_flood_that_would_cost_more_than_it_is_worth() -> R
     net.member(member(1)).kill();
     let before = ledger.supply().await?.fees;
     let node = net.plan().member(member(0)).api_url();
-    let running = start(&net, &deposit(&net, "5000 --deadline-blocks 20", &node));
-    wait_for_log(&running, "locked on the main ledger").await;
-    admin.flood(Flood { fee: 1_000_000, blocks: 35 }).await?;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    let running = start(&net, &deposit(&net, "5000 --deadline-blocks 5", &node));
+    wait_for_log(&running, "not in a block").await;
+    admin.mine(1).await?;
+    admin.flood(Flood { fee: 1_000_000, blocks: 25 }).await?;
+    admin.set_block_ms(200).await?;
     wait_for(None, || async { running.exit_status().context("it runs") }).await?;
     assert!(running.log_tail().contains("refunded"), "{}", running.log_tail());
     assert!(ledger.supply().await?.fees - before < 100);
