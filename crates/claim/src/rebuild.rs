@@ -40,11 +40,11 @@ fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages>
     let disk = Arc::new(ReadOnlyDisk::new(folder));
     let (_, store, _) = headwater_store::open(disk, manifest.head_id(), StoreConfig::default())?;
     let load = |through| load_state(&store, manifest, rand::random(), through);
-    let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
+    let (mut state, certified) = (load(last.number)?, store.certified().unwrap_or(0));
     // A round with no certificate here may be a version that the head gave up.
     if state.header() != last && state.header().number > certified {
         drop(state);
-        state = load(certified);
+        state = load(certified)?;
     }
     // If the checkpoints are damaged, or later than a stale close that won, history still leads there.
     let mut pages = Pages::from(state);

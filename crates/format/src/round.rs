@@ -164,11 +164,23 @@ impl BorshDeserialize for Seal {
 }
 
 /// One member's share of a round.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Parcel {
     pub seal: Seal,
     pub signature: Signature,
     pub chunks: Vec<Chunk>,
+}
+
+impl BorshDeserialize for Parcel {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (seal, signature, count) = <(Seal, Signature, u32)>::deserialize_reader(reader)?;
+        // Without its hash, an empty chunk would take twenty times its size in memory.
+        if count as usize > seal.chunks.len() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "more chunks than were sealed"));
+        }
+        let chunks = (0..count).map(|_| Chunk::deserialize_reader(reader));
+        Ok(Self { seal, signature, chunks: chunks.collect::<io::Result<_>>()? })
+    }
 }
 
 impl Parcel {

@@ -1,6 +1,9 @@
 //! What an answer about a transfer can rest on, besides history itself.
 
-use headwater_format::{Transfer, decode};
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use headwater_format::{EntryId, Transfer, decode};
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
 
@@ -31,7 +34,7 @@ impl<'a> Evidence<'a> {
         votes: &Votes,
         ledger: &LedgerView,
     ) -> Self {
-        let saved = votes.holds().saved().min(ledger.last_snapshot());
+        let saved = votes.holds().told().min(ledger.last_snapshot());
         let last = ledger.final_certificate();
         Self {
             state: executor.state(),
@@ -61,13 +64,42 @@ impl<'a> Evidence<'a> {
             .collect()
     }
 
-    /// Whether the head has settled without this transfer. That needs no history.
-    pub fn is_left_out(&self, bytes: &[u8]) -> bool {
-        self.is_state_final && self.state.is_some_and(|it| has_unspent_input(&it.read(), bytes))
+    /// Whether the head has settled without this transfer, as one of its inputs is unspent or was
+    /// never made. That needs no history.
+    pub fn is_left_out(&self, bytes: &[u8], unmade: impl FnOnce(&State) -> Arc<Unmade>) -> bool {
+        let Some(state) = self.state.filter(|_| self.is_state_final).map(|it| it.read()) else {
+            return false;
+        };
+        let unmade = unmade(&state);
+        inputs_of(bytes).iter().any(|it| state.entry(it).is_some() || unmade.contains(it))
     }
 }
 
 fn has_unspent_input(state: &State, bytes: &[u8]) -> bool {
-    let inputs = decode::<Transfer>(bytes).map(|transfer| transfer.body.inputs);
-    inputs.is_ok_and(|inputs| inputs.iter().any(|input| state.entry(input).is_some()))
+    inputs_of(bytes).iter().any(|input| state.entry(input).is_some())
+}
+
+fn inputs_of(bytes: &[u8]) -> Vec<EntryId> {
+    decode::<Transfer>(bytes).map(|transfer| transfer.body.inputs).unwrap_or_default()
+}
+
+/// Entries that transfers would have made, had the head not settled without them.
+pub(crate) type Unmade = HashSet<EntryId>;
+
+/// Those of these transfers, however long their chains. `state` is the final one.
+pub(crate) fn unmade_by<'a>(transfers: impl Iterator<Item = &'a [u8]>, state: &State) -> Unmade {
+    let (mut spenders, mut left_out) = (HashMap::<_, Vec<_>>::default(), Vec::new());
+    for (id, Transfer { body, .. }) in transfers.flat_map(Transfer::decode_with_id) {
+        let transfer = (id, body.outputs.len());
+        left_out.extend(body.inputs.iter().any(|it| state.entry(it).is_some()).then_some(transfer));
+        body.inputs.into_iter().for_each(|input| spenders.entry(input).or_default().push(transfer));
+    }
+    let mut unmade = Unmade::default();
+    while let Some((id, outputs)) = left_out.pop() {
+        for entry in (0..outputs).map(|index| EntryId::of_output(id, index)) {
+            unmade.insert(entry);
+            left_out.extend(spenders.remove(&entry).into_iter().flatten());
+        }
+    }
+    unmade
 }

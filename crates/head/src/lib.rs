@@ -63,3 +63,4 @@ pub use request::*;
 pub use retirements::Retirement;
 pub use sync::{Held, Mate, Target, called_on};
 pub use timing::{CALL_US, STUCK_US, backed_off_us};
+pub use wire::BadMessage;

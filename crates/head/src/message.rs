@@ -177,6 +177,8 @@ pub enum Found {
         file: u32,
         transfers: Vec<SkippedTransfer>,
     },
+    /// Rounds whose certificate is too far on for one reply to have all up to it.
+    RoundsBefore(Vec<FetchedRound>, Onward),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -184,4 +186,11 @@ pub struct FetchedRound {
     pub header: Header,
     pub inputs: RoundInputs,
     pub certificate: Option<Arc<Certificate>>,
+}
+
+/// The headers that lead from a round to a later certificate.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Onward {
+    pub headers: Vec<Header>,
+    pub certificate: Arc<Certificate>,
 }

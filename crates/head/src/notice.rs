@@ -23,6 +23,10 @@ pub enum Notice {
     Settled { snapshot: u64 },
     #[error("this member has stopped signing, because {0}")]
     Halted(Halt),
+    #[error("the trouble with the disk has passed, and this member signs again")]
+    Resumed,
+    #[error("the state cannot be loaded just now, which will be tried again: {0}")]
+    CannotLoad(String),
     #[error("the head is closing, because {0}")]
     Closing(CloseReason),
 
@@ -32,9 +36,9 @@ pub enum Notice {
     LogCutOff,
     #[error("rounds above {after} will be fetched from peers: {why}")]
     RoundsLost { after: u64, why: String },
-    #[error("checkpoint {number} is damaged, and is dropped: {why}")]
+    #[error("checkpoint {number} cannot be used, and is set aside: {why}")]
     CheckpointDamaged { number: u64, why: String },
-    #[error("checkpoint {number} cannot be dropped: {why}")]
+    #[error("checkpoint {number} cannot be put away: {why}")]
     CheckpointStuck { number: u64, why: String },
     #[error("history that a peer asked for cannot be read: {0}")]
     CannotServe(String),
@@ -73,6 +77,7 @@ impl Notice {
             self,
             Self::Recovered { .. }
                 | Self::Reloading
+                | Self::Resumed
                 | Self::FillingIn { .. }
                 | Self::HistoryFilledIn
                 | Self::HistoryStarts { .. }
@@ -82,7 +87,7 @@ impl Notice {
     }
 }
 
-/// Why a member signs and holds nothing until it is restarted.
+/// Why a member signs and holds nothing. Errors of checkpoints and upkeep are retried, and may pass.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum Halt {
     #[error("its log cannot be written: {0}")]

@@ -87,6 +87,20 @@ impl Lifecycle {
         self.halts.retain(|halt| *halt != Halt::FinalStateLost);
     }
 
+    pub fn on_upkeep_done(&mut self, out: &mut Outbox) {
+        self.resume(|halt| matches!(halt, Halt::UpkeepFailed(_)), out);
+    }
+
+    pub fn on_checkpoint_retried(&mut self, out: &mut Outbox) {
+        self.resume(|halt| matches!(halt, Halt::CheckpointFailed(_)), out);
+    }
+
+    fn resume(&mut self, has_passed: fn(&Halt) -> bool, out: &mut Outbox) {
+        if self.halts.extract_if(.., |halt| has_passed(halt)).count() > 0 {
+            out.notify(self.halted().cloned().map_or(Notice::Resumed, Notice::Halted));
+        }
+    }
+
     pub fn begin_loading(&mut self) {
         self.step_to(Phase::Loading);
     }
@@ -115,7 +129,7 @@ impl Lifecycle {
         self.phase = Phase::Settled;
     }
 
-    /// Stops signing and holding until a restart. The guard carries on.
+    /// Stops signing and holding. The guard carries on.
     pub fn halt(&mut self, why: Halt, out: &mut Outbox) {
         if self.halts.is_empty() {
             out.notify(Notice::Halted(why.clone()));

@@ -297,7 +297,9 @@ impl Reads {
             _ if answer.is_final() => answer,
             _ if pending.is_some() && !from.evidence.horizon.settled => Answer::Pending,
             _ if answer.is_unsure()
-                && pending.is_some_and(|bytes| from.evidence.is_left_out(&bytes)) =>
+                && pending.is_some_and(|bytes| {
+                    from.evidence.is_left_out(&bytes, |it| from.promised.unmade(it))
+                }) =>
             {
                 Answer::Rejected(Rejection::Settled)
             }

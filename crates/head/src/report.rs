@@ -4,7 +4,7 @@ use headwater_api::{
     CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing,
     Status,
 };
-use headwater_format::{Phase as LedgerPhase, Refusal};
+use headwater_format::{Certificate, Phase as LedgerPhase, Refusal};
 use headwater_lookout::Lapse;
 
 use crate::config::Identity;
@@ -16,7 +16,7 @@ use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::Reads;
-use crate::stall::{Debts, Stalls};
+use crate::stall::{Debts, OwedProposals, Stalls};
 use crate::sync::Filling;
 use crate::timing::{QUIET_US, STALL_US};
 use crate::votes::Votes;
@@ -34,6 +34,7 @@ pub(crate) struct Report<'a> {
     pub ledger: &'a LedgerView,
     pub duties: &'a Duties,
     pub countdown: &'a Countdown,
+    pub proposals: &'a OwedProposals,
     /// A follower has neither.
     pub lanes: Option<&'a Lanes>,
     pub stalls: Option<&'a Stalls>,
@@ -52,9 +53,20 @@ impl Report<'_> {
     }
 
     pub fn debts(&self) -> Option<Debts<'_>> {
-        let Self { identity, out, executor, votes, ledger, duties, reads, .. } = *self;
+        let Self { identity, out, executor, votes, ledger, duties, reads, proposals, .. } = *self;
         let (lanes, stalls) = self.lanes.zip(self.stalls)?;
-        Some(Debts { identity, out, lanes, executor, votes, ledger, duties, reads, stalls })
+        Some(Debts {
+            identity,
+            out,
+            lanes,
+            executor,
+            votes,
+            ledger,
+            duties,
+            reads,
+            stalls,
+            proposals,
+        })
     }
 
     pub fn oldest_work_us(&self) -> Option<u64> {
@@ -168,7 +180,7 @@ impl Report<'_> {
 
     /// Without the ledger nobody holds, and this member cannot tell whether its peers have it.
     fn may_blame(&self, peer: usize) -> bool {
-        !self.has_lost_ledger() || !self.links.is_linked(peer)
+        self.ledger.is_current(self.out) || !self.links.is_linked(peer)
     }
 
     /// A node that has just started has no lease either, but has lost nothing.
@@ -218,7 +230,9 @@ impl Report<'_> {
     }
 
     pub fn condition(&self) -> Condition {
-        let is_open = self.ledger.view().is_some_and(|view| view.head.is_some());
+        // With no view of the ledger, a head that has run a round is known to have opened.
+        let has_run = self.votes.certificates().best_number() > 0;
+        let is_open = self.ledger.view().map_or(has_run, |view| view.head.is_some());
         let has_ended = self.votes.certificates().best().is_some_and(|best| best.header.last);
         match self.life.phase() {
             Phase::Settled => Condition::Settled,
@@ -255,7 +269,8 @@ impl Report<'_> {
         ];
         let first = obstacles.into_iter().find_map(|(applies, text)| applies.then_some(text));
         let hung = self.out.has_disk_hung().then_some("its disk has stopped answering");
-        hung.or(first.filter(|_| !self.life.is_closing()))
+        let unread = self.executor.cannot_load().then_some("it cannot read its data folder");
+        hung.or(unread).or(first.filter(|_| !self.life.is_closing()))
     }
 
     pub fn status(&self) -> Status {
@@ -284,7 +299,7 @@ impl Report<'_> {
             stall_ms: self.stall_us() / 1000,
             signed: signed.map_or(certificates.best_number(), |(number, _)| number),
             certified: header.map(|header| header.number),
-            saved: self.votes.holds().saved().min(self.ledger.last_snapshot()),
+            saved: self.votes.holds().told().min(self.ledger.last_snapshot()),
             history_from: self.filling.history_from(),
             snapshot_height: header.map_or(0, |header| header.ledger_height),
             ledger: self.ledger_status(),
@@ -295,7 +310,7 @@ impl Report<'_> {
             fanout_pages: header.map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: best
                 .filter(|_| !is_settled)
-                .map_or(0, |best| best.unpaid.iter().map(|it| u128::from(it.amount)).sum()),
+                .map_or(0, |best| self.in_transit(best)),
             proposes_end: self.proposes_end,
             closed_by: self.closed_by(),
             close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
@@ -303,11 +318,22 @@ impl Report<'_> {
         }
     }
 
+    /// The head may have no round left in which to learn that a withdrawal is final.
+    fn in_transit(&self, best: &Certificate) -> u128 {
+        let paid =
+            self.ledger.withdrawals_paid().saturating_sub(best.header.withdrawals.first_unpaid);
+        best.unpaid.iter().skip(paid as usize).map(|it| u128::from(it.amount)).sum()
+    }
+
     fn ledger_status(&self) -> Option<LedgerStatus> {
         let view = self.ledger.view()?;
         let best = self.votes.certificates().best();
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
+        // A close leaves them to be refunded, and so does a deadline.
+        let can_come_in = |deadline| !view.shows_close() && deadline > view.tip.height;
+        let waiting = view.deposits.iter().filter(|(_, it)| can_come_in(it.deadline));
+        let has_paid = matches!(view.phase(), Some(LedgerPhase::Settled { .. }));
         Some(LedgerStatus {
             height: view.tip.height,
             final_height: view.last_final.height,
@@ -324,8 +350,8 @@ impl Report<'_> {
                 }
                 _ => self.duties.needs_fuel(view),
             },
-            deposits_waiting: view.deposits.iter().map(|(_, deposit)| deposit.value()).sum(),
-            deposits_uncredited: absorbed.saturating_sub(credited),
+            deposits_waiting: waiting.map(|(_, deposit)| deposit.value()).sum(),
+            deposits_uncredited: if has_paid { 0 } else { absorbed.saturating_sub(credited) },
             window_blocks_left: match view.phase() {
                 Some(LedgerPhase::Closed { blocks_left, .. }) => Some(*blocks_left),
                 _ => None,

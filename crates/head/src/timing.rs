@@ -22,8 +22,6 @@ pub const DISTANT_ROUND_TRIP_US: u64 = 15_000;
 pub const DISTANT_TICK_US: u64 = 5_000;
 /// A peer cannot slow the tick without limit by answering pings late.
 pub const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
-/// Holds ride along with the next round's write. With no next round they go after this long.
-pub const HOLDS_FLUSH_US: u64 = 20_000;
 /// A group's leader whose work has stood still for this long is replaced.
 pub const STUCK_US: u64 = 2_000_000;
 /// With nothing to do, a member still looks around this often.
@@ -103,6 +101,10 @@ pub const HUNG_LOOKS: u32 = 5;
 pub const HUNG_LOOK_US: u64 = 1_000_000;
 /// Writing a checkpoint's pieces more often would slow the log's syncs.
 pub const WRITE_GAP_US: u64 = 15_000;
+/// The first wait after an error that may pass.
+pub const DISK_RETRY_US: u64 = 250_000;
+/// Trying a checkpoint again means loading the state anew.
+pub const CHECKPOINT_RETRY_US: u64 = 5_000_000;
 /// Often, so that each has little to write.
 pub const UPKEEP_GAP_US: u64 = 20_000;
 

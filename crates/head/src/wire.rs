@@ -2,14 +2,22 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use headwater_format::limits::MAX_PARCEL_BYTES;
 use headwater_format::{Chunk, Undecodable, decode, encode};
 
-use crate::message::{Message, Slice};
+use crate::jobs::fetch::REPLY_BYTES;
+use crate::message::{Fetch, MAX_MESSAGE_BYTES, Message, Slice};
 
 /// The place of `Message::Slice` among the variants.
 const SLICE_TAG: u8 = 14;
 /// A chunk that shares a message's bytes keeps them all alive, so a small one gets its own.
 const LEAST_SHARE: usize = 4;
+
+/// Likewise for `Message::Fetched`, and for `Message::Seals`, which may list 16 full parcels' hashes.
+const FETCHED_TAG: u8 = 12;
+const SEALS_TAG: u8 = 19;
+/// Room for a full parcel, or a full list of certificates.
+const MOST_USUAL_BYTES: usize = 2 * MAX_PARCEL_BYTES;
 
 impl Slice {
     /// The encoding of the message with this slice, in pieces.
@@ -38,14 +46,44 @@ impl Slice {
 }
 
 impl Message {
-    pub fn decode_shared(bytes: &Bytes) -> Result<Self, Undecodable> {
-        Slice::decode_shared(bytes).map_or_else(|| decode(bytes), |slice| Ok(Self::Slice(slice)))
+    /// From a peer. A message can take many times its size once decoded, so that is checked first.
+    pub fn decode_shared(bytes: &Bytes) -> Result<Self, BadMessage> {
+        if bytes.len() > most_bytes(bytes) {
+            return Err(BadMessage::TooLarge(bytes.len()));
+        }
+        Ok(Slice::decode_shared(bytes).map_or_else(|| decode(bytes), |it| Ok(Self::Slice(it)))?)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadMessage {
+    #[error("it sent {0} bytes, which no message of that kind has")]
+    TooLarge(usize),
+    #[error(transparent)]
+    Undecodable(#[from] Undecodable),
+}
+
+/// The most that an honest member sends in a message that starts like this one.
+fn most_bytes(message: &[u8]) -> usize {
+    // By their place in `Found`: rounds, a checkpoint's index, history, and rounds again.
+    let is_long = |found| matches!(found, 0 | 1 | 3 | 7);
+    match message.split_first() {
+        Some((&FETCHED_TAG, mut rest)) => match <(Fetch, u8)>::deserialize(&mut rest) {
+            Ok((_, found)) if is_long(found) => MAX_MESSAGE_BYTES,
+            _ => 2 * REPLY_BYTES,
+        },
+        Some((&SEALS_TAG, _)) => 2 * MOST_USUAL_BYTES,
+        _ => MOST_USUAL_BYTES,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use headwater_format::{Parcel, Seal};
+    use headwater_store::Offer;
+
     use super::*;
+    use crate::message::Found;
 
     fn slice(sizes: &[usize]) -> Slice {
         let chunks = sizes.iter().flat_map(|&size| Chunk::pack([&vec![7; size][..]])).collect();
@@ -63,6 +101,30 @@ mod tests {
         let is_shared = |chunk: &Chunk| bytes.as_ptr_range().contains(&chunk.bytes().as_ptr());
         assert_eq!(got.chunks.iter().map(is_shared).collect::<Vec<_>>(), [false, true]);
         assert_eq!(got, sent);
+    }
+
+    fn parcel(hashes: usize, chunks: usize) -> Message {
+        let (chunk, proposals) = (Chunk::pack([&[][..]]).remove(0), Default::default());
+        let (chunks, hashes) = (vec![chunk.clone(); chunks], vec![chunk.hash(); hashes]);
+        let seal =
+            Seal { round: 1, salt: None, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+        let parcel = Parcel { seal, signature: Default::default(), chunks };
+        Message::Parcel { member: 0, parcel, is_bulk: false, best: None }
+    }
+
+    #[test]
+    fn what_no_honest_member_could_send_is_not_decoded() {
+        let is_taken = |it: Message| Message::decode_shared(&encode(&it).into()).is_ok();
+        let fetched = |found| Message::Fetched { asked: Fetch::Rounds { from: 1 }, found };
+        let most_chunks = MAX_PARCEL_BYTES / 256;
+        assert!(is_taken(parcel(most_chunks, most_chunks)));
+        assert!(!is_taken(parcel(0, most_chunks)));
+        assert!(!is_taken(parcel(16 * most_chunks, 16 * most_chunks)));
+        assert!(!is_taken(fetched(Found::Pieces(vec![Vec::new(); 3 << 20]))));
+        assert!(is_taken(fetched(Found::Pieces(vec![vec![0; REPLY_BYTES / 4]; 5]))));
+        assert!(is_taken(fetched(Found::History(Offer::Part(vec![0; 3 * REPLY_BYTES])))));
+        let Message::Parcel { parcel, .. } = parcel(most_chunks, 0) else { panic!("no parcel") };
+        assert!(is_taken(Message::Seals(vec![(parcel.seal, parcel.signature); 16])));
     }
 
     #[test]

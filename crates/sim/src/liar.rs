@@ -356,7 +356,7 @@ impl World {
         let how = self.dice.index(6);
         match &mut found {
             _ if how == 0 => return self.dice.percent(50).then_some(Found::Nothing),
-            Found::Rounds(rounds) => {
+            Found::Rounds(rounds) | Found::RoundsBefore(rounds, _) => {
                 let at = self.dice.index(rounds.len());
                 let round = &mut rounds[at];
                 match how {

@@ -145,6 +145,8 @@ impl World {
                 [side, 1 - side].map(|side| self.network.connections[index][side].node);
             trace!(self, "node {from}: to {to} on {link}: {}", crate::describe::message(message));
             let bytes = encode(message);
+            let longest = &mut self.nodes[from].longest_to_peer;
+            *longest = bytes.len().max(*longest);
             if !message.is_bulk() {
                 return self.send_bytes(link, bytes);
             }

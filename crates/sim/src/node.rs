@@ -87,6 +87,7 @@ pub struct Node {
     pub sync_us: Option<u64>,
     /// The bytes of the longest message that it has sent within its group.
     pub longest_to_mate: usize,
+    pub longest_to_peer: usize,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -138,6 +139,7 @@ impl Node {
             has_slow_disk: false,
             sync_us: None,
             longest_to_mate: 0,
+            longest_to_peer: 0,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

@@ -242,6 +242,13 @@ impl Database {
         }
     }
 
+    /// For a complete one that cannot be read or restored.
+    pub fn set_checkpoint_aside(&self, number: u64) -> io::Result<()> {
+        let _changing = self.shared.checkpoints.partial.lock();
+        self.shared.checkpoints.complete.lock().remove(&number);
+        self.put_aside(&file_name(COMPLETE, number))
+    }
+
     /// Complete or not.
     pub fn drop_checkpoint(&self, number: u64) -> io::Result<()> {
         self.trash_checkpoint(number)?;

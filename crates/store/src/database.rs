@@ -156,6 +156,11 @@ impl Database {
         })
     }
 
+    /// Whether the disk has more free than the log needs for itself.
+    pub fn has_room(&self) -> bool {
+        self.shared.config.require_room(&*self.shared.disk).is_ok()
+    }
+
     /// Certificate 0 is kept for good; the others as long as their rounds.
     pub fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
         if number == 0 {

@@ -3,6 +3,7 @@
 //! The store has no threads, clocks or randomness of its own. All that comes through [`Disk`], so
 //! the simulator runs this very code. `docs/storage.md` describes the files.
 
+mod aside;
 mod cache;
 mod checkpoint;
 mod database;

@@ -4,6 +4,8 @@
 //! itself is further by at most one round, or by rounds that a follower's log already has.
 
 mod checkpoints;
+mod retry;
+mod said;
 mod turns;
 mod upkeep;
 
@@ -18,6 +20,8 @@ use headwater_store::Record;
 use parking_lot::RwLock;
 
 use self::checkpoints::CheckpointWriter;
+pub(crate) use self::retry::Retry;
+pub(crate) use self::said::Said;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
@@ -26,7 +30,10 @@ use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
 use crate::outbox::{LogPosition, Outbox};
-use crate::timing::STUCK_US;
+use crate::timing::{DISK_RETRY_US, STUCK_US};
+
+/// A load that has failed this often, over half a minute, may do without the file.
+const PATIENT_LOADS: usize = 8;
 
 /// How the state may be ahead of the view.
 enum Lead {
@@ -51,7 +58,9 @@ enum Slot {
     Wanted {
         through: u64,
     },
-    Loading,
+    Loading {
+        through: u64,
+    },
     /// The load that is running has been overtaken, and another must follow.
     Outdated {
         through: u64,
@@ -67,31 +76,52 @@ pub(crate) struct Executor {
     /// Tells what ran on this state from what ran on one that has been dropped.
     loads: u64,
     checkpoints: CheckpointWriter,
+    load_retry: Retry,
+    said: Said,
+    is_new: bool,
 }
 
 impl Executor {
     pub fn new(identity: Arc<Identity>) -> Self {
         let slot = Slot::Wanted { through: u64::MAX };
-        Self { identity, slot, loads: 0, checkpoints: Default::default() }
+        let (loads, checkpoints, load_retry, said) = Default::default();
+        Self { identity, slot, loads, checkpoints, load_retry, said, is_new: true }
     }
 
     /// Drops the state, to build it anew from the disk without the rounds above `through`.
     pub fn unload(&mut self, through: u64) {
+        self.is_new = false;
         self.slot = match self.slot {
-            Slot::Loading | Slot::Outdated { .. } => Slot::Outdated { through },
+            Slot::Loading { .. } | Slot::Outdated { .. } => Slot::Outdated { through },
             _ => Slot::Wanted { through },
         };
     }
 
     /// If the log is cut off from `checkpoint`, the load goes back to that one.
-    pub fn load_if_wanted(&mut self, checkpoint: u64, only_certified: bool, out: &mut Outbox) {
+    pub fn load_if_wanted(
+        &mut self,
+        checkpoint: u64,
+        only_certified: bool,
+        can_fetch: bool,
+        out: &mut Outbox,
+    ) {
+        // No round can be on its way to the log at a start, and the disk may hang.
         if let Slot::Wanted { through } = self.slot
-            && out.is_done_writing()
+            && (std::mem::take(&mut self.is_new) || out.is_done_writing())
+            && self.load_retry.is_due(out)
         {
-            self.slot = Slot::Loading;
+            self.slot = Slot::Loading { through };
             let Identity { manifest, incarnation, .. } = &*self.identity;
             let (manifest, hash_seed) = (manifest.clone(), incarnation.nonce);
-            out.run(Task::Load { manifest, hash_seed, through, checkpoint, only_certified });
+            let gives_up_on_files = can_fetch && self.load_retry.failures() >= PATIENT_LOADS;
+            out.run(Task::Load {
+                manifest,
+                hash_seed,
+                through,
+                checkpoint,
+                only_certified,
+                gives_up_on_files,
+            });
         }
     }
 
@@ -99,10 +129,27 @@ impl Executor {
     pub fn on_load_ended(&mut self) -> bool {
         self.slot = match self.slot {
             Slot::Outdated { through } => Slot::Wanted { through },
-            Slot::Loading => Slot::Lost,
+            Slot::Loading { .. } => Slot::Lost,
             _ => panic!("no load was running"),
         };
+        self.load_retry = Retry::default();
         matches!(self.slot, Slot::Lost)
+    }
+
+    pub fn on_load_failed(&mut self, out: &Outbox) {
+        let (Slot::Loading { through } | Slot::Outdated { through }) = self.slot else {
+            panic!("no load was running")
+        };
+        self.slot = Slot::Wanted { through };
+        self.load_retry.on_failure(DISK_RETRY_US, out);
+    }
+
+    pub fn cannot_load(&self) -> bool {
+        self.load_retry.failures() > 0
+    }
+
+    pub fn said(&self) -> &Said {
+        &self.said
     }
 
     pub fn install(&mut self, state: State, on_disk: Vec<CheckpointRef>) {
@@ -145,6 +192,7 @@ impl Executor {
 
     /// Logs the round that was running.
     pub fn on_ran(&mut self, executed: &Executed, view: View, out: &mut Outbox) -> LogPosition {
+        self.said = Said::in_round(executed);
         let loaded = self.loaded_mut();
         assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
         (loaded.view, loaded.lead) = (view, Lead::None);

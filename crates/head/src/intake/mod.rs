@@ -66,8 +66,8 @@ impl Intake {
             queue: CheckQueue::default(),
             resends: Resends::default(),
             screen: Screen::new(identity.me),
+            verdicts: Verdicts::new(outcomes.promised().clone()),
             outcomes,
-            verdicts: Verdicts::default(),
             identity,
         }
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use headwater_format::{Answer, Chunk, Round, Transfer, TransferId};
+use headwater_format::{Answer, Chunk, Hash, Round, Transfer, TransferId};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Skipped, SkippedTransfer};
 
@@ -193,33 +193,28 @@ impl Outcomes {
         self.restored_end = self.ended + self.transfers as u64;
     }
 
-    /// The log that they came from was out of date, so any of them may since have been refused.
-    /// Only those that a client has sent again stay. The lane must be filled anew.
-    pub fn drop_restored(&mut self, out: &mut Outbox) {
-        self.restored.clear();
-        let mut hashes = Vec::new();
+    /// The log no longer has these restored chunks. Only the transfers that a client has sent again
+    /// stay, as new submissions. The lane must be filled anew.
+    pub fn drop_restored(&mut self, hashes: &[Hash], out: &mut Outbox) {
         for mut open in std::mem::take(&mut self.open) {
-            if open.number < self.restored_end && open.waiting.iter().any(|it| it.0.is_none()) {
-                hashes.push(open.chunk.hash());
-                let (count, weight) = (open.chunk.count(), open.weight());
+            if open.number < self.restored_end && hashes.contains(&open.chunk.hash()) {
+                open.chunk.transfers().for_each(|bytes| _ = self.restored.remove(bytes));
                 let transfers = open.waiting.iter().zip(open.chunk.transfers());
                 let resent = transfers.filter_map(|((ticket, _), bytes)| ticket.and(Some(bytes)));
                 let chunk = Chunk::pack_up_to(usize::MAX, resent).pop();
                 let dropped = open.waiting.extract_if(.., |(ticket, _)| ticket.is_none());
                 self.promised.close(dropped.map(|(_, id)| id));
-                self.transfers -= count - open.waiting.len();
-                self.ended += (count - open.waiting.len()) as u64;
-                self.weight -= weight;
+                let dropped = open.chunk.count() - open.waiting.len();
+                self.transfers -= dropped;
+                self.ended += dropped as u64;
+                self.weight -= open.weight();
                 let Some(chunk) = chunk else { continue };
                 out.append(Record::Pending { replaces: false, chunks: vec![chunk.clone()] });
                 // A new number, as questions to history name their transfers by the old offsets.
-                (open.number, open.chunk) = (open.number + 1, chunk);
+                (open.number, open.chunk) = (open.number + dropped as u64, chunk);
                 self.weight += open.weight();
             }
             self.open.push_back(open);
-        }
-        if !hashes.is_empty() {
-            out.append(Record::Ended(hashes));
         }
     }
 

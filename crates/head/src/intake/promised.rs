@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{Chunk, Invalid, Transfer, TransferId};
+use headwater_state::State;
 use headwater_store::Skipped;
 use parking_lot::Mutex;
+
+use crate::evidence::{Unmade, unmade_by};
 
 #[derive(Default)]
 struct Known {
@@ -15,6 +18,8 @@ struct Known {
     open: BTreeMap<TransferId, (usize, Bytes)>,
     /// Those that a saved round has skipped, as the log has them.
     skipped: Skipped,
+    /// Worked out once, after the settlement.
+    unmade: Option<Arc<Unmade>>,
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +45,13 @@ impl Promised {
         self.open(chunks.iter().flat_map(Chunk::transfers).filter_map(with_id));
     }
 
+    /// What the open ones would have made, as far as the final `state` shows that they did not.
+    pub fn unmade(&self, state: &State) -> Arc<Unmade> {
+        let Known { open, unmade, .. } = &mut *self.0.lock();
+        let transfers = open.values().map(|(_, bytes)| &bytes[..]);
+        unmade.get_or_insert_with(|| Arc::new(unmade_by(transfers, state))).clone()
+    }
+
     pub fn skipped(&self) -> Skipped {
         self.0.lock().skipped.clone()
     }
@@ -53,7 +65,8 @@ impl Promised {
     }
 
     pub(super) fn open<'a>(&self, transfers: impl Iterator<Item = (TransferId, &'a [u8])>) {
-        let open = &mut self.0.lock().open;
+        let Known { open, unmade, .. } = &mut *self.0.lock();
+        *unmade = None;
         for (id, bytes) in transfers {
             open.entry(id).or_insert_with(|| (0, Bytes::copy_from_slice(bytes))).0 += 1;
         }

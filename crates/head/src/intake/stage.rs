@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Chunk};
+use headwater_format::{Answer, Chunk, Hash};
 use headwater_state::Checked;
-use headwater_store::Horizon;
+use headwater_store::{Horizon, Record};
 
 use super::{Intake, Promised, Refusing, Submission};
 use crate::config::{Identity, Now};
@@ -28,7 +28,7 @@ pub(crate) enum Mail {
     Sealed { round: u64 },
     Executed(Placed),
     LaneCleared,
-    LogOutdated,
+    Outdated(Vec<Hash>),
 }
 
 impl Mail {
@@ -81,7 +81,7 @@ impl Turn {
                 Mail::Verdicts { asker, verdicts } => intake.on_verdicts(asker, verdicts, out),
                 Mail::Sealed { round } => intake.screen.on_sealed(round),
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
-                Mail::LogOutdated => intake.outcomes.drop_restored(out),
+                Mail::Outdated(hashes) => intake.outcomes.drop_restored(&hashes, out),
                 Mail::LaneCleared => intake.offer_again(),
             }
         }
@@ -113,14 +113,15 @@ pub(crate) struct IntakeStage {
     /// The places in the log of the intake's records that it does not know to be durable.
     unsynced: VecDeque<LogPosition>,
     synced: u64,
-    has_restored: bool,
+    /// The chunks that the log had, until this member has caught up.
+    restored: Vec<Hash>,
 }
 
 impl IntakeStage {
     /// Offers again what an earlier process or leader answered `pending`.
     pub fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now: Now) -> Self {
-        let (inline_transfers, has_restored) =
-            (identity.tuning.inline_transfers, !restored.is_empty());
+        let inline_transfers = identity.tuning.inline_transfers;
+        let hashes = restored.iter().map(Chunk::hash).collect();
         let intake = Intake::new(identity, restored, now.mono_us);
         Self {
             inline_transfers,
@@ -132,7 +133,7 @@ impl IntakeStage {
             promised: intake.outcomes.promised().clone(),
             unsynced: VecDeque::new(),
             synced: 0,
-            has_restored,
+            restored: hashes,
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
     }
@@ -154,13 +155,24 @@ impl IntakeStage {
         &self.promised
     }
 
-    /// Takes back what an outdated log had as `pending`. If it returns true, the lane must be cleared.
-    pub fn drop_restored(&mut self) -> bool {
-        let had_any = std::mem::take(&mut self.has_restored);
-        if had_any {
-            self.post(Mail::LogOutdated);
+    /// Takes back the chunks that an outdated log had as `pending`, and that `may_have_run` since:
+    /// their clients may have been refused. If it returns true, the lane must be cleared.
+    pub fn drop_restored(
+        &mut self,
+        may_have_run: impl Fn(&Hash) -> bool,
+        out: &mut Outbox,
+    ) -> bool {
+        let hashes: Vec<_> = self.restored.extract_if(.., |hash| may_have_run(hash)).collect();
+        let has_any = !hashes.is_empty();
+        if has_any {
+            out.append(Record::Ended(hashes.clone()));
+            self.post(Mail::Outdated(hashes));
         }
-        had_any
+        has_any
+    }
+
+    pub fn on_caught_up(&mut self) {
+        self.restored.clear();
     }
 
     pub fn post(&mut self, mail: Mail) {

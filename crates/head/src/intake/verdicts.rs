@@ -2,6 +2,7 @@
 
 use headwater_format::{Answer, Refusal};
 
+use super::Promised;
 use crate::evidence::Evidence;
 use crate::jobs::Task;
 use crate::jobs::verdicts::{Asker, Question};
@@ -17,6 +18,7 @@ const BYTES_PER_JOB: usize = 64 * 1024;
 
 #[derive(Default)]
 pub(super) struct Verdicts {
+    promised: Promised,
     asked: usize,
     asked_weight: usize,
     /// Those that are owed an outcome, and wait for history to be filled in.
@@ -26,6 +28,10 @@ pub(super) struct Verdicts {
 }
 
 impl Verdicts {
+    pub fn new(promised: Promised) -> Self {
+        Self { promised, ..Self::default() }
+    }
+
     /// They count among the member's open transfers, so a flood of them meets the same limits.
     pub fn transfers(&self) -> usize {
         self.asked + self.undecided.len()
@@ -66,7 +72,8 @@ impl Verdicts {
         out: &mut Outbox,
     ) {
         for question in &mut questions {
-            question.is_left_out = evidence.is_left_out(&question.bytes);
+            question.is_left_out =
+                evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
             self.asked += 1;
             self.asked_weight += weight(question.bytes.len(), 1);
         }

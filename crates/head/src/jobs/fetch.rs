@@ -9,13 +9,13 @@ use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
 
 use super::load::anchor;
-use crate::message::{Fetch, FetchedRound, Found};
+use crate::message::{Fetch, FetchedRound, Found, Onward};
 
 pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
 
 pub(crate) fn find(db: &Database, asked: Fetch) -> io::Result<Found> {
     match asked {
-        Fetch::Rounds { from } => find_rounds(db, from),
+        Fetch::Rounds { from } => find_rounds(db, from, false),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
         Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
             Some((file, transfers)) => Found::Skipped { file, transfers },
@@ -56,7 +56,8 @@ fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
     Ok(Found::Nothing)
 }
 
-fn find_rounds(db: &Database, from: u64) -> io::Result<Found> {
+/// It goes past its size only by one round, unless it `must_end_certified`.
+pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) -> io::Result<Found> {
     let (mut rounds, mut bytes) = (Vec::new(), 0);
     for number in from..=db.certified().unwrap_or(0) {
         let Some(round) = db.round(number)? else { break };
@@ -69,31 +70,57 @@ fn find_rounds(db: &Database, from: u64) -> io::Result<Found> {
         if bytes >= REPLY_BYTES && can_end {
             break;
         }
+        if bytes >= REPLY_BYTES && !must_end_certified {
+            match find_onward(db, number)? {
+                Some(onward) => return Ok(Found::RoundsBefore(rounds, onward)),
+                None => break,
+            }
+        }
     }
     while rounds.pop_if(|round| round.certificate.is_none()).is_some() {}
     Ok(if rounds.is_empty() { Found::Nothing } else { Found::Rounds(rounds) })
 }
 
+fn find_onward(db: &Database, after: u64) -> io::Result<Option<Onward>> {
+    let mut headers = Vec::new();
+    for number in after + 1..=db.certified().unwrap_or(0) {
+        if let Some(certificate) = db.certificate(number)? {
+            return Ok(Some(Onward { headers, certificate }));
+        }
+        let Some(header) = db.header(number)? else { break };
+        headers.push(header);
+    }
+    Ok(None)
+}
+
 /// A certified round, and its transfers decoded.
 pub(crate) type VerifiedRound = (FetchedRound, Vec<Checked>);
 
-pub(crate) fn verify(manifest: &Manifest, rounds: Vec<FetchedRound>) -> Option<Vec<VerifiedRound>> {
+pub(crate) fn verify(
+    manifest: &Manifest,
+    rounds: Vec<FetchedRound>,
+    onward: Option<&Onward>,
+) -> Option<Vec<VerifiedRound>> {
     let with_transfers = |round: FetchedRound| {
         let checked = recall_checks(&round.inputs);
         (round, checked)
     };
-    are_certified(manifest, &rounds).then(|| rounds.into_iter().map(with_transfers).collect())
+    are_certified(manifest, &rounds, onward)
+        .then(|| rounds.into_iter().map(with_transfers).collect())
 }
 
 /// Whether all members certified these rounds, with exactly these inputs.
-fn are_certified(manifest: &Manifest, rounds: &[FetchedRound]) -> bool {
+fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&Onward>) -> bool {
     let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
-    let is_sound = |FetchedRound { header, inputs, certificate }: &FetchedRound| {
-        inputs.digest() == header.inputs
-            && inputs.parcels.iter().all(Parcel::matches_seal)
-            && chain.push(header, certificate.as_deref()).map(|more| claims.extend(more)).is_ok()
+    let has_its_inputs = |FetchedRound { header, inputs, .. }: &FetchedRound| {
+        inputs.digest() == header.inputs && inputs.parcels.iter().all(Parcel::matches_seal)
     };
-    rounds.last().is_some_and(|last| last.certificate.is_some())
-        && rounds.iter().all(is_sound)
+    let later = onward.into_iter().flat_map(|Onward { headers, certificate }| {
+        headers.iter().map(|it| (it, None)).chain([(&certificate.header, Some(&**certificate))])
+    });
+    let mut links = rounds.iter().map(|it| (&it.header, it.certificate.as_deref())).chain(later);
+    rounds.last().is_some_and(|last| last.certificate.is_some() || onward.is_some())
+        && rounds.iter().all(has_its_inputs)
+        && links.all(|(header, it)| chain.push(header, it).map(|more| claims.extend(more)).is_ok())
         && (all_valid(&claims) || mutant("trust-fetched-rounds"))
 }

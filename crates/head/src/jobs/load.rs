@@ -49,16 +49,31 @@ pub(crate) struct Loaded {
     pub troubles: Vec<Notice>,
 }
 
-/// Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
+/// Where to load from.
+#[derive(Clone, Copy)]
+pub(crate) struct Source<'a> {
+    pub db: &'a Database,
+    pub manifest: &'a Manifest,
+    pub hash_seed: u64,
+    /// A file that has long been unreadable is set aside, as others can send what it has.
+    pub gives_up_on_files: bool,
+}
+
+impl Source<'_> {
+    /// Passes the error on, unless its file is to be done without.
+    fn do_without(&self, error: io::Error) -> io::Result<String> {
+        use io::ErrorKind::{InvalidData, NotFound, Other, PermissionDenied, UnexpectedEof};
+        let is_lost = matches!(error.kind(), InvalidData | NotFound | Other | UnexpectedEof);
+        // Running out of open files or memory says nothing about the file.
+        let is_barred = error.kind() == PermissionDenied && self.gives_up_on_files;
+        if is_lost || is_barred { Ok(error.to_string()) } else { Err(error) }
+    }
+}
+
+/// An error is one that may pass. Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
 /// checkpoint, goes back to that one: a peer can catch up from no other.
-pub(crate) fn load(
-    db: &Database,
-    manifest: &Manifest,
-    hash_seed: u64,
-    through: u64,
-    certified: u64,
-) -> Loaded {
-    let mut loaded = load_through(db, manifest, hash_seed, through);
+pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loaded> {
+    let (db, mut loaded) = (from.db, load_through(from, through)?);
     // A close has undone those. The next start would go back to one, and drop the log again.
     let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.filter(|&number| loaded.needs_rebase && number > through) {
@@ -69,18 +84,24 @@ pub(crate) fn load(
     if loaded.state.header().number <= anchor
         || !(loaded.needs_rebase || db.rounds().start > anchor + 1)
     {
-        return loaded;
+        return Ok(loaded);
     }
     let Loaded { mut troubles, .. } = { loaded };
     troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
-    let loaded = load_through(db, manifest, hash_seed, anchor);
+    let loaded = load_through(from, anchor)?;
     troubles.extend(loaded.troubles);
-    Loaded { needs_rebase: true, troubles, ..loaded }
+    Ok(Loaded { needs_rebase: true, troubles, ..loaded })
 }
 
 /// The state after round `through`, or as near below it as the store allows.
-pub fn load_state(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
-    load_through(db, manifest, hash_seed, through).state
+pub fn load_state(
+    db: &Database,
+    manifest: &Manifest,
+    hash_seed: u64,
+    through: u64,
+) -> io::Result<State> {
+    let from = Source { db, manifest, hash_seed, gives_up_on_files: true };
+    Ok(load_through(from, through)?.state)
 }
 
 pub(crate) fn last_to_load(db: &Database, only_certified: bool) -> u64 {
@@ -94,9 +115,9 @@ pub(crate) fn anchor(db: &Database, certified: u64) -> u64 {
     own.filter(|&number| number <= certified).max().unwrap_or(0)
 }
 
-fn load_through(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> Loaded {
-    let mut troubles = Vec::new();
-    let mut state = newest_checkpoint(db, manifest, hash_seed, through, &mut troubles);
+fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
+    let (db, mut troubles) = (from.db, Vec::new());
+    let mut state = newest_checkpoint(from, through, &mut troubles)?;
     // A checkpoint is only ever written for a certified round.
     let base = state.header().number;
     let logged_certified = db.certified().unwrap_or(0).max(base);
@@ -104,7 +125,7 @@ fn load_through(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64
     // that log would show transfers as saved that never were.
     let is_rival = db.certified() < Some(base)
         && db.rounds().contains(&base)
-        && db.header(base).ok().flatten().as_ref() != Some(state.header());
+        && found(from, db.header(base))?.as_ref() != Some(state.header());
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
@@ -116,29 +137,41 @@ fn load_through(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64
         }
     });
     if let Err(error) = replayed {
+        let (is_barred, next) =
+            (error.kind() == io::ErrorKind::PermissionDenied, state.header().number + 1);
+        let why = from.do_without(error)?;
+        if is_barred {
+            // A disk that takes no write is left as it is.
+            let _ = db.set_round_aside(next);
+        }
         // A log with a hole could not be replayed at the next start either, so all that follows
         // the checkpoint is fetched again.
         drop(state);
-        let mut loaded = load_through(db, manifest, hash_seed, base);
-        troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
+        let mut loaded = load_through(from, base)?;
+        troubles.push(Notice::RoundsLost { after: base, why });
         loaded.troubles.extend(troubles);
-        return Loaded { needs_rebase: true, ..loaded };
+        return Ok(Loaded { needs_rebase: true, ..loaded });
     }
     let (number, logged) = (state.header().number, db.rounds());
     let certified = logged_certified.min(number);
     let recent = certified.saturating_sub(MAX_LISTED_CERTIFICATES as u64 - 1).max(1)..=certified;
-    let certificates: Vec<_> =
-        recent.filter_map(|number| db.certificate(number).ok().flatten()).collect();
+    let certificates = recent.filter_map(|number| found(from, db.certificate(number)).transpose());
+    let certificates = certificates.collect::<io::Result<Vec<_>>>()?;
     let newest = certificates.last().map(|certificate| certificate.number());
     let needs_rebase = is_rival || !(logged.start..=logged.end).contains(&(number + 1));
     let approved = (newest == Some(logged_certified)).then_some(approved);
-    Loaded {
+    Ok(Loaded {
         state,
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: db.checkpoints(),
         troubles,
-    }
+    })
+}
+
+/// None if it is lost.
+fn found<T>(from: Source, read: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    read.or_else(|error| from.do_without(error).map(|_| None))
 }
 
 /// A second thread reads while the first uses what was read.
@@ -179,24 +212,20 @@ fn replay(
     })
 }
 
-fn newest_checkpoint(
-    db: &Database,
-    manifest: &Manifest,
-    hash_seed: u64,
-    through: u64,
-    troubles: &mut Vec<Notice>,
-) -> State {
+fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> io::Result<State> {
+    let Source { db, manifest, hash_seed, .. } = from;
     let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.rev().filter(|&number| number <= through) {
-        match restore(db, manifest, hash_seed, number) {
-            Ok(state) => return state,
-            Err(error) => {
-                troubles.push(Notice::CheckpointDamaged { number, why: error.to_string() });
-                drop_checkpoint(db, number, troubles);
-            }
+        let why = match restore(db, manifest, hash_seed, number) {
+            Ok(state) => return Ok(state),
+            Err(error) => from.do_without(error)?,
+        };
+        troubles.push(Notice::CheckpointDamaged { number, why });
+        if let Err(error) = db.set_checkpoint_aside(number) {
+            troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
         }
     }
-    State::new(manifest, hash_seed)
+    Ok(State::new(manifest, hash_seed))
 }
 
 fn drop_checkpoint(db: &Database, number: u64, troubles: &mut Vec<Notice>) {

@@ -33,7 +33,7 @@ use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
 use crate::intake::{Turn, TurnTaken};
-use crate::message::{Fetch, FetchedRound, Found};
+use crate::message::{Fetch, FetchedRound, Found, Onward};
 use crate::request::{ReadValue, Request, Ticket};
 
 /// Jobs may run in any order, and at the same time.
@@ -106,6 +106,7 @@ pub(crate) enum Task {
         through: u64,
         checkpoint: u64,
         only_certified: bool,
+        gives_up_on_files: bool,
     },
     Serve {
         peer: Option<usize>,
@@ -115,6 +116,7 @@ pub(crate) enum Task {
     VerifyRounds {
         manifest: Arc<Manifest>,
         rounds: Vec<FetchedRound>,
+        onward: Option<Onward>,
     },
     CompareHeader {
         number: u64,
@@ -181,7 +183,7 @@ pub(crate) enum Finished {
         hash: Hash,
         is_own: Option<bool>,
     },
-    Loaded(Box<Loaded>),
+    Loaded(io::Result<Box<Loaded>>),
     Served {
         peer: Option<usize>,
         link: LinkId,
@@ -257,7 +259,7 @@ impl Job {
                 Finished::Replayed { load, replayed: replay::run(&state, rounds) }
             }
             Task::ReadLog { from } => {
-                Finished::LogRead { from, found: fetch::find(db, Fetch::Rounds { from }) }
+                Finished::LogRead { from, found: fetch::find_rounds(db, from, true) }
             }
             Task::Intake(turn) => Finished::Intake(Box::new(turn.take())),
             Task::Read { state, requests } => {
@@ -272,16 +274,23 @@ impl Job {
                 Finished::Verdicts { asker, verdicts }
             }
             Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(db) },
-            Task::Load { manifest, hash_seed, through, checkpoint, only_certified } => {
+            Task::Load {
+                manifest,
+                hash_seed,
+                through,
+                checkpoint,
+                only_certified,
+                gives_up_on_files,
+            } => {
                 let through = through.min(load::last_to_load(db, only_certified));
-                let loaded = load::load(db, &manifest, hash_seed, through, checkpoint);
-                Finished::Loaded(Box::new(loaded))
+                let from = load::Source { db, manifest: &manifest, hash_seed, gives_up_on_files };
+                Finished::Loaded(load::load(from, through, checkpoint).map(Box::new))
             }
             Task::Serve { peer, link, asked } => {
                 Finished::Served { peer, link, asked, found: fetch::find(db, asked) }
             }
-            Task::VerifyRounds { manifest, rounds } => {
-                Finished::VerifiedRounds(fetch::verify(&manifest, rounds))
+            Task::VerifyRounds { manifest, rounds, onward } => {
+                Finished::VerifiedRounds(fetch::verify(&manifest, rounds, onward.as_ref()))
             }
             Task::CompareHeader { number, hash } => {
                 let is_own = chain::certified_hash(db, number).map(|own| own == hash);

@@ -9,6 +9,7 @@ use super::load::anchor;
 pub(crate) struct Upkeep {
     pub usage: Usage,
     pub has_more: bool,
+    pub has_room: bool,
     /// Damage has cut the log off from the certified checkpoint.
     pub is_log_cut_off: bool,
 }
@@ -21,5 +22,5 @@ pub(super) fn run(db: &Database) -> io::Result<Upkeep> {
     let usage = db.upkeep(anchor(db, certified.unwrap_or(0)))?;
     let first = db.rounds().start;
     let is_log_cut_off = first > anchor(db, certified.unwrap_or(u64::MAX)) + 1;
-    Ok(Upkeep { usage, has_more: db.needs_upkeep(), is_log_cut_off })
+    Ok(Upkeep { usage, has_more: db.needs_upkeep(), has_room: db.has_room(), is_log_cut_off })
 }

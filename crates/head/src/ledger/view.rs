@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Certificate, HeadEvent, HeadView, Header, ViewQuery};
+use headwater_format::{Certificate, EventKind, HeadEvent, HeadView, Header, ViewQuery};
 use headwater_lookout::{LEASE_BLOCKS, Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
@@ -131,6 +131,15 @@ impl LedgerView {
     pub fn can_force_event(&self, height: u64) -> bool {
         let forced_at = self.events.front().map(|(event, _)| event.height + MAX_HEIGHT_LAG);
         forced_at.is_some_and(|at| height < at && at <= self.final_height)
+    }
+
+    /// How many are final, as far as the events show that the best certificate lacks.
+    pub fn withdrawals_paid(&self) -> u64 {
+        let count = |(event, _): &(HeadEvent, u64)| match event.kind {
+            EventKind::WithdrawalsPaid { count } => Some(count),
+            EventKind::Absorbed { .. } => None,
+        };
+        self.events.iter().rev().find_map(count).unwrap_or(0)
     }
 
     pub fn oldest_event_us(&self) -> Option<u64> {

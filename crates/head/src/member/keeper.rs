@@ -27,6 +27,7 @@ use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
 use crate::retirements::Retirements;
+use crate::stall::OwedProposals;
 use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
@@ -51,6 +52,7 @@ pub(super) struct Keeper {
     pub ledger: LedgerView,
     pub duties: Duties,
     pub countdown: Countdown,
+    proposals: OwedProposals,
     pub proposes_end: bool,
 }
 
@@ -84,6 +86,7 @@ impl Keeper {
             duties: Duties::new(guard, life.is_closing(), &summary),
             countdown: Countdown::new(limit_blocks, &summary, &ledger, now.mono_us),
             ledger,
+            proposals: OwedProposals::default(),
             proposes_end: summary.ending,
             life,
             identity,
@@ -120,6 +123,7 @@ impl Keeper {
             ledger: &self.ledger,
             duties: &self.duties,
             countdown: &self.countdown,
+            proposals: &self.proposals,
             stalls: voter.map(|voter| &voter.stalls),
             proposes_end: self.proposes_end,
         }
@@ -141,6 +145,23 @@ impl Keeper {
 
     pub fn halt(&mut self, why: Halt) {
         self.life.halt(why, &mut self.out);
+    }
+
+    pub fn on_checkpoint_failed(&mut self, error: &std::io::Error) {
+        self.upkeep.on_checkpoint_failed(&self.out);
+        self.halt(Halt::CheckpointFailed(error.to_string()));
+    }
+
+    /// Whether someone is at hand who may have what this node's disk cannot give.
+    pub fn can_fetch(&self) -> bool {
+        self.mates.iter().any(|mate| mate.link.is_some()) || self.links.unreachable().count() == 0
+    }
+
+    /// A follower looks too, so that no election gives a peer its grace again.
+    pub fn watch_proposals(&mut self) {
+        let (modules, now_us) = ((&self.duties, &self.executor), self.out.now_us());
+        let block_us = self.ledger.block_us().unwrap_or(0);
+        self.proposals.on_view(&self.identity, modules, block_us, now_us);
     }
 
     pub fn drop_taken_events(&mut self) {

@@ -2,6 +2,9 @@
 //!
 //! Going back also ends all that the voter had under way.
 
+use std::io;
+
+use headwater_format::Hash;
 use headwater_store::Record;
 
 use super::keeper::Keeper;
@@ -9,6 +12,7 @@ use super::{Member, Role};
 use crate::intake::Mail;
 use crate::jobs::fetch::VerifiedRound;
 use crate::jobs::load::Loaded;
+use crate::jobs::upkeep::Upkeep;
 use crate::notice::{Halt, Notice};
 use crate::sync::{Conflict, Verified, replay};
 use crate::votes::Outranked;
@@ -24,7 +28,8 @@ impl Member {
         let checkpoint = checkpoint.max(keeper.catch_up.groups_checkpoint());
         // A follower's uncertified rounds may be replaced at any moment, also while they are read.
         let only_certified = self.role.voter().is_none();
-        keeper.executor.load_if_wanted(checkpoint, only_certified, &mut keeper.out);
+        let can_fetch = keeper.can_fetch();
+        keeper.executor.load_if_wanted(checkpoint, only_certified, can_fetch, &mut keeper.out);
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
             return self.on_behind();
         }
@@ -38,9 +43,6 @@ impl Member {
         if self.keeper.executor.is_loaded() {
             if self.role.voter().is_some() {
                 self.keeper.votes.on_behind(&mut self.keeper.out);
-                if !self.keeper.life.is_closing() && self.keeper.intake.drop_restored() {
-                    self.start_afresh();
-                }
             }
             self.on_data_lost();
         }
@@ -57,6 +59,7 @@ impl Member {
         let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
         let Some(newest) = keeper.executor.header().filter(|_| is_level) else { return };
         keeper.life.finish_catching_up();
+        keeper.intake.on_caught_up();
         keeper.votes.on_caught_up(&mut keeper.out);
         keeper.votes.log_missing_certificate(newest, &keeper.life, &keeper.links, &mut keeper.out);
         keeper.out.notify(Notice::Recovered { round: newest.number });
@@ -96,8 +99,31 @@ impl Member {
 
     pub(super) fn replay_fetched(&mut self, fetched: Option<Verified>) {
         if let Some(Verified { rounds, delivery }) = fetched {
-            let has_progressed = self.replay(rounds);
+            let me = self.keeper.identity.me;
+            let parcels = || rounds.iter().filter_map(|(round, _)| round.inputs.parcels.get(me));
+            self.drop_outdated_pending(|hash| parcels().any(|it| it.seal.chunks.contains(hash)));
+            let last = rounds.last().map(|(round, _)| round.header.clone());
+            let mut has_progressed = self.replay(rounds);
+            let signing = self.keeper.votes.signing();
+            if let Some(last) = last.filter(|it| signing.own_header(it.number) == Some(it)) {
+                has_progressed |= self.keeper.catch_up.on_run_before_certificate(last.number);
+            }
             self.keeper.catch_up.on_replayed(delivery, has_progressed, &mut self.keeper.out);
+        }
+    }
+
+    /// The rounds up to a fetched checkpoint are never seen. A blank log has been through none.
+    pub(super) fn on_checkpoint_fetched(&mut self) {
+        let is_blank = self.keeper.executor.executed() == 0;
+        self.drop_outdated_pending(|_| !is_blank);
+        self.load_again();
+    }
+
+    fn drop_outdated_pending(&mut self, may_have_run: impl Fn(&Hash) -> bool) {
+        let Keeper { intake, life, out, .. } = &mut self.keeper;
+        // In a close nothing is offered, and their bytes may prove a `rejected`.
+        if !life.is_closing() && intake.drop_restored(may_have_run, out) {
+            self.start_afresh();
         }
     }
 
@@ -192,9 +218,26 @@ impl Member {
         self.reload(self.keeper.votes.certificates().certified());
     }
 
+    pub(super) fn on_upkeep(&mut self, upkeep: io::Result<Upkeep>) {
+        let keeper = &mut self.keeper;
+        keeper.upkeep.on_done(upkeep.as_ref().ok(), &keeper.out);
+        let upkeep = match upkeep {
+            Ok(upkeep) => upkeep,
+            Err(error) => return keeper.halt(Halt::UpkeepFailed(error.to_string())),
+        };
+        keeper.life.on_upkeep_done(&mut keeper.out);
+        if keeper.upkeep.take_checkpoint_retry(&upkeep, &mut keeper.out) {
+            keeper.life.on_checkpoint_retried(&mut keeper.out);
+            // An image is given out only once, so the state must pass its round again.
+            self.load_again();
+        } else if upkeep.is_log_cut_off {
+            self.repair_log();
+        }
+    }
+
     /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
     /// afresh, so it waits for a moment when every round that this member signed is certified.
-    pub(super) fn repair_log(&mut self) {
+    fn repair_log(&mut self) {
         let keeper = &mut self.keeper;
         if keeper.upkeep.is_fresh(&keeper.out)
             && keeper.links.unreachable().next().is_none()

@@ -87,7 +87,8 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
 #[test]
 fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     let (mut member, _) = far_behind();
-    let (mut link, mut asked_us, mut records) = (LINK, 0, 0);
+    // The first record is of the doubt that an empty disk is in.
+    let (mut link, mut asked_us, mut records) = (LINK, 0, 1);
     member.handle(at(0), Event::Message { link, message: Message::Synced { in_bulk: 0 } });
     for now_us in (0..600 * SECOND_US).step_by(100_000) {
         for effect in member.poll(at(now_us)) {

@@ -3,7 +3,7 @@
 use headwater_api::{Debt, Owed};
 use headwater_mutants::mutant;
 
-use super::{Finding, Stalls};
+use super::{Finding, OwedProposals, Stalls};
 use crate::config::Identity;
 use crate::executor::Executor;
 use crate::lanes::Lanes;
@@ -27,6 +27,7 @@ pub(crate) struct Debts<'a> {
     pub duties: &'a Duties,
     pub reads: &'a Reads,
     pub stalls: &'a Stalls,
+    pub proposals: &'a OwedProposals,
 }
 
 impl Debts<'_> {
@@ -89,9 +90,9 @@ impl Debts<'_> {
     /// The oldest of those that count toward a close.
     pub fn stalling_debt(&self, peer: usize) -> Option<(Owed, u64)> {
         let pong = self.reads.owed_since_us(peer).filter(|_| self.reads.do_pongs_stall());
-        let modules = (self.lanes, self.duties, self.executor);
+        let modules = (self.duties, self.executor);
         let debts = [
-            self.stalls.proposals.owed_by(peer, modules, self.out.now_us()),
+            self.proposals.owed_by(peer, modules, self.out.now_us()),
             self.lanes.unsealed_since_us(peer).map(|since_us| (Owed::TailSeal, since_us)),
             self.unadmitted_since_us(peer).map(|since_us| (Owed::FinalHeight, since_us)),
             pong.map(|since_us| (Owed::Pong, since_us)),

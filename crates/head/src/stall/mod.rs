@@ -12,7 +12,7 @@ mod versions;
 
 use clocks::Clocks;
 pub(crate) use debts::Debts;
-use proposals::OwedProposals;
+pub(crate) use proposals::OwedProposals;
 use reminders::Reminders;
 pub(crate) use silence::Silence;
 use standings::Standings;
@@ -29,7 +29,6 @@ use crate::votes::Votes;
 
 pub(crate) struct Stalls {
     pub clocks: Clocks,
-    pub proposals: OwedProposals,
     reminders: Reminders,
     pub silence: Silence,
     pub standings: Standings,
@@ -39,17 +38,9 @@ pub(crate) struct Stalls {
 
 impl Stalls {
     pub fn new(members: usize) -> Self {
-        let (proposals, reminders, steps, versions) = Default::default();
+        let (reminders, steps, versions) = Default::default();
         let (silence, standings) = (Silence::new(members), Standings::new(members));
-        Self {
-            clocks: Clocks::new(members),
-            proposals,
-            reminders,
-            silence,
-            standings,
-            steps,
-            versions,
-        }
+        Self { clocks: Clocks::new(members), reminders, silence, standings, steps, versions }
     }
 
     /// Notes what has begun to wait. `executed` is None until this member has caught up.

@@ -8,7 +8,6 @@ use headwater_format::{CheckpointRef, DepositId};
 
 use crate::config::Identity;
 use crate::executor::Executor;
-use crate::lanes::Lanes;
 use crate::ledger::Duties;
 
 /// Honest members see different tips for a while, and a rollback starts that anew.
@@ -23,8 +22,8 @@ enum Proposal {
 }
 
 impl Proposal {
-    fn is_withheld_by(self, peer: usize, lanes: &Lanes) -> bool {
-        let said = &lanes.said_by(peer).proposals;
+    fn is_withheld_by(self, peer: usize, executor: &Executor) -> bool {
+        let Some(said) = executor.said().by(peer) else { return true };
         match self {
             Self::Deposit(id) => !said.deposits.contains(&id),
             Self::Checkpoint(checkpoint) => said.checkpoint != Some(checkpoint),
@@ -41,9 +40,10 @@ impl Proposal {
 
 #[derive(Default)]
 pub(crate) struct OwedProposals {
-    /// What each peer lacked at the last block, with the time when it is overdue. The time is the
-    /// peer's own: it may drop a proposal on a block that this member has yet to see.
+    /// What each peer has lacked since all last proposed it, with the time when it is overdue. The
+    /// time is the peer's own: it may drop a proposal on a block that this member has yet to see.
     lacking: BTreeMap<usize, Vec<(Proposal, u64)>>,
+    looked_us: u64,
 }
 
 impl OwedProposals {
@@ -51,25 +51,36 @@ impl OwedProposals {
     pub fn on_view(
         &mut self,
         identity: &Identity,
-        (lanes, duties, executor): (&Lanes, &Duties, &Executor),
+        (duties, executor): (&Duties, &Executor),
         block_us: u64,
         now_us: u64,
     ) {
         let deposits = duties.approvable().iter().map(|&id| Proposal::Deposit(id));
         let own = deposits.chain(executor.checkpoint_to_propose().map(Proposal::Checkpoint));
-        let with_deadline = |proposal: Proposal, known: &[(Proposal, u64)]| {
+        let is_withheld =
+            |it: &Proposal| identity.peers().any(|peer| it.is_withheld_by(peer, executor));
+        let withheld: Vec<_> = own.filter(is_withheld).collect();
+        let passed_us = now_us.saturating_sub(std::mem::replace(&mut self.looked_us, now_us));
+        let deadline = |proposal: Proposal| {
             let writing_us = match proposal {
                 Proposal::Deposit(_) => 0,
                 Proposal::Checkpoint(_) => executor.entry_count() * GRACE_US_PER_ENTRY,
             };
-            let due_us = block_us.saturating_mul(GRACE_BLOCKS).saturating_add(now_us + writing_us);
-            let known = known.iter().find(|(known, _)| *known == proposal);
-            known.copied().unwrap_or((proposal, due_us))
+            block_us.saturating_mul(GRACE_BLOCKS).saturating_add(now_us + writing_us)
         };
         for peer in identity.peers() {
             let known = self.lacking.entry(peer).or_default();
-            let lacking = own.clone().filter(|it| it.is_withheld_by(peer, lanes));
-            *known = lacking.map(|it| with_deadline(it, known)).collect();
+            let with_deadline = |&proposal: &Proposal| {
+                let due_us = known.iter().find(|it| it.0 == proposal).map(|it| it.1);
+                let due_us = match proposal.is_withheld_by(peer, executor) {
+                    true => due_us.unwrap_or_else(|| deadline(proposal)),
+                    // Its grace stands still, and does not begin anew: liars could take turns.
+                    false => due_us
+                        .map(|it| if it > now_us { it.saturating_add(passed_us) } else { it })?,
+                };
+                Some((proposal, due_us))
+            };
+            *known = withheld.iter().filter_map(with_deadline).collect();
         }
     }
 
@@ -77,12 +88,12 @@ impl OwedProposals {
     pub fn owed_by(
         &self,
         peer: usize,
-        (lanes, duties, executor): (&Lanes, &Duties, &Executor),
+        (duties, executor): (&Duties, &Executor),
         now_us: u64,
     ) -> Option<(Owed, u64)> {
         let owed = self.lacking.get(&peer)?.iter().filter(|(proposal, due_us)| {
             *due_us <= now_us
-                && proposal.is_withheld_by(peer, lanes)
+                && proposal.is_withheld_by(peer, executor)
                 && proposal.is_still_made(duties, executor)
         });
         owed.min_by_key(|(_, due_us)| due_us).map(|&(proposal, due_us)| match proposal {

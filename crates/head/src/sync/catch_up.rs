@@ -90,6 +90,8 @@ pub(crate) struct CatchUp {
     storing: Option<Delivery>,
     /// How far this member's group has got. The best certificate may name a checkpoint beyond that.
     nearer_target: Option<Target>,
+    /// The rounds up to here are certified, though their certificate is of one that has yet to come.
+    run_before_certificate: u64,
 }
 
 impl CatchUp {
@@ -112,6 +114,7 @@ impl CatchUp {
             earlier: None,
             storing: None,
             nearer_target: None,
+            run_before_certificate: 0,
         }
     }
 
@@ -149,6 +152,7 @@ impl CatchUp {
         out: &mut Outbox,
     ) {
         let executed = executor.executed();
+        self.run_before_certificate = self.run_before_certificate.min(executed);
         if !executor.is_loaded() || target.number <= executed || out.has_log_failed() {
             (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
@@ -182,6 +186,7 @@ impl CatchUp {
         let is_drained = self.verified.is_none() && out.is_all_durable();
         if is_drained && out.reached_or_wake(self.retry_at_us) && self.find_source(candidates) {
             let sources = candidates.all().count();
+            let certified = certified.max(self.run_before_certificate);
             let fetch = self.first_missing(target.checkpoint, executed, certified, sources);
             self.ask(fetch, target.number, candidates, out);
         }
@@ -279,7 +284,7 @@ impl CatchUp {
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &Outbox) {
         let Some(asked) = self.asked.take_if(|it| it.is_answered_by(link, fetch)) else { return };
         let is_full = match (fetch, &found) {
-            (Fetch::Rounds { from }, Found::Rounds(rounds)) => {
+            (Fetch::Rounds { from }, Found::Rounds(rounds) | Found::RoundsBefore(rounds, _)) => {
                 let new = rounds.iter().filter(|round| round.header.number >= from);
                 rounds.last().is_some_and(|last| last.header.number >= self.asked_up_to)
                     || new.map(encoded_len).sum::<usize>() >= REPLY_BYTES
@@ -300,12 +305,17 @@ impl CatchUp {
         out: &mut Outbox,
     ) -> Option<Fetch> {
         let mut next = None;
+        let (found, onward) = match found {
+            Found::RoundsBefore(rounds, onward) => (Found::Rounds(rounds), Some(onward)),
+            found => (found, None),
+        };
         match (found, &mut self.download) {
             (Found::Rounds(rounds), None) => {
                 let last = rounds.last().map(|round| round.header.number);
                 next = last.filter(|&last| last < target).map(|it| Fetch::Rounds { from: it + 1 });
                 self.verifying = Some(delivery);
-                out.run(Task::VerifyRounds { manifest: self.identity.manifest.clone(), rounds });
+                let manifest = self.identity.manifest.clone();
+                out.run(Task::VerifyRounds { manifest, rounds, onward });
             }
             (Found::Index(index), Some(download)) if download.index.is_empty() => {
                 if checkpoint_digest(&index) != download.checkpoint.digest {
@@ -375,6 +385,13 @@ impl CatchUp {
             return None;
         }
         self.verified.take()
+    }
+
+    /// Returns whether that is further than before.
+    pub fn on_run_before_certificate(&mut self, round: u64) -> bool {
+        let is_further = round > self.run_before_certificate;
+        self.run_before_certificate = self.run_before_certificate.max(round);
+        is_further
     }
 
     pub fn on_replayed(&mut self, delivery: Delivery, has_progressed: bool, out: &mut Outbox) {

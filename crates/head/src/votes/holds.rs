@@ -1,7 +1,8 @@
 //! Holds, and the saved snapshot that follows from them.
 //!
 //! Invariant: only a hold that came on a peer's newest link counts, only if it names this member's
-//! own header, and only once it is checked. The snapshots that are announced as saved rise strictly.
+//! own header, and only once it is checked. The snapshots that are announced as saved rise strictly,
+//! and their holds are on disk by then, so that no restart needs a peer to show them again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,8 +16,7 @@ use crate::config::Identity;
 use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::Message;
-use crate::outbox::Outbox;
-use crate::timing::HOLDS_FLUSH_US;
+use crate::outbox::{LogPosition, Outbox};
 
 #[derive(Clone, Copy, Default)]
 struct MemberHolds {
@@ -40,7 +40,9 @@ pub(crate) struct Holds {
     announced: Option<u64>,
     /// Every member's hold on `saved` or later.
     full_set: Vec<Hold>,
-    unlogged_since_us: Option<u64>,
+    /// The newest snapshot that clients may be told of, and those whose holds are being logged.
+    told: u64,
+    untold: VecDeque<(u64, LogPosition)>,
     /// Each executed round above `saved`, and when it ran.
     unsaved_since_us: VecDeque<(u64, u64)>,
 }
@@ -54,13 +56,18 @@ impl Holds {
             saved_us: 0,
             announced: None,
             full_set,
-            unlogged_since_us: None,
+            told: 0,
+            untold: VecDeque::new(),
             unsaved_since_us: VecDeque::new(),
         }
     }
 
     pub fn saved(&self) -> u64 {
         self.saved
+    }
+
+    pub fn told(&self) -> u64 {
+        self.told
     }
 
     pub fn saved_us(&self) -> u64 {
@@ -75,11 +82,16 @@ impl Holds {
         self.unsaved_since_us.front().map(|(_, since_us)| *since_us)
     }
 
-    /// Whether `peer` has held none of this member's headers above the saved snapshot.
-    pub(super) fn is_owed_by(&self, peer: usize, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
+    /// Whether `peer` has held none of this member's headers from `wanted` on.
+    pub(super) fn is_owed_by(
+        &self,
+        peer: usize,
+        wanted: u64,
+        own_hash: impl Fn(u64) -> Option<Hash>,
+    ) -> bool {
         let MemberHolds { newest, checked, .. } = self.members[peer];
         let mut counting = newest.filter(|hold| is_on(hold, &own_hash)).into_iter().chain(checked);
-        counting.all(|hold| hold.number <= self.saved)
+        counting.all(|hold| hold.number < wanted)
     }
 
     /// This member's headers may be about to change, so its peers' holds must be checked again.
@@ -89,7 +101,8 @@ impl Holds {
 
     pub(super) fn on_loaded(&mut self, certified: u64, out: &mut Outbox) {
         self.unsaved_since_us = [(certified, out.now_us())].into();
-        self.saved = 0;
+        (self.saved, self.told) = (0, 0);
+        self.untold.clear();
     }
 
     /// What the full set on disk shows to be saved.
@@ -102,7 +115,6 @@ impl Holds {
     }
 
     pub(super) fn on_executed(&mut self, number: u64, out: &mut Outbox) {
-        self.log(out);
         self.unsaved_since_us.push_back((number, out.now_us()));
     }
 
@@ -178,33 +190,36 @@ impl Holds {
     }
 
     /// Keeps the holds that have just made snapshot `number` saved, for receipts.
-    pub(super) fn collect(&mut self, number: u64, now_us: u64) {
+    pub(super) fn collect(&mut self, number: u64, out: &mut Outbox) {
         self.full_set = self.members.iter().filter_map(|member| member.checked).collect();
         let holders = self.full_set.iter().filter(|hold| hold.number >= number).count();
         assert_rule(holders == self.members.len(), "saving takes every member's hold");
-        self.unlogged_since_us.get_or_insert(now_us);
+        self.untold.push_back((number, out.append(Record::Holds(self.full_set.clone()))));
     }
 
-    pub(super) fn mark_saved(&mut self, number: u64, out: &mut Outbox) {
+    pub(super) fn mark_saved(&mut self, number: u64, out: &Outbox) {
         let saved = self.saved.max(number);
         (self.saved, self.saved_us) = (saved, out.now_us());
         self.unsaved_since_us.retain(|&(executed, _)| executed > saved);
+    }
+
+    /// A snapshot is saved all the same if its holds cannot be logged.
+    pub(super) fn tell_logged(&mut self, out: &mut Outbox) {
+        let is_logged = |(_, at): &mut (u64, LogPosition)| {
+            out.is_durable(*at) || out.cannot_write() || mutant("saved-before-sync")
+        };
+        if let Some((number, _)) = std::iter::from_fn(|| self.untold.pop_front_if(is_logged)).last()
+        {
+            self.tell(number, out);
+        }
+    }
+
+    pub(super) fn tell(&mut self, number: u64, out: &mut Outbox) {
+        self.told = self.told.max(number);
         // A member that loads its state anew starts from an older snapshot.
-        if self.announced < Some(saved) {
-            self.announced = Some(saved);
-            out.push(Effect::Saved(saved));
-        }
-    }
-
-    pub(super) fn log_if_overdue(&mut self, out: &mut Outbox) {
-        if self.unlogged_since_us.is_some_and(|at_us| out.reached_or_wake(at_us + HOLDS_FLUSH_US)) {
-            self.log(out);
-        }
-    }
-
-    fn log(&mut self, out: &mut Outbox) {
-        if self.unlogged_since_us.take().is_some() {
-            out.append(Record::Holds(self.full_set.clone()));
+        if self.announced < Some(self.told) {
+            self.announced = Some(self.told);
+            out.push(Effect::Saved(self.told));
         }
     }
 }

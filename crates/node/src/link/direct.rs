@@ -10,7 +10,6 @@ use std::task::{Context, Poll, Wake, Waker};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::task::AtomicWaker;
-use headwater_format::decode;
 use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::oneshot;
 
@@ -111,7 +110,7 @@ impl Direct {
 }
 
 fn in_order(frame: &Bytes) -> Result<Message> {
-    let message: Message = decode(frame)?;
+    let message = Message::decode_shared(frame)?;
     ensure!(!message.is_bulk(), "it sent bulk data among its votes");
     Ok(message)
 }

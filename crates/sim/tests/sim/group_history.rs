@@ -73,7 +73,12 @@ fn slack_never_shows_while_one_node_has_the_only_copy_of_history() {
             world.nodes[node].sync_us = Some(1_500_000);
             world.lose_history(node)?;
         }
+        // A power cut is silent, so the leader's word is out of date until it misses them.
         world.run_us(10_000)?;
+        while world.status_of(leader)?.group.is_some_and(|it| it.has_slack) {
+            assert!(!followers.into_iter().any(|node| is_whole(&world, node)));
+            world.run_us(5_000)?;
+        }
         while !followers.into_iter().any(|node| is_whole(&world, node)) {
             let group = world.status_of(leader)?.group.expect("it is in a group");
             assert!(!group.has_slack);

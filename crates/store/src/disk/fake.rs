@@ -30,6 +30,7 @@ struct Medium {
     writes: u64,
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
+    unopenable: Option<(String, io::ErrorKind)>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
     clock_ms: u64,
@@ -191,6 +192,7 @@ impl FakeDisk {
             writes: 0,
             fail_from_write: None,
             fail_next_sync: false,
+            unopenable: None,
             capacity_bytes: None,
             is_read_only: false,
             clock_ms: 0,
@@ -286,6 +288,11 @@ impl FakeDisk {
         self.0.lock().fail_next_sync = true;
     }
 
+    /// Opening a file whose name starts so fails with that error, until this is given None.
+    pub fn fail_to_open(&self, files: Option<(&str, io::ErrorKind)>) {
+        self.0.lock().unopenable = files.map(|(prefix, kind)| (prefix.to_owned(), kind));
+    }
+
     /// Lets `count` more writes, syncs and directory changes through, then fails all until a crash.
     pub fn fail_after_writes(&self, count: u64) {
         let mut medium = self.0.lock();
@@ -327,6 +334,9 @@ impl Disk for FakeDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut medium = self.0.lock();
         let inode = medium.inode(name)?;
+        if let Some((_, kind)) = medium.unopenable.as_ref().filter(|it| name.starts_with(&it.0)) {
+            return Err((*kind).into());
+        }
         Ok(self.handle(&mut medium, inode))
     }
 

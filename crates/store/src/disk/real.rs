@@ -165,7 +165,8 @@ impl DiskFile for RealFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        // A second failure counts as damage, but one may be the path to the disk.
+        self.file.read_exact_at(buffer, offset).or_else(|_| self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -1,0 +1,94 @@
+//! What a member has told stays told, and its status says no more than it knows.
+
+use headwater_format::{Answer, Rejection};
+use headwater_head::{Condition, Reply, Request};
+use headwater_sim::{Fault, Setup, Verdict, World};
+
+use crate::mutants::assert_script_catches;
+use crate::refusals::{parent_and_child, send_until_pending};
+use crate::script::{DEPOSIT, Script, funded};
+
+#[test]
+fn what_was_told_saved_needs_no_peer_after_a_power_cut() {
+    assert_script_catches("saved-before-sync", || {
+        let mut world = funded()?;
+        let payment = world.payment();
+        let saved = world.answer_to(0, &payment)?;
+        (0..3).for_each(|node| world.crash(node, true));
+        world.start(0)?;
+        world.run_blocks(2)?;
+        assert_eq!(Answer::Saved { snapshot: world.status_of(0)?.saved }, saved);
+        let id = payment.id();
+        assert!(matches!(world.reply_to(0, Request::Receipt { id })?, Some(Reply::Receipt(Ok(_)))));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_pending_chain_that_the_head_settles_without_is_rejected_with_no_old_history() -> Verdict {
+    let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+    while world.status_of(0)?.history_from == 1 {
+        world.trade(30)?;
+        world.run_blocks(3)?;
+        world.nodes[0].db().into_iter().for_each(|db| db.expire_history(u64::MAX, 0));
+    }
+    world.vanish(1);
+    let (parent, child) = parent_and_child(&mut world);
+    send_until_pending(&mut world, 0, &parent)?;
+    let ticket = send_until_pending(&mut world, 0, &child)?;
+    world.ask(0, Request::Close);
+    world.await_payouts(0)?;
+    let rejected = Answer::Rejected(Rejection::Settled);
+    assert_eq!(world.await_outcome(ticket)?, rejected);
+    world.restart(0)?;
+    world.nodes[0].db().into_iter().for_each(|db| db.expire_history(u64::MAX, 0));
+    world.run_blocks(30)?;
+    let id = child.id();
+    assert_eq!(world.reply_to(0, Request::Lookup { id })?, Some(Reply::Lookup(rejected)));
+    Ok(())
+}
+
+#[test]
+fn a_member_that_starts_with_no_ledger_blames_no_peer_and_knows_that_its_head_is_open() -> Verdict {
+    let mut world = funded()?;
+    (0..3).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+    world.run_blocks(8)?;
+    world.restart(0)?;
+    world.run_blocks(4)?;
+    let status = world.status_of(0)?;
+    assert_eq!((status.condition, status.waiting_for), (Condition::Stalled, vec![]));
+    Ok(())
+}
+
+#[test]
+fn a_final_withdrawal_is_in_transit_no_more_though_no_round_has_taken_that_in() -> Verdict {
+    let mut world = funded()?;
+    let withdrawal = world.withdrawal(&[40]);
+    world.answer_to(0, &withdrawal)?;
+    world.run_blocks(3)?;
+    world.inject(Fault::Pause { node: 1 })?;
+    assert_eq!(world.status_of(0)?.withdrawals_in_transit, 40);
+    world.run_blocks(20)?;
+    assert_eq!(world.status_of(0)?.withdrawals_in_transit, 0);
+    Ok(())
+}
+
+#[test]
+fn no_deposit_is_coming_in_once_the_head_has_settled() -> Verdict {
+    let mut world = funded()?;
+    let absorbed = world.deposit_for(0, 100);
+    world.wait_for("the deposit", |world| world.is_absorbed(absorbed))?;
+    world.inject(Fault::Pause { node: 1 })?;
+    world.deposit_for(0, 100);
+    world.run_blocks(3)?;
+    let coming = |world: &mut World| {
+        let ledger = world.status_of(0)?.ledger.expect("it follows the ledger");
+        Verdict::Ok((ledger.deposits_waiting, ledger.deposits_uncredited))
+    };
+    assert_eq!(coming(&mut world)?, (DEPOSIT.into(), 1));
+    world.ask(0, Request::Close);
+    world.await_payouts(0)?;
+    world.run_blocks(1)?;
+    assert_eq!(coming(&mut world)?, (0, 0));
+    Ok(())
+}
