@@ -49,9 +49,9 @@ The model has every step, any old disk, and entries that a later leader replaced
 
 What remains: if a second node goes down before the pair has formed, or one of a pair is lost for good, the operator must retire a node.
 No rule could do without that, as the node that is left cannot know what the two others did. A retired partner that runs again, beside a node
-whose disk is from before the retirement, could not be told from a true pair. The model has no retirements, and the docs forbid that case.
+whose disk is from before the retirement, cannot be told from a true pair [but by peers](retired-node-made-a-second-group.md). The model has no retirements.
 
-The simulator's operator retires a node only if another was down, had yet to rejoin, or was restarted in the instant that it went. Only 40 of 10,000 seeds
+Two such nodes [still close a stalled head](two-nodes-close-without-a-leader.md). Before they did, the simulator's operator retired a node if another was down, had yet to rejoin, or was restarted in the instant that it went. Only 40 of 10,000 seeds
 end with a group of two that must close a stalled head. With that ending forced, 1 of 3,026 failed: the operator had not repeated a retirement that was refused.
 
 ## Slack, watchtowers and twins

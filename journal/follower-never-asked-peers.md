@@ -1,0 +1,11 @@
+# History that a peer or a follower had was called gone
+
+**Found by** a model tester, on real processes, in a group where only one node kept history for good. A look-up there said `history_gone`, with the
+transfer on its own disk. After a lost disk that node never got the old history back, though a peer had it all.
+
+**Cause.** Every look-up was the leader's to answer. A follower filled in only from its mates, and took their word as final.
+
+**Fix.** When the answer to a look-up, a receipt or a resend lacks history, the node with the oldest history is asked too. Only a final answer
+replaces the first, as that needs no barrier. With equal histories nobody is asked. A follower [calls](calls-to-peers.md) peers for what its mates lack.
+
+**Tests.** `every_node_answers_from_the_history_of_the_one_that_keeps_most` and `a_follower_gets_from_a_peer_the_history_that_its_mates_have_let_go`. Each fails without its rule.
