@@ -162,8 +162,17 @@ def pending_is_followed_up(truth: Truth) -> Iterator[str]:
     for told in _told(truth, "unknown"):
         if told.sent and told.sent["tag"] in pending:
             has_ended = any(ending["t"] < told.answered for ending in truth.record["ending"])
-            if told.node not in truth.grouped or not (has_ended or told.answered - told.asked >= LEADERLESS_S):
+            if told.node not in truth.grouped or not (has_ended or _was_long_leaderless(truth, told)):
                 yield f"{told}, after it had said pending"
+
+
+def _was_long_leaderless(truth: Truth, told: Told) -> bool:
+    """A halted leader takes no transfers, and so is none."""
+    since = told.answered - LEADERLESS_S
+    own = (event for event in truth.record["status"] if event["node"] == told.node)
+    groups = (event["reply"].get("group") for event in own if since + 1 < event["t0"] and event["t"] < told.answered)
+    nodes = (node for group in groups if group for node in group["nodes"])
+    return told.asked <= since and not any(node["role"] == "leader" and node["trouble"] != "halted" for node in nodes)
 
 
 def _wait_ran_out(truth: Truth, told: Told, wait_ms: int | None) -> bool:

@@ -33,6 +33,7 @@ OLD_CERTIFICATE = rounds()[0]["certificate"]
 ANY_FEED = {"kind": "feed", "t0": 0, "t": 8, "node": 0, "scope": "all", "subject": "", "cursor": "1"}
 EMPTY_PAGE = {"payments": [], "next": "1.0", "caught_up": False}
 NOT_FOUND = {"error": {"code": "not_found"}}
+LED = {"member": 0, "signed": 2, "saved": 2, "group": {"nodes": [{"role": "leader", "trouble": None}]}}
 PENDING = {"status": "pending", "final": False, "amount": "100"}
 PAID_OUT = {"status": "saved", "final": True, "transfer": WITHDRAWAL, "payout": {"number": 0, "final": True}}
 JOURNAL_LOST = {"t": 7.5, "wallet": "wallet-0"}
@@ -85,6 +86,17 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         "pending_is_followed_up",
         "given up",
         {"answer/2/answer": {"outcome": "pending"}, "answer/+": {"t": 8, "tag": 2, "answer": {"outcome": "unknown"}}},
+    ),
+    (
+        "pending_is_followed_up",
+        "given up under a leader",
+        {
+            "setup/0/grouped": [0],
+            "ending": [],
+            "status/+": {"t0": 40, "t": 40, "node": 0, "start": 1, "reply": LED},
+            "answer/2/answer": {"outcome": "pending"},
+            "answer/+": {"t": 50, "tag": 2, "answer": {"outcome": "unknown"}},
+        },
     ),
     ("bad_witness_harms_no_other", "a good copy blamed", {"answer/3/answer/code": "bad_witness"}),
     ("pending_comes_true", "forgotten", {"answer/3/answer": {"outcome": "pending"}}),

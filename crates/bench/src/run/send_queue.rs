@@ -18,6 +18,8 @@ use crate::plan::Kind;
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A duplicate of a transfer that is still held is put off by this much.
 const DUPLICATE_DELAY_US: u64 = 500_000;
+/// A group's node gives up on a `pending` transfer after this long with no leader.
+const LEADERLESS_US: u64 = 30_000_000;
 const MAX_BATCH: usize = 512;
 
 pub struct SendQueue {
@@ -46,6 +48,9 @@ struct Open {
     resend_us: u64,
     /// The member has said `pending`, and so owes an outcome. Turning a later copy away is none.
     is_owed: bool,
+    /// The copies on this connection that have yet to end, and since when one of them is `pending`.
+    copies: u32,
+    pending_us: Option<u64>,
 }
 
 #[derive(PartialEq)]
@@ -172,7 +177,14 @@ impl SendQueue {
 
     fn open_step(&mut self, step: u32) -> &mut Open {
         let retry_us = self.first_retry_us;
-        let fresh = Open { stage: Stage::Sent, retry_us, resend_us: NEVER, is_owed: false };
+        let fresh = Open {
+            stage: Stage::Sent,
+            retry_us,
+            resend_us: NEVER,
+            is_owed: false,
+            copies: 0,
+            pending_us: None,
+        };
         self.open.entry(step).or_insert(fresh)
     }
 
@@ -196,6 +208,7 @@ impl SendQueue {
             {
                 (open.stage, open.resend_us) =
                     (Stage::Sent, self.resends.push(now_us + open.retry_us, step));
+                open.copies += 1;
                 batch.push(step);
             }
         }
@@ -204,6 +217,7 @@ impl SendQueue {
 
     /// No answer will come for what went out on an earlier connection.
     pub fn reconnected(&mut self) {
+        self.open.values_mut().for_each(|open| (open.copies, open.pending_us) = (0, None));
         let lost = self.open.iter().filter(|(_, open)| open.stage != Stage::Refused);
         let lost: Vec<u32> = lost.map(|(&step, _)| step).collect();
         lost.into_iter().for_each(|step| self.enqueue(step));
@@ -244,6 +258,19 @@ impl SendQueue {
         now_us: u64,
     ) -> Verdict {
         let is_judged = matches!(answer, Answer::Refused(Refusal::Invalid(_)));
+        let is_open_end = matches!(answer, Answer::Refused(_) | Answer::Unknown) && !is_judged;
+        if let Some(open) = self.open.get_mut(&step).filter(|_| answer != Answer::Pending) {
+            open.copies = open.copies.saturating_sub(1);
+            let may_give_up = |since_us| since_us + LEADERLESS_US <= now_us && open.copies == 0;
+            if is_open_end && open.pending_us.is_some_and(|it| !may_give_up(it)) {
+                // Sending it again would hide a member that drops what it has called `pending`.
+                if open.copies == 0 {
+                    self.open.remove(&step);
+                }
+                return Verdict::Unknown;
+            }
+            open.pending_us = None;
+        }
         let is_owed = |open: &Open| open.is_owed && !is_judged;
         let is_last_try = self.is_winding_up
             && kind != Kind::Farewell
@@ -270,6 +297,7 @@ impl SendQueue {
             Answer::Pending => {
                 let open = self.open_step(step);
                 (open.stage, open.resend_us, open.is_owed) = (Stage::Pending, NEVER, true);
+                open.pending_us.get_or_insert(now_us);
                 return Verdict::Pending;
             }
         };
@@ -314,8 +342,8 @@ mod tests {
     use crate::signing::{KeyRing, Signed, Terms};
     use crate::workload::Workload;
 
-    /// Whether a transfer is sent again after these answers, with the wind-up between them.
-    fn asks_again(before: &[Answer], after: &[Answer]) -> bool {
+    /// With one transfer, which has been sent.
+    fn sent_once() -> (SendQueue, u32) {
         let workload = Workload::parse(include_str!("../../../../workloads/smoke.toml"), 0.01);
         let plan = Plan::new(&workload.unwrap(), 0).unwrap();
         let step = plan.steps_of(Kind::Payment).next().unwrap() as u32;
@@ -324,21 +352,47 @@ mod tests {
         let mut queue = SendQueue::for_lines(&board, |_| true, |_| false, 1, usize::MAX).remove(0);
         queue.enqueue(step);
         assert_eq!(queue.take_batch(0), [step]);
-        for answers in [before, after] {
-            queue.take_answers(answers.iter().map(|it| (step.into(), *it)).collect(), || None, 0);
-            queue.wind_up();
-        }
+        (queue, step)
+    }
+
+    fn tell(queue: &mut SendQueue, step: u32, answer: Answer) {
+        queue.take_answers(vec![(step.into(), answer)], || None, 0);
+    }
+
+    fn asks_again(queue: &mut SendQueue, step: u32) -> bool {
         queue.advance(GRACE_US, Vec::new());
         queue.take_batch(GRACE_US) == [step]
     }
 
+    const OPEN_ENDS: [Answer; 2] = [Answer::Unknown, Answer::Refused(Refusal::Busy)];
+
     #[test]
-    fn in_the_wind_up_it_goes_on_asking_only_for_what_was_pending() {
-        for answer in [Answer::Unknown, Answer::Refused(Refusal::Busy)] {
-            assert!(asks_again(&[Answer::Pending], &[answer]));
-            assert!(asks_again(&[Answer::Pending, answer], &[]));
-            assert!(!asks_again(&[], &[answer]) && !asks_again(&[answer], &[]));
+    fn in_the_wind_up_it_goes_on_asking_only_for_what_was_pending_on_a_lost_connection() {
+        for (answer, was_pending) in OPEN_ENDS.into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let (mut queue, step) = sent_once();
+            if was_pending {
+                tell(&mut queue, step, Answer::Pending);
+            }
+            queue.reconnected();
+            assert_eq!(queue.take_batch(0), [step]);
+            queue.wind_up();
+            tell(&mut queue, step, answer);
+            assert_eq!(asks_again(&mut queue, step), was_pending);
         }
-        assert!(!asks_again(&[Answer::Pending], &[Answer::Saved { snapshot: 1 }]));
+    }
+
+    #[test]
+    fn it_waits_for_a_pending_copy_and_does_not_cover_for_a_member_that_drops_that() {
+        for answer in OPEN_ENDS {
+            let (mut queue, step) = sent_once();
+            assert!(asks_again(&mut queue, step));
+            tell(&mut queue, step, Answer::Pending);
+            for is_open in [true, false] {
+                tell(&mut queue, step, answer);
+                assert!(!asks_again(&mut queue, step) && queue.has_open() == is_open);
+                assert!(matches!(queue.heard.last().unwrap().verdict, Verdict::Unknown));
+            }
+        }
     }
 }
