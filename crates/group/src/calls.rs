@@ -1,6 +1,6 @@
 //! This node's clients' transfers and requests, until they are answered. They go to whichever node
-//! leads, and again to the next if that one does not answer. No transfer or close waits in silence
-//! past its deadline, unless a leader has it and keeps working through a backlog.
+//! leads, and again to the next if that one does not answer. No transfer, read or close waits in
+//! silence past its deadline. That moves, up to a limit, while a leader works through a backlog.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -428,6 +428,21 @@ mod tests {
         assert_eq!(given_up_ms(true), 6_500);
         assert_eq!(given_up_ms(false), 2_500, "one that waited for a leader gets no more time");
         assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
+    }
+
+    #[test]
+    fn no_backlog_keeps_a_transfer_waiting_for_ever() {
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
+        let route = Some(Route::Mate { link: 1, term: 1 });
+        calls.send(route, out);
+        calls.submit((0..1_000).map(|it| (it, Bytes::new())).collect(), Sender::default(), out);
+        let has_ended = |&step: &u64| {
+            out.set_time(step * 100_000);
+            calls.send(route, out);
+            calls.on_answers(vec![(step + 1, Answer::Pending)], out);
+            !calls.open.contains_key(&0)
+        };
+        assert_eq!((0..900).find(has_ended), Some(325));
     }
 
     #[test]

@@ -83,6 +83,8 @@ pub const TOWER_SILENCE_US: u64 = 5_000_000;
 
 /// A leader that has answered this recently is working through this node's transfers.
 pub const WORKING_US: u64 = 1_500_000;
+/// However hard that leader works, a call's deadline moves no further than this.
+pub const LONGEST_HOLD_US: u64 = 30_000_000;
 /// After a read's time is up, this node's own history gets this long to answer it.
 pub const LAST_TRY_US: u64 = 500_000;
 /// How long a node with more history than the leader's gets to look in it.

@@ -16,6 +16,9 @@ pub const EXIT_SLACK_BLOCKS: u64 = 8;
 /// Time for dead links to be found, for every source to be tried, and for a catch-up.
 const RECOVERY_US: u64 = 40_000_000;
 
+/// A process that starts in a stall gets this long to reach its peers, however short the limit is.
+const SPARED_US: u64 = 5_000_000;
+
 /// Twice to finality, and the turns of members who have no fuel.
 const FUNDING_BLOCKS: u64 = 60;
 
@@ -259,7 +262,8 @@ impl World {
             if seen_saved(world) > saved && world.phase(0) == Some(Phase::Open) {
                 (saved, busy_blocks) = (seen_saved(world), world.blocks_mined - start);
             }
-            busy_blocks + world.setup.terms.stall_limit_blocks + 2
+            let spared_blocks = SPARED_US / world.setup.block_us();
+            busy_blocks + world.setup.terms.stall_limit_blocks.max(spared_blocks) + 2
         };
         self.await_payouts_within(extra_blocks, meddle)
     }

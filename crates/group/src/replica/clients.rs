@@ -167,6 +167,10 @@ impl Replica {
             Reply::Failed(Failure::Stalled { .. }) if !self.stage.is_leading() => {
                 self.stalled_read()
             }
+            // A close, which only this node's disk has.
+            Reply::Accepted if !self.stage.is_leading() && !self.member.outlook().is_settled => {
+                Reply::AcceptedForNow
+            }
             reply => reply,
         };
         if let Some((origin, ticket)) = self.callers.take(own) {

@@ -145,6 +145,7 @@ impl Replica {
         target: Target,
         newest: Option<Arc<Certificate>>,
     ) {
+        self.copying.pieces.take_if(|_| target.number > self.log.content().certified());
         self.tell(GroupNews::Behind(target));
         newest.into_iter().for_each(|newest| self.tell(GroupNews::Certificate(newest)));
         if self.consensus.as_ref().is_some_and(|it| it.leader().is_none_or(|it| it == seat)) {

@@ -218,7 +218,7 @@ fn a_close_that_the_group_cannot_commit_goes_ahead_at_the_node_that_was_asked() 
         let (asked, other) = if asks_leader { (leader, follower) } else { (follower, leader) };
         world.inject(Fault::Cut { from: asked, to: other })?;
         let since_us = world.now_us();
-        assert_eq!(world.reply_to(asked, Request::Close)?, Some(Reply::Accepted));
+        assert_eq!(world.reply_to(asked, Request::Close)?, Some(Reply::AcceptedForNow));
         assert!(world.now_us() - since_us < LONGEST_SILENCE_US);
         world.await_payouts(0)?;
         world.finish()
