@@ -1,5 +1,6 @@
 //! When a leader should let another node lead, and which.
 
+use headwater_format::Manifest;
 use headwater_head::{NodeRole, NodeTrouble, Outlook, backed_off_us};
 use headwater_mutants::mutant;
 
@@ -69,9 +70,10 @@ pub(crate) struct Handover {
     silent_since_us: u64,
     reached_since_us: Option<u64>,
     limit_blocks: u64,
+    peers: u32,
     leads_since_us: u64,
-    /// Since when it has led with no peer silent.
-    answered_since_us: u64,
+    /// Since when it has led with every peer linked, and none silent.
+    answered_since_us: Option<u64>,
     idle_turns: IdleTurns,
 }
 
@@ -85,16 +87,25 @@ struct IdleTurns {
 }
 
 impl Handover {
-    pub fn new(limit_blocks: u64) -> Self {
-        Self { limit_blocks, ..Self::default() }
+    pub fn new(manifest: &Manifest) -> Self {
+        let (limit_blocks, peers) =
+            (manifest.terms.stall_limit_blocks, manifest.members.len() as u32 - 1);
+        Self { limit_blocks, peers, ..Self::default() }
     }
 
     /// For a new term.
     pub fn reset(&mut self, leads_since_us: u64) {
-        let Self { slow_until_us, idle_turns, limit_blocks, .. } = *self;
+        let Self { slow_until_us, idle_turns, limit_blocks, peers, .. } = *self;
         let pace = Pace { timed: None, ..self.pace };
-        *self = Self { pace, slow_until_us, idle_turns, leads_since_us, ..Self::new(limit_blocks) };
-        self.answered_since_us = leads_since_us;
+        *self = Self {
+            pace,
+            slow_until_us,
+            idle_turns,
+            limit_blocks,
+            peers,
+            leads_since_us,
+            ..Self::default()
+        };
     }
 
     pub fn is_disk_slow(&self, now_us: u64) -> bool {
@@ -105,13 +116,16 @@ impl Handover {
         self.silent
     }
 
-    pub fn watch_paths(&mut self, silent: u16, certified: u64, now_us: u64) {
+    pub fn watch_paths(&mut self, outlook: &Outlook, certified: u64, now_us: u64) {
         if self.silent == 0 {
             self.silent_since_us = now_us;
-        } else {
-            self.answered_since_us = now_us;
         }
-        self.silent = silent;
+        self.silent = outlook.silent_peers;
+        if self.silent != 0 || outlook.linked_peers.count_ones() < self.peers {
+            self.answered_since_us = None;
+        } else {
+            self.answered_since_us.get_or_insert(now_us);
+        }
         if self.idle_turns.certified != certified {
             self.idle_turns = IdleTurns { certified, ..IdleTurns::default() };
         }
@@ -149,7 +163,9 @@ impl Handover {
                 let waiting = Seat::BOTH.into_iter().filter_map(|it| mates.id(it));
                 let turns = waiting.filter(|&it| !had_turn(it)).count() as u64;
                 let is_due = left <= turns * self.limit_blocks / TURNS_IN_LIMIT
-                    && out.is_due(self.answered_since_us + TURN_LENGTH_US);
+                    && self
+                        .answered_since_us
+                        .is_some_and(|at_us| out.is_due(at_us + TURN_LENGTH_US));
                 if is_due { Turn::BeforeClose(seat) } else { Turn::None }
             }
             _ => Turn::None,

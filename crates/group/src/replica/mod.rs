@@ -83,7 +83,7 @@ impl Replica {
         let cards = member.manifest.members.iter().enumerate();
         Self {
             probes: probes::Probes::new(cards.filter(|(_, it)| it.keys.head != key).map(|it| it.0)),
-            handover: Handover::new(limit_blocks),
+            handover: Handover::new(&member.manifest),
             leaderless: Leaderless::new(limit_blocks, trailer.waited),
             mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
             log: Log::new(content, trailer),

@@ -159,7 +159,7 @@ impl Replica {
                 self.out.notify(Notice::Outranked { term });
                 return consensus.step_down(term, now_us);
             }
-            self.handover.watch_paths(outlook.silent_peers, self.log.content().certified(), now_us);
+            self.handover.watch_paths(&outlook, self.log.content().certified(), now_us);
         }
         self.handover.watch_disk(consensus, &mut self.out);
         if consensus.is_handing_over() {
