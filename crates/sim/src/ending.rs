@@ -258,11 +258,13 @@ impl World {
         let seen_saved =
             |world: &Self| world.nodes.iter().filter_map(|it| it.process.as_ref()?.announced).max();
         let (start, mut saved, mut busy_blocks) = (self.blocks_mined, seen_saved(self), 0);
+        let starts = self.nodes.iter().filter_map(|it| Some(it.process.as_ref()?.started_us));
+        let spared_us = (starts.max().unwrap_or(0) + SPARED_US).saturating_sub(self.now_us());
+        let spared_blocks = spared_us.div_ceil(self.setup.block_us());
         let extra_blocks = |world: &Self| {
             if seen_saved(world) > saved && world.phase(0) == Some(Phase::Open) {
                 (saved, busy_blocks) = (seen_saved(world), world.blocks_mined - start);
             }
-            let spared_blocks = SPARED_US / world.setup.block_us();
             busy_blocks + world.setup.terms.stall_limit_blocks.max(spared_blocks) + 2
         };
         self.await_payouts_within(extra_blocks, meddle)

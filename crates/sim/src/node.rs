@@ -55,6 +55,7 @@ pub(crate) struct Process {
     wake_at_us: u64,
     idle_wakes: u32,
     pub announced: Option<u64>,
+    pub started_us: u64,
     /// The highest certificate that it has handed to its log.
     pub best_logged: u64,
     /// What fell due during a pause.
@@ -288,6 +289,7 @@ impl World {
             wake_at_us: u64::MAX,
             idle_wakes: 0,
             announced: None,
+            started_us: self.agenda.now_us(),
             best_logged: 0,
             backlog: Vec::new(),
         });
